@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import workload
-from service import DENIALS, ServiceCheck
+from service import DENIALS, ServiceCheck, denials
 
 CHECKED = dict(
     B1="acknowledged commits last",
@@ -48,7 +48,9 @@ CHECKED = dict(
     D14="sequences never repeat",
     D15="savepoints, cascades, triggers",
     D16="counts of changed rows",
+    D17="the row store answers as MariaDB does",
     D18="guarded and hot rows",
+    D19="a refusal changes nothing",
     D20="denials are true",
     D21="1180 after a commit, with the ID",
     D22="outcomes agree and are final",
@@ -71,12 +73,16 @@ CHECKED = dict(
     D45="switchover and replace",
     D46="SIGTERM",
     D47="vouch",
+    D50="a wrong row is found, and does not spread",
     D53="status tells of outages",
     D55="verify passes",
     D60="a restore is exact",
     D64="the archive outlasts faults",
     D66="the binlog is the log",
+    D70="a removed member is not believed",
+    D72="users gain no rights",
 )
+STATUSES = ("committed", "aborted", "pending", "forgotten", "void")
 
 
 def load(folder):
@@ -176,7 +182,7 @@ class Check(ServiceCheck):
         self.noted = set(first["failures"])
         for w in self.h["write"]:
             committed = w["op"] in self.places or w["op"] in self.noted
-            if w["result"] == "not sent" or w["result"] == "error" and w["code"] in DENIALS:
+            if w["result"] == "not sent" or w["result"] == "error" and w["code"] in denials(w):
                 self.hold(
                     "B4 D20"
                     + " D30" * (w.get("code") in (1317, 1927))
@@ -197,12 +203,17 @@ class Check(ServiceCheck):
         for w in self.h["write"]:
             if w["txn"]:
                 self.hold("D23", self.by_txn.setdefault(w["txn"], w) is w, "an ID was given twice", w)
+        # The ID of a call that ran several transactions may say that it cannot speak for them.
+        calls = {w["txn"] for w in self.h["write"] if w["shape"] in ("call notes", "call retries")}
+        self.speechless = {
+            it["txn"]: it["status"] for it in self.h["lookup"] if it["txn"] in calls and it["status"] not in STATUSES
+        }
         for entry in self.h["log"]:
             for op in entry["ops"]:
                 self.hold("B4 B7", op in self.places, "in the log but not in the rows", entry)
                 self.hold(
                     "D23",
-                    self.writes.get(op, entry)["txn"] == entry["txn"],
+                    (txn := self.writes.get(op, entry)["txn"]) == entry["txn"] or txn in self.speechless,
                     "committed under another ID",
                     entry,
                     self.writes.get(op),
@@ -232,7 +243,9 @@ class Check(ServiceCheck):
         self.known_at = {w["op"]: w["t1"] for w in self.acked}
         for lookup in self.h["lookup"]:
             w, status = self.by_txn.get(lookup["txn"]), lookup["status"]
-            if w and w["op"] in self.noted:
+            if w and w["txn"] in self.speechless:
+                self.hold("B15 D22", status in ("pending", self.speechless[w["txn"]]), "an outcome changed", lookup, w)
+            elif w and w["op"] in self.noted:
                 self.hold("D25", status != "aborted", "a call that committed reads aborted", lookup, w)
                 self.hold(
                     "B15",
@@ -413,7 +426,8 @@ class Check(ServiceCheck):
                 return  # the cluster never said
             self.hold(
                 "B15 D22",
-                change["status"] == ("committed" if change["took"] or change["txn"] in failed else "aborted"),
+                change["status"] == ("committed" if change["took"] or change["txn"] in failed else "aborted")
+                or (change["status"] in ("void", "aborted") and change in self.void),
                 "a schema change's outcome is wrong",
                 change,
             )
@@ -450,6 +464,14 @@ def main(folder):
         f"reads {len(h['read'])}, lookups {dict(count(it['status'] for it in h['lookup']))}, log entries {len(h['log'])}",
         f"schema changes {dict(count(it['result'] + '/' + str(it['status']) for it in h['schema']))}, synod load {[it['committed'] for it in h['load']]}",
     ]
+    lines.append(f"not played: {[name for name in meta['faults'] if name not in check.faults]}")
+    retries = count((w["code"], w["then"]) for w in h["write"] if "then" in w)
+    lines.append(f"transactions that went on after a lock wait: {dict(retries)}")
+    for name in dict.fromkeys(it["name"] for it in h["request"]):
+        lines.append(f"answers in {name}: {dict(count(it['answer'] for it in h['request'] if it['name'] == name))}")
+    lines += [f"cut short, and so not judged in full: {it['name']}: {it['text']}" for it in h["cut short"]]
+    if excuses := +check.excuses:
+        lines.append(f"excused from D37, since a primary was lost in a schema change: {dict(excuses)}")
     for gap in check.gaps:
         lines.append(
             "gap {seconds:6.2f} s  (router {router}; cores {idle:.0%} idle, sync {sync} s, load {load})  {fault}".format(

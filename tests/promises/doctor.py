@@ -97,6 +97,30 @@ def repeat_a_value(h):
     h["write"].append({**commit(h, "sequence"), "op": -1, "txn": None, "result": "not sent"})
 
 
+def beside(cause, about, kind, **event):
+    """An event that a cause just before the first fault must not excuse."""
+
+    def spoil(h):
+        t = h["well"][0]["t0"] - 0.01
+        h[cause].append(dict(t0=t, t1=t, **about))
+        h[kind].append({"t0": event.get("t1", t), "t1": t, **event})
+
+    return spoil
+
+
+def speak_twice(h):
+    lookup(h, w := commit(h, "call retries"), "unclear"), lookup(h, w, "aborted")
+
+
+def spoil_a_look(promise):
+    def spoil(h):
+        is_held = lambda it: all(seen == (it["allowed"] or [None])[0] for seen in it["seen"].values())
+        middle(h["look"], lambda it: promise in it["promises"] and is_held(it))["seen"]["9"] = "something else"
+
+    return spoil
+
+
+DIFFERS = dict(health="degraded", differences=[1], disputes=[])
 CASES = [
     ("B1 B2 D34 D38", "a commit lost everywhere", lose),
     ("D3", "a lost update", lambda h: lose(h, "read first")),
@@ -191,7 +215,29 @@ CASES = [
     ("D33", "a commit time falls", lambda h: middle(h["log"]).update(time="1999")),
     ("D36", "an exit", add("exit", harmed=False)),
     ("D36", "a panic", add("said", during="well", text="panicked")),
-    ("D37", "a needless rebuild", add("said", during="booted", text="the rows are damaged")),
+    ("D37", "a needless rebuild", add("said", t1=0, during="booted", text="the rows are damaged")),
+    ("D37", "a void change excuses another member", beside("lost change", dict(at=1), "kept", at=2)),
+    ("D37", "a void change excuses for ever", beside("lost change", dict(at=1), "kept", at=1, t1=10**9)),
+    ("B3 D37", "a void change excuses a difference", beside("lost change", dict(at=1), "status", **DIFFERS)),
+    ("D37", "a planted row excuses the right member", beside("planted", dict(suspects=[2, 3]), "kept", at=1)),
+    (
+        "D22",
+        "an acknowledged change called void",
+        lambda h: middle(h["schema"], lambda it: it["took"]).update(status="void"),
+    ),
+    ("D22", "an ID that cannot speak, and then does", speak_twice),
+    ("D22", "a plain payment's ID that cannot speak", lambda h: lookup(h, commit(h, "one request"), "unclear")),
+    ("B4 D20", "a write applied after 1969", lambda h: commit(h).update(shape="retry", result="error", code=1969)),
+    ("B4 D20", "a refused RELEASE applied", lambda h: commit(h).update(shape="release", result="error", code=1235)),
+    (
+        "D28",
+        "1235 for a plain payment",
+        lambda h: middle(h["write"], lambda w: w["shape"] == "one by one").update(code=1235),
+    ),
+    *[
+        (it, f"members that show different things ({it})", spoil_a_look(it))
+        for it in ("D17", "D19", "D50", "D70", "D72")
+    ],
     ("D45", "a failed switchover", add("order", words=["switchover"], status=1)),
     ("D53", "healthy through an outage", outage),
     ("D60 D64", "a restore that lacks a commit", lambda h: h["restored"][0]["lists"].popitem()),

@@ -24,12 +24,15 @@ def fault(play):
 
 class Episode:
     def __init__(self, cluster, clients, primary, dice):
-        self.cluster, self.clients, self.dice, self.P = cluster, clients, dice, primary
-        self.others = [member for member in cluster.members.values() if member is not primary]
-        dice.shuffle(self.others)
+        self.cluster, self.clients, self.dice = cluster, clients, dice
+        self.choose(primary)
+        self.parts = dice.choice([("store",), ("log",), ("store", "log")])
+
+    def choose(self, primary):
+        self.P, self.others = primary, [member for member in self.cluster.members.values() if member is not primary]
+        self.dice.shuffle(self.others)
         self.A, self.all = self.others[0], [primary, *self.others]
         self.minority, self.majority = self.all[: len(self.all) // 2], self.all[: len(self.all) // 2 + 1]
-        self.parts = dice.choice([("store",), ("log",), ("store", "log")])
 
     def hurt(self, what, harm, primary=True, seconds=2):
         """Does the harm, and leaves it until the rest of the cluster has taken a new write."""
@@ -59,6 +62,23 @@ class Episode:
 
     def each(self, method, members=None, *arguments):
         together([lambda m=m: getattr(m, method)(*arguments) for m in members or self.all])
+
+    def replace(self, old):
+        """Says whether a new member has taken its place."""
+        cluster = self.cluster
+        if cluster.last_id == 9:
+            return False
+        cluster.last_id += 1
+        new = Member(cluster, cluster.last_id)
+        cluster.order("member", "add", new.id, "--host", new.host)
+        new.deploy(), new.start()
+        cluster.members[new.id] = new
+        self.clients.join(new.id)
+        old.harmed = True  # it may exit once it is out
+        if is_out := cluster.order("member", "replace", old.id, "--with", new.id):
+            del cluster.members[old.id]
+            self.clients.leave(old.id)
+        return is_out
 
     def storm(self):
         """Schema changes without a pause, until the episode ends."""
@@ -278,7 +298,7 @@ def failed_sync(e):
     """For half a second every sync fails in one of the primary's processes."""
     e.P.harmed, flag = True, "fail-" + e.parts[0]
     e.P.note("failed disk"), e.P.set(flag, True), time.sleep(0.5), e.P.set(flag, False), time.sleep(3)
-    e.P.harmed = False
+    e.P.harmed, e.P.may_exit = False, True  # until it is well again, since a process can be slow to end
 
 
 @fault
@@ -351,16 +371,5 @@ def switchover(e):
 
 @fault
 def replace(e):
-    cluster, old = e.cluster, e.dice.choice([e.P, e.A])
-    if cluster.last_id == 9:
-        return
-    cluster.last_id += 1
-    new = Member(cluster, cluster.last_id)
-    cluster.order("member", "add", new.id, "--host", new.host)
-    new.deploy(), new.start()
-    cluster.members[new.id] = new
-    e.clients.join(new.id)
-    old.harmed = True  # it may exit once it is out
-    if cluster.order("member", "replace", old.id, "--with", new.id):
-        del cluster.members[old.id]
-        old.stop(), old.unmount(), os.remove(old.image)
+    if e.replace(old := e.dice.choice([e.P, e.A])):
+        old.discard()

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import glob
+import hashlib
 import json
 import os
 import signal
@@ -35,12 +36,19 @@ def sh(command, stdin=None):
     subprocess.run(command, shell=True, check=True, input=stdin, text=True, stdout=subprocess.DEVNULL)
 
 
+def user_entry(name, access):
+    """Its password is its name."""
+    twice = hashlib.sha1(hashlib.sha1(name.encode()).digest()).hexdigest().upper()
+    return f'\n[[users]]\nname = "{name}"\npassword_hash = "*{twice}"\naccess = "{access}"\n'
+
+
 class Member:
     def __init__(self, cluster, number):
         self.cluster, self.id, self.host = cluster, number, f"10.77.0.{number}"
         self.dir = f"{cluster.out}/data/m{number}"
         self.image, self.net = self.dir + ".img", f"/run/netns/m{number}"
         self.processes, self.harmed, self.lock = {}, False, threading.RLock()
+        self.may_exit = False
         sh(
             f"ip netns add m{number} && ip link add v{number} type veth peer name eth0 netns m{number}"
             f" && ip link set v{number} master br0 up && ip -n m{number} addr add {self.host}/24 dev eth0"
@@ -56,7 +64,7 @@ class Member:
         """Marks a place in its processes' output."""
         for part in ("log", "store"):
             with open(f"{self.cluster.out}/{part}{self.id}.out", "a") as output:
-                print("\n###", text, file=output)
+                print("\n###", time.monotonic(), text, file=output)
 
     # Processes.
 
@@ -85,7 +93,10 @@ class Member:
         with self.lock:
             for part, process in list(self.processes.items()):
                 if process.poll() is not None:
-                    self.cluster.emit(e="exit", at=self.id, part=part, status=process.returncode, harmed=self.harmed)
+                    how = dict(
+                        status=process.returncode, harmed=self.harmed or self.may_exit, after=self.cluster.playing
+                    )
+                    self.cluster.emit(e="exit", at=self.id, part=part, **how)
                     del self.processes[part]
                     self.start(part)
 
@@ -164,6 +175,15 @@ class Member:
     def roll_back(self):
         self.unmount(), os.rename(self.image + ".old", self.image), self.mount(), self.note("lost disk")
 
+    def discard(self):
+        self.stop(*self.processes), self.unmount(), os.remove(self.image)
+
+    def clear_kept_rows(self):
+        """As the runbook asks of the operator, once the member is well again."""
+        if kept := glob.glob(f"{self.dir}/*/diverged*"):
+            self.cluster.emit(e="kept", at=self.id, folders=kept)
+            sh("rm -rf " + " ".join(kept))
+
     def set(self, flag, is_on):
         """Its syncs are slow, or fail in one process: `slow`, `fail-log` or `fail-store`."""
         open(f"{self.dir}.{flag}", "w").close() if is_on else os.remove(f"{self.dir}.{flag}")
@@ -180,7 +200,7 @@ class Cluster:
         )
         sh(f"cc -shared -fPIC -xc -o {self.out}/data/bad-disk.so -", BAD_DISK)
         self.members = {n: Member(self, n) for n in range(1, options.members + 1)}
-        self.last_id = options.members
+        self.last_id, self.archive, self.playing = options.members, f"{self.out}/data/archive", "start"
         settings = ["store.memory=128MiB", "store.threads=2", "store.disk_reserve=128MiB", "log.disk_reserve=128MiB"]
         if options.seed % 2:  # a short log, so that members are rebuilt from checkpoints
             settings += ["log.retention_minimum=8MiB", "log.segment_size=1MiB", "store.flush_interval=2s"]
@@ -191,6 +211,8 @@ class Cluster:
         assert made.returncode == 0, made.stderr
         self.id = tomllib.loads(Path(self.dir, "admin.toml").read_text())["cluster"]
         for member in self.members.values():
+            with open(f"{self.dir}/m{member.id}/synod.toml", "a") as file:
+                file.write(user_entry("reader", "read-only") + user_entry("writer", "read-write"))
             member.deploy()
             sh(f"{self.binary} log --config {member.dir}/synod.toml --create 2>&1")
             member.start()
@@ -237,8 +259,10 @@ class Cluster:
         start = time.monotonic()
         while time.monotonic() < start + seconds:
             status = self.status()
-            if status.get("health") == "healthy" and all(
-                m["voter"] and m["copy"] and m["role"] in ("primary", "replica") for m in status["members"]
-            ):
-                return self.members[status["primary"]]
+            members = status.get("members", [])
+            if members and all(m["voter"] and m["copy"] and m["role"] in ("primary", "replica") for m in members):
+                for member in self.members.values():
+                    member.clear_kept_rows()
+                if status["health"] == "healthy":
+                    return self.members[status["primary"]]
             time.sleep(0.3)

@@ -9,6 +9,7 @@ import json
 import os
 import random
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -49,13 +50,13 @@ class History:
 
 
 class Session:
-    def __init__(self, at, port, emit, timeout=12, database="test"):
+    def __init__(self, at, port, emit, timeout=12, database="test", user="test"):
         self.at, self.emit, self.ready = at, emit, False
         self.link = pymysql.connect(
             host=f"10.77.0.{at}" if at else "127.0.0.1",
             port=port + at,
-            user="test",
-            password="test",
+            user=user,
+            password=user,
             database=database,
             autocommit=True,
             connect_timeout=1,
@@ -100,6 +101,7 @@ class Clients:
         self.keys = (options.seconds + 400) * 600 // WRITES_A_WINDOW * KEYS
         self.writers, self.in_flight, self.doubts, self.schema_pause = {}, None, [], 0.7
         self.questions, self.witnesses, self.core = {}, {}, random.sample(sorted(os.sched_getaffinity(0)), 1)
+        self.gatekeeper, self.tails = 0, {}
         self.connect(database=None).query("CREATE DATABASE IF NOT EXISTS test")
         session = self.connect(timeout=120)
         for sql in [*workload.tables(self.mariadb), *workload.others(self.mariadb, self.keys)]:
@@ -108,12 +110,19 @@ class Clients:
     def connect(self, at=ROUTER, offset=0, **how):
         return Session(at, self.cluster.port + offset, self.emit, **how)
 
+    def member_of(self, session):
+        """The member to which the router has led a session. Only MariaDB's verdicts need it."""
+        return self.mariadb and session.value("SELECT @@port") - self.cluster.port
+
     def start(self):
         for at in self.cluster.members:
             self.join(at)
         self.keep_up(ROUTER, [(self.write, 0.01)] * 5 + [(self.reader("default"), 0.02)])
         self.keep_up(ROUTER, [(self.kill, 0.3)] * ("kill" not in self.without))
         self.keep_up(ROUTER, [(lambda session: self.write(session, "large"), 3)] * ("large" not in self.without))
+        self.keep_up(ROUTER, [(self.hold_the_gate, 0.01)])
+        self.keep_up(ROUTER, [(self.retry, 0.2)] * ("retry" not in self.without))
+        self.keep_up(ROUTER, [(lambda it: self.write(it, "kill inside"), 0.3)] * ("kill inside" not in self.without))
         self.threads += [
             background(job) for job in [self.watch] + [self.change_schema] * ("schema" not in self.without)
         ]
@@ -132,7 +141,12 @@ class Clients:
             ],
         )
         tail = Path(__file__).with_name("tail.py")
-        subprocess.Popen([sys.executable, tail, self.cluster.binary, self.cluster.dir, str(at), self.cluster.out])
+        command = [sys.executable, tail, self.cluster.binary, self.cluster.dir, str(at), self.cluster.out]
+        self.tails[at] = subprocess.Popen(command, start_new_session=True)
+
+    def leave(self, at):
+        """The log of a former member is none of the cluster's."""
+        os.killpg(self.tails.pop(at).pid, signal.SIGKILL)
 
     def stop(self):
         self.running = False
@@ -186,10 +200,11 @@ class Clients:
         op = self.op = next(self.ops)
         window = min(op // WRITES_A_WINDOW, self.keys // KEYS - 1)
         keys = random.sample(range(window * KEYS, (window + 1) * KEYS), 2)
-        statements = workload.transaction(shape, op, keys, self.mariadb)
+        statements = workload.transaction(shape, op, keys, self.mariadb, self.gatekeeper)
+        commits = statements[-1] != "ROLLBACK"
         apart = (
-            shape in ("one by one", "read first", "rolled back", "ignores errors", "largest", "sequence")
-            or shape in ("savepoints", "call inside", "release")
+            shape in ("one by one", "read first", "rolled back", "ignores errors", "largest", "sequence", "kill inside")
+            or shape in ("savepoints", "call inside", "release", "retry")
             and op % 2
         )
         answers = []
@@ -206,13 +221,13 @@ class Clients:
                         raise
                     w["ignored"] = code(error)
             before_commit()
-            w.update(result="not sent" if shape == "rolled back" else "no answer", sent=now())
+            w.update(result="no answer" if commits else "not sent", sent=now())
             request = statements[-1:] if apart else statements
             for n, answer in enumerate(
                 session.answers("; ".join(request + ["SELECT synod_last_commit()"] * (shape == "then a read"))), 1
             ):
                 answers.append(answer)
-                if n == len(request) and shape != "rolled back":
+                if n == len(request) and commits:
                     w.update(result="ok", t1=now())
                     self.acknowledged = max(self.acknowledged, w["t0"])
             if w["result"] == "ok" and shape != "release":
@@ -227,13 +242,32 @@ class Clients:
                 w["result"] = "error"
             if code(error) >= 2000:
                 raise
+            if shape == "retry" and code(error) in (1205, 1969):
+                w["then"] = random.choice(workload.SEQUELS)
+                with contextlib.suppress(*FAILURES):
+                    session.query(w["then"])
+                session.query("ROLLBACK"), session.query("SET autocommit = 1")
             session.query("ROLLBACK")
         finally:
             self.emit(e="write", at=session.at, sql=statements if txn else [], answers=answers, **w)
-            if txn and (w["result"] != "ok" or op % 50 == 0):
+            if txn and (w["result"] != "ok" or op % 50 == 0 or shape == "call retries"):
                 self.doubts.append(txn)
                 for queue in random.choices(list(self.questions.values()), k=2):
                     queue.append(txn)
+
+    def hold_the_gate(self, session):
+        self.gatekeeper = session.link.thread_id()
+        session.query("BEGIN"), session.query(workload.GATE), time.sleep(0.5), session.query("ROLLBACK")
+
+    def retry(self, session):
+        """Runs into the locked gate, and then starts again on the same session, with no ROLLBACK between."""
+        if not self.mariadb:
+            session.query("SET innodb_lock_wait_timeout = 0")
+        try:
+            self.write(session, "retry")
+        except FAILURES:
+            session.link._force_close()  # It may have been left without autocommit.
+            raise
 
     def write_once(self, at, shape, before_commit=lambda: None):
         with contextlib.suppress(*FAILURES):
@@ -330,6 +364,7 @@ class Clients:
                 )
                 try:
                     session = self.connect(timeout=60)
+                    change.update(at=self.member_of(session))
                     change.update(txn=session.value("SELECT synod_txn_id()"), t0=now())
                     session.query(sql)
                     change.update(result="ok", took=True, t1=now())
@@ -364,7 +399,8 @@ class Clients:
             try:
                 session.query(sql if self.mariadb else "SET synod_read = 'latest'; " + sql)
             except pymysql.Error as failure:
-                if code(failure) not in (1054, 1146, 1305) or self.cluster.members[session.at].harmed:
+                member = self.cluster.members.get(session.at)
+                if code(failure) not in (1054, 1146, 1305) or not member or member.harmed:
                     raise
                 error = str(failure)
             self.emit(e="witness", at=session.at, sql=sql, error=error)

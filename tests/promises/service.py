@@ -3,10 +3,14 @@
 import bisect
 import collections
 import itertools
+import re
 
 DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
 DOCUMENTED = DENIALS | {1180, 1412}
 OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
+REFUSALS = {1179, 1192, 1235, 1568}
+# What else may say "no" to a kind of transaction.
+OTHER_DENIALS = dict.fromkeys(["kill inside", "release", "call notes", "call retries"], REFUSALS) | dict(retry={1969})
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion"]
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
@@ -14,6 +18,10 @@ ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not f
 
 def epoch(txn):
     return int(txn.split("-")[0])
+
+
+def denials(event):
+    return DENIALS | OTHER_DENIALS.get(event.get("shape"), set())
 
 
 class ServiceCheck:
@@ -25,7 +33,8 @@ class ServiceCheck:
         self.mariadb, self.writes = self.meta["engine"] == "mariadb", {w["op"]: w for w in history["write"]}
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
-        self.availability(), self.answers(), self.log()
+        self.excuses, self.void = collections.Counter(), self.void_changes()
+        self.availability(), self.answers(), self.log(), self.looks()
 
     def hold(self, promises, holds, otherwise, *evidence):
         for promise in promises.split():
@@ -36,6 +45,34 @@ class ServiceCheck:
     def after(self, *words):
         """Whether a fault of such a kind was played."""
         return any(word in name for name in self.faults for word in words)
+
+    def void_changes(self):
+        """Schema changes that may be void, since their primary was lost before their result."""
+        logged = {entry["txn"] for entry in self.h["log"]}
+        unanswered = [it for it in self.h["schema"] if it["result"] == "no answer" or it.get("code") == 1180]
+        deposed = [it for it in self.h["schema"] if it.get("code") == 1290 and it["txn"] in logged]
+        return [it for it in unanswered + deposed if self.mariadb and not it["took"]] + self.h["lost change"]
+
+    def is_beside(self, event, cause):
+        """Whether it came between the cause and the next time that the cluster was well."""
+        end = min((well["t1"] for well in self.h["well"] if well["t0"] > cause["t1"]), default=float("inf"))
+        return cause["t0"] <= event["t1"] and event.get("t0", event["t1"]) <= end
+
+    def is_for_a_plant(self, event, at=None):
+        return any(self.is_beside(event, it) and at in [None, *it["suspects"]] for it in self.h["planted"])
+
+    def is_for_a_void(self, event, what, *members):
+        """A former primary that holds a void change is rebuilt. The verdicts say how often that was excused."""
+        holds = any(self.is_beside(event, it) and (not members or it.get("at") in members) for it in self.void)
+        self.excuses[what] += holds
+        return holds
+
+    def looks(self):
+        """What the members showed after a hostile request."""
+        for look in self.h["look"]:
+            if seen := [it for it in look["seen"].values() if it is not None]:
+                holds = all(it == seen[0] for it in seen) and (look["allowed"] is None or seen[0] in look["allowed"])
+                self.hold(look["promises"], holds, look["name"], look["what"], look["seen"], "allowed", look["allowed"])
 
     def availability(self):
         h = self.h
@@ -67,7 +104,9 @@ class ServiceCheck:
                 )
             self.hold(
                 "B3 D37",
-                not status["differences"] and not status["disputes"],
+                not (status["differences"] or status["disputes"])
+                or self.is_for_a_plant(status)
+                or (not status["differences"] and self.is_for_a_void(status, "disputes in status")),
                 "status names a difference or a dispute",
                 status,
             )
@@ -75,6 +114,9 @@ class ServiceCheck:
             self.hold("D36", event["harmed"], "a process ended unasked", event)
         for said in h["said"]:
             self.alarm(said)
+        for kept in h["kept"]:
+            is_due = self.is_for_a_plant(kept, kept["at"]) or self.is_for_a_void(kept, "rebuilds", kept["at"])
+            self.hold("D37", is_due, "a member kept rows that differed", kept)
         self.hold("D36 D37", True, "")
         for order in h["order"]:
             promises = {
@@ -92,8 +134,11 @@ class ServiceCheck:
             return  # its disk had gone
         if any(word in said["text"] for word in CRASHES):
             self.hold("D36", False, "a process crashed", said)
-        elif "in the middle of a schema change" not in said["text"]:  # mariadb.md allows that
-            self.hold("D37", said["during"].startswith("lost disk"), "rows were set aside, or said to differ", said)
+        elif not said.get("split"):  # mariadb.md allows a rebuild after a crash in the middle of some schema changes
+            about = map(int, re.findall(r"(?:^log|^store|member )(\d)", f"{said.get('by')} {said['text']}") or [0])
+            is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said)
+            is_due = is_due or self.is_for_a_void(said, "alarms", *about)
+            self.hold("D37", is_due, "rows were set aside, or said to differ", said)
 
     def failover(self, hurt, before, after):
         """The gap ends with the first commit of a later epoch, and begins with the last before that."""
@@ -133,7 +178,7 @@ class ServiceCheck:
         h = self.h
         for event in h["error"] + h["write"] + h["schema"]:
             if event.get("code", 2000) < 2000 and not event.get("harmed"):
-                self.hold("D28", event["code"] in DOCUMENTED | OURS, f"error {event['code']}", event)
+                self.hold("D28", event["code"] in DOCUMENTED | OURS | denials(event), f"error {event['code']}", event)
         for event in h["binary"]:
             self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
         for session in h["session"]:

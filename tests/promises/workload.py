@@ -9,6 +9,8 @@ import random
 
 KEYS, WRITES_A_WINDOW, BIG_ROWS, BLOCK = 4, 60, 100_000, 5000
 GHOST = 10**9  # added to a number that is appended and then rolled back
+GATE = "SELECT * FROM gate WHERE id = 1 FOR UPDATE"  # a row that one client keeps locked
+SEQUELS = ["BEGIN", "BEGIN", "COMMIT", "SET autocommit = 0; SET autocommit = 1"]  # each commits what is open
 
 
 def tables(mariadb):
@@ -38,6 +40,9 @@ def others(mariadb, keys):
     for first in range(0, keys, BLOCK):
         yield "INSERT INTO lists VALUES " + ",".join(f"({k},'')" for k in range(first, first + BLOCK))
     yield "CREATE DATABASE ddl"
+    yield "CREATE DATABASE side"
+    yield "CREATE TABLE gate (id INT PRIMARY KEY)"
+    yield "INSERT INTO gate VALUES (1)"
     if mariadb:
         yield "CREATE SEQUENCE numbers NOCACHE"
         yield "CREATE TABLE failures (op INT PRIMARY KEY)"
@@ -124,7 +129,7 @@ def business(op, mariadb):
     )
 
 
-def transaction(shape, op, keys, mariadb):
+def transaction(shape, op, keys, mariadb, victim):
     """Its statements, of which the last commits."""
     first, second = (append(op, key) for key in keys)
     if shape == "one statement":
@@ -139,10 +144,17 @@ def transaction(shape, op, keys, mariadb):
         body[cut:cut] = undone
     if shape == "call inside":
         body[0] = f"CALL append({op}, {keys[0]})"
+    if shape == "kill inside":
+        body.insert(1, f"KILL QUERY {victim}")
+    if shape == "retry":
+        limits = ["SET STATEMENT max_statement_time = 0.02 FOR {}", "{} NOWAIT"] if mariadb else ["{}"]
+        body = [first, random.choice(limits).format(GATE), second]
     if shape == "sequence":
         body.insert(1, "SELECT NEXTVAL(numbers)")
     if shape in ("large", "largest"):
         body = [f"UPDATE big SET gen = {op} WHERE id < {BLOCK if shape == 'large' else BIG_ROWS - 2}", first, second]
+    if shape == "kill inside" and op % 2:
+        return ["BEGIN", *body, "ROLLBACK"]
     return ["BEGIN", *body, {"rolled back": "ROLLBACK", "release": "COMMIT RELEASE"}.get(shape, "COMMIT")]
 
 
