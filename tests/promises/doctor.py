@@ -114,8 +114,8 @@ def speak_twice(h):
 
 def spoil_a_look(promise):
     def spoil(h):
-        is_held = lambda it: all(seen == (it["allowed"] or [None])[0] for seen in it["seen"].values())
-        middle(h["look"], lambda it: promise in it["promises"] and is_held(it))["seen"]["9"] = "something else"
+        look = middle(h["look"], lambda it: promise in it["promises"])
+        h["look"].append({**look, "seen": {"1": look["allowed"][0], "2": "something else"}})
 
     return spoil
 
