@@ -1229,3 +1229,15 @@ Two tests of the archive asserted [the bug](bugs/restore-stops-a-segment-short.m
 refused if there are two. They now demand all of that log. The second still demands that `prune` refuses, and makes all of its old demands once one of the two segments is lost.
 
 *Check: pending.*
+### A schema change without a result is void
+
+Three tests asserted that all members run a change whose primary was lost before its result, which was [a bug](bugs/denied-role-granted-by-switchover.md). With the same faults they now
+assert that none does: `a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows`, `a_primary_that_fails_a_change_and_cannot_log_that_skips_it_like_the_others`
+and `the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_schema_change`. The SQL fuzzer accepts one more warning: that a store holds a change whose primary was lost
+before its result, and only from a store that has crashed or ended a term in that round. A change that took effect and has any other void result is still a finding.
+
+`a_session_and_an_applier_name_the_same_error` had the next primary log its applier's error for such a change. With the same fault, it now asserts that the change is void and that only the
+former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. Which of its errors an applier would log
+matters only below format level 3, and is no longer tested.
+
+*Check: pending*

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_client::{Client, Credentials, PeerStore};
-use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
+use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -102,6 +102,11 @@ impl<E: Engine> Runtime<E> {
         self.state.view.borrow().as_ref().map(|view| view.epoch)
     }
 
+    /// The cluster's format level, if the local log node has been heard. It never falls.
+    pub fn level(&self) -> Option<Level> {
+        self.state.view.borrow().as_ref().map(|view| view.membership.level())
+    }
+
     /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.
     pub async fn peer_stores(&self, wait: Duration) -> Vec<PeerStore> {
         match &self.log {
@@ -161,6 +166,26 @@ impl<E: Engine> Runtime<E> {
             }
         };
         timeout(wait.saturating_add(ANSWER_SLACK), settled).await.unwrap_or(Outcome::Pending)
+    }
+
+    /// Where `epoch` was closed, or else how far the local log node knows the log to be chosen.
+    pub async fn end_of(&self, epoch: Epoch) -> Option<Position> {
+        let client = self.client()?;
+        let status = client.status().await.ok()?;
+        if status.view.epoch > epoch { client.closed_at(epoch).await.ok() } else { Some(status.chosen) }
+    }
+
+    /// Chosen transactions, of which the first is the one at `position`.
+    pub async fn read_from(&self, position: Position) -> Option<Batch> {
+        self.client()?.subscribe(position.previous()).await.ok()?.next().await.ok()
+    }
+
+    fn client(&self) -> Option<&Client> {
+        match &self.log {
+            Log::Node(client) => Some(client),
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => None,
+        }
     }
 
     /// Waits for a failure that the store cannot repair. The process should then exit.

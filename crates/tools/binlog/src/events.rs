@@ -93,8 +93,8 @@ pub struct Encoder {
     offset: u64,
     /// The reader's own count, if holes are filled for it.
     counted: Option<u64>,
-    /// A schema change that waits for its result: its point, its commit time in seconds, and its events.
-    change: Option<(Point, u32, Vec<u8>)>,
+    /// A schema change that waits for its result: its point, its commit time in seconds, its events, and whether it is provisional.
+    change: Option<(Point, u32, Vec<u8>, bool)>,
 }
 
 impl Encoder {
@@ -132,14 +132,20 @@ impl Encoder {
         let Txn { id, position, time, payload } = txn;
         let (point, time) = (Point { epoch: id.epoch, position }, seconds(time));
         let record = Record::decode(payload).map_err(|_| Stranded::Unreadable(position))?;
-        if let Some((change, time, events)) = self.change.take() {
-            self.schema_change(change, time, &events, record, out)?;
+        if let Some((change, time, events, is_provisional)) = self.change.take() {
+            if is_provisional && !matches!(record, Record::SchemaResult { .. }) {
+                self.transaction(change, time, &[], out)?;
+            } else {
+                self.schema_change(change, time, &events, record, out)?;
+            }
         }
         match record {
             _ if position > last => {}
             Record::WriteSet { events, .. } => self.transaction(point, time, events, out)?,
             Record::SchemaResult { .. } => self.transaction(point, time, &[], out)?,
-            Record::SchemaChange { events, .. } => self.change = Some((point, time, events.to_vec())),
+            Record::SchemaChange { events, is_provisional, .. } => {
+                self.change = Some((point, time, events.to_vec(), is_provisional))
+            }
         }
         Ok(())
     }

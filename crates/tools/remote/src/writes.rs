@@ -37,7 +37,7 @@ fn on_holdup(member: &MemberReport) -> Option<String> {
     let remedy = match cause {
         HoldupCause::SchemaChange => {
             format!(
-                "They resume when it ends, and a failover would only repeat it. SHOW PROCESSLIST on member {id} names it."
+                "They resume when it ends, and a failover would lose it. SHOW PROCESSLIST on member {id} names it."
             )
         }
         HoldupCause::Replicas => "Check the replicas' CPU and disks.".into(),

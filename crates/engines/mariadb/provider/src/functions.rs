@@ -112,7 +112,9 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
         };
         let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
         let runtime = member.runtime().ok_or_else(Failure::recovering)?;
-        let lookup = member.tasks.spawn(async move { runtime.outcome(id, user.as_deref(), WAIT).await });
+        let lookup = member
+            .tasks
+            .spawn(async move { crate::lookup::outcome(member, runtime, id, user.as_deref()).await });
         let outcome = block_on_unless(lookup, || thread.is_interrupted().then(Failure::interrupted))?;
         Ok(outcome.expect("a lookup does not panic").to_string())
     })

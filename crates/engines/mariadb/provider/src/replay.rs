@@ -131,7 +131,7 @@ impl Replay {
             let mut draft = Draft::default();
             group.iter().for_each(|share| draft.append(share));
             let payload = draft.write_set(Position(0), Flags::PLAIN.0).to_vec().into();
-            Entry { after: run[index].after, tip: if index == last { end } else { run[index].tip }, payload }
+            Entry { tip: if index == last { end } else { run[index].tip }, payload, ..run[index] }
         }));
         block_on(self.member.order.reached(run[0].after));
         self.queue(entries);

@@ -34,6 +34,7 @@ pub mod settings;
 mod stamp;
 mod tokens;
 mod users;
+mod void_changes;
 
 pub use adopt::Adopted;
 pub use backup::checkpoint;
@@ -52,3 +53,4 @@ pub use replay::Feed;
 pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
 pub use tokens::{are_comments_run_everywhere, tokens};
+pub use void_changes::VoidChanges;

@@ -171,6 +171,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// connection is closed.
     fn may_answer(&self, thread: &Thread) -> bool;
 
+    /// The same for any part of an answer, of which this `is_last` or not. It may wait.
+    fn may_send(&self, thread: &Thread, is_last: bool) -> bool;
+
     /// The thread has got a fatal signal, and is in its handler. The process ends when this returns, or after a few seconds.
     fn before_crash(&self, thread: &Thread);
 

@@ -178,7 +178,9 @@ fn fault(error: impl Into<store::Error>) -> Fault {
     match error.into() {
         store::Error::Fault(store::Fault::Corrupt(why)) => Fault::Corrupt(why),
         store::Error::Fault(store::Fault::Diverged(why)) => Fault::Diverged(why),
-        store::Error::Fault(store::Fault::Mismatch(position, why)) => Fault::Mismatch { position, why },
+        store::Error::Fault(store::Fault::Mismatch(position, why)) => {
+            Fault::Mismatch { position, why, is_of_void_change: false }
+        }
         store::Error::Fault(store::Fault::Full(why)) => Fault::Full(why),
         store::Error::Fault(store::Fault::Disk(why)) => Fault::Disk(why),
         store::Error::Fault(store::Fault::Incompatible(why)) => Fault::Incompatible(why),

@@ -152,8 +152,8 @@ impl<E: Engine> Supervisor<E> {
                         () = self.state.stop_requested() => return Ok(()),
                     }
                 }
-                Err(Interruption::Fault(Fault::Mismatch { position, why })) => {
-                    self.object(&mut carryover, position, why).await?;
+                Err(Interruption::Fault(Fault::Mismatch { position, why, is_of_void_change })) => {
+                    self.object(&mut carryover, position, why, is_of_void_change).await?;
                 }
                 Err(Interruption::Overruled(why)) => self.overrule(&mut carryover, why)?,
                 Err(Interruption::Fault(fault)) => self.repair(&mut carryover, fault).await?,

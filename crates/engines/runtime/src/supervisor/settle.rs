@@ -28,13 +28,15 @@ impl<E: Engine> Supervisor<E> {
         carryover: &mut Carryover,
         position: Position,
         why: String,
+        is_of_void_change: bool,
     ) -> Result<(), Error> {
         let state = &self.state;
         state.withdraw();
         carryover.forget_engine();
         let was_alone = state.mismatch().is_some_and(|earlier| position <= earlier.through);
         let through = if was_alone { position } else { position.max(*state.given.lock()) };
-        state.provenance.update(|it| it.mismatch = Some(Mismatch { position, through, why: why.clone() }))?;
+        let mismatch = Mismatch { position, through, why: why.clone(), is_of_void_change };
+        state.provenance.update(|it| it.mismatch = Some(mismatch))?;
         state.objection.notify_one();
         if was_alone {
             tracing::error!(

@@ -157,6 +157,11 @@ async fn void(
     without_dispute: bool,
     yes: bool,
 ) -> Result<()> {
+    // Voiding it keeps the rows of a store that holds the change. Without such a store, no rows would be left to go on with.
+    ensure!(
+        !(stakes.is_void_result && without_dispute),
+        "the record only says that a schema change is void, so no store crashes on it; leave out --without-dispute"
+    );
     check_void(poll, stakes.position, without_dispute)?;
     explain_void(poll, stakes, with_dependents);
     let mut records = vec![(stakes.position, stakes.id)];

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
+use synod_mariadb_record::Record;
 use synod_types::{Position, Rulings, Timestamp, TxnId};
 use tokio::time::timeout;
 
@@ -19,6 +20,8 @@ const MAX_SHOWN: usize = 20;
 pub struct Stakes {
     pub position: Position,
     pub id: TxnId,
+    /// Whether it is the result of a schema change that is void.
+    pub is_void_result: bool,
     time: Timestamp,
     /// As `synod tail` prints it, if it can be read.
     record: Option<Json>,
@@ -45,7 +48,9 @@ impl Stakes {
                 let record = describer.describe(log, txn, head).await.ok().flatten();
                 let changed = record.as_ref().map(rows_of).unwrap_or_default();
                 if txn.position == position {
-                    first = Some((txn.id, txn.time, record));
+                    let is_void_result =
+                        matches!(Record::decode(txn.payload), Ok(Record::SchemaResult { is_void: true, .. }));
+                    first = Some((txn.id, is_void_result, txn.time, record));
                 } else if changed.iter().any(|row| rows.contains(row)) {
                     dependents.push((txn.position, txn.id));
                 } else {
@@ -54,8 +59,8 @@ impl Stakes {
                 rows.extend(changed);
             }
         }
-        let (id, time, record) = first.context("the record has been voided meanwhile")?;
-        Ok(Self { position, id, time, record, later: head.since(position), dependents })
+        let (id, is_void_result, time, record) = first.context("the record has been voided meanwhile")?;
+        Ok(Self { position, id, is_void_result, time, record, later: head.since(position), dependents })
     }
 
     pub fn explain_record(&self) {

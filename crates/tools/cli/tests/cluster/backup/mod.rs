@@ -36,7 +36,7 @@ pub struct Background {
 }
 
 impl Place {
-    fn folder() -> Self {
+    pub fn folder() -> Self {
         let dir = TempDir::with_prefix("synod-test-archive-").unwrap();
         Self { name: dir.path().join("archive").display().to_string(), environment: Vec::new(), dir }
     }
@@ -89,12 +89,12 @@ impl Place {
         self.environment.iter().cloned().chain([BINARY.into()]).chain(words).collect()
     }
 
-    async fn back_up(&self, cluster: &Cluster) -> String {
+    pub async fn back_up(&self, cluster: &Cluster) -> String {
         self.synod(&format!("backup create --dir {} --to PLACE", cluster.folder)).await.ok()
     }
 
     /// Starts an archiver, and returns once it has archived all that is committed by now.
-    async fn follow(&self, cluster: &Cluster) -> Background {
+    pub async fn follow(&self, cluster: &Cluster) -> Background {
         let archiver =
             self.spawn(&format!("backup follow --dir {} --to PLACE --interval 50ms", cluster.folder));
         self.catch_up(cluster).await;
@@ -102,7 +102,7 @@ impl Place {
     }
 
     /// Waits until the cluster knows that all that is committed by now is archived.
-    async fn catch_up(&self, cluster: &Cluster) {
+    pub async fn catch_up(&self, cluster: &Cluster) {
         let end = Some(end_of_log(cluster).await);
         let has_it = |report: &ClusterReport| {
             report.archives.iter().any(|it| it.place == self.name && it.archived >= end)
@@ -115,7 +115,7 @@ impl Place {
     }
 
     /// A cluster of that many members that is restored with `options`, and not started.
-    async fn try_restore(&self, members: u8, options: &str) -> (Cluster, Run) {
+    pub async fn try_restore(&self, members: u8, options: &str) -> (Cluster, Run) {
         let new = Cluster::laid_out_in(Home::new(1), "restored");
         let modest = "--set store.memory=64MiB --set store.threads=2 --set log.segment_size=4MiB";
         let layout =
@@ -124,7 +124,7 @@ impl Place {
         (new, run)
     }
 
-    async fn restore(&self, members: u8, options: &str) -> Cluster {
+    pub async fn restore(&self, members: u8, options: &str) -> Cluster {
         let (new, run) = self.try_restore(members, options).await;
         run.ok();
         new.synod("up").await.ok();

@@ -18,6 +18,7 @@ mod last_copy;
 mod outcomes;
 mod power_cuts;
 mod private_state;
+mod provisional;
 mod rights;
 mod schema;
 mod sequences;

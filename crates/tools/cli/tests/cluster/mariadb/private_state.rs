@@ -109,7 +109,8 @@ async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     assert_all_agree(&cluster).await;
 }
 
-/// The statement drops the old table, and then fails with 1005 and a warning of 1215. The next primary logs its result.
+/// The statement drops the old table, and then fails with 1005 and a warning of 1215. The first time its primary is cut off before
+/// it can log that, so nobody else drops the table.
 #[tokio::test]
 async fn a_session_and_an_applier_name_the_same_error() {
     let cluster = mariadb(3).proxied().start().await;
@@ -118,7 +119,14 @@ async fn a_session_and_an_applier_name_the_same_error() {
     let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
     hold_up(&cluster, change, async { cluster.isolate(primary) }).await;
     cluster.heal();
-    assert_all_agree(&cluster).await;
+    cluster.wait_for_output(store(primary), "rebuilding them").await;
+    cluster.write("REPLACE t VALUES (1)").await;
+    cluster.wait_until_settled().await;
+    assert_eq!(error_of(&mut cluster.connect_primary().await, change).await, Some(1005));
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
+    assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);
+    cluster.synod("verify").await.ok();
 }
 
 /// Replicas get the temporary table as the server prints it, and make their copy from that.

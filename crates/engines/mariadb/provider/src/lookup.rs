@@ -1,0 +1,63 @@
+//! What became of a transaction. The log says whether it was chosen, but a schema change that was chosen and then lost its
+//! primary may be void.
+
+use std::time::Duration;
+
+use synod_mariadb_record::Record;
+use synod_mariadb_server::VoidChanges;
+use synod_runtime::{Fault, Runtime};
+use synod_types::{Outcome, TxnId};
+use tokio::time::{sleep, timeout};
+
+use crate::engine::MariaDb;
+use crate::member::{Member, WAIT};
+
+/// A member that does not lag applies what is chosen sooner than this, which spares reading it from the log.
+const USUAL_LAG: Duration = Duration::from_millis(50);
+
+pub async fn outcome(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId, user: Option<&str>) -> Outcome {
+    let outcome = runtime.outcome(id, user, WAIT).await;
+    if outcome != Outcome::Committed {
+        return outcome;
+    }
+    let settled = async {
+        while may_lack_result(member, runtime, id).await.unwrap_or(true) {
+            sleep(USUAL_LAG).await;
+        }
+    };
+    match timeout(WAIT, settled).await.ok().and_then(|()| VoidChanges::read(".".as_ref()).ok()) {
+        Some(voids) if voids.0.contains(&id) => Outcome::Void,
+        Some(_) => Outcome::Committed,
+        None => Outcome::Pending,
+    }
+}
+
+/// Whether `id`, which is chosen, is a schema change that ends its epoch so far, and this member has yet to pass its result.
+async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId) -> Option<bool> {
+    if member.order.tip().id.epoch > id.epoch {
+        return Some(false);
+    }
+    let end = runtime.end_of(id.epoch).await?;
+    if timeout(USUAL_LAG, member.order.reached(end)).await.is_ok() {
+        let tip = member.order.tip();
+        return Some(tip.id == id && member.schema.outcome_at(tip.position).is_some());
+    }
+    let batch = runtime.read_from(end).await?;
+    let last = batch.txns().next().filter(|last| last.id.epoch == id.epoch)?;
+    Some(
+        last.id == id
+            && matches!(Record::decode(last.payload), Ok(Record::SchemaChange { is_provisional: true, .. })),
+    )
+}
+
+/// The member is about to pass over the change with this ID, whose epoch has ended without its result.
+pub fn note_void(member: &Member, id: TxnId) {
+    let noted = VoidChanges::read(".".as_ref()).and_then(|mut voids| {
+        voids.0.retain(|it| *it != id);
+        voids.0.push(id);
+        voids.write(".".as_ref())
+    });
+    if let Err(error) = noted {
+        member.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
+    }
+}

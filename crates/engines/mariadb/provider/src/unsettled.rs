@@ -1,0 +1,87 @@
+//! Keeps clients from learning of a schema change that may yet turn out to be void.
+//!
+//! The server releases a change's locks before its result is chosen, so another session can read what it has done. That
+//! session's answer waits until the result is chosen, and is never sent if this member loses its role first.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use synod_mariadb_server::tokens;
+use synod_types::Position;
+use wsrep::{Progress, Thread};
+
+use crate::member::{Member, WAIT, wait_up_to};
+
+/// A change shows in the lists of tables, databases and grants a moment before its statement ends, since those take none of
+/// its locks. So while a change runs, such a list waits this long for it to end.
+const LAST_MOMENT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Unsettled {
+    change: Mutex<Option<Change>>,
+    /// Whether there is one. Every answer looks at this.
+    is_set: AtomicBool,
+}
+
+/// A session's change, whose result is not known to be chosen.
+struct Change {
+    position: Position,
+    connection: u64,
+    /// Its statement, for as long as that runs.
+    statement: Option<Progress>,
+}
+
+impl Unsettled {
+    pub fn begin(&self, thread: &Thread, position: Position) {
+        let mut change = self.change.lock();
+        *change =
+            Some(Change { position, connection: thread.connection(), statement: Some(thread.progress()) });
+        self.is_set.store(true, SeqCst);
+    }
+
+    pub fn end_statement(&self) {
+        self.change.lock().iter_mut().for_each(|change| change.statement = None);
+    }
+
+    /// The change has left no trace, or its result is chosen and keeps it. No other can have begun, since the order is still before it.
+    pub fn forget(&self) {
+        *self.change.lock() = None;
+        self.is_set.store(false, SeqCst);
+    }
+
+    /// Waits until the thread may send what it has read, and says whether it may. With `is_last`, its request is over.
+    pub fn may_send(&self, member: &Member, thread: &Thread, is_last: bool) -> bool {
+        if !self.is_set.load(SeqCst) || !thread.is_remote() {
+            return true;
+        }
+        let has_ended = || self.has_ended(member, thread);
+        if is_last && has_ended() == Some(false) && thread.with_query(lists_objects) {
+            wait_up_to(LAST_MOMENT, || has_ended() != Some(false));
+        }
+        let Some(seen) = self.change.lock().as_ref().map(|it| it.position) else { return true };
+        // A later change begins only once this one is settled, and must not keep the answer waiting in its turn.
+        let is_clear = || has_ended() != Some(true) || member.order.position() > seen;
+        wait_up_to(WAIT, is_clear);
+        is_clear()
+    }
+
+    /// Whether another session's unsettled change has ended, if there is one.
+    fn has_ended(&self, member: &Member, thread: &Thread) -> Option<bool> {
+        let change = self.change.lock();
+        let change = change.as_ref().filter(|it| it.connection != thread.connection())?;
+        (member.order.position() <= change.position)
+            .then(|| change.statement.as_ref().is_none_or(Progress::has_ended))
+    }
+}
+
+fn lists_objects(query: &[u8]) -> bool {
+    let query = query.to_ascii_lowercase();
+    let has = |word: &str| query.windows(word.len()).any(|it| it == word.as_bytes());
+    let is_list = tokens(&query).next() == Some(b"show") || has("information_schema");
+    is_list
+        && !["processlist", "variables", "global status", "session status", "show status"]
+            .into_iter()
+            .any(has)
+}
