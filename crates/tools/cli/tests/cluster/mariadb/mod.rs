@@ -10,6 +10,7 @@ mod copies;
 mod crashes;
 mod database_names;
 mod definitions;
+mod depth;
 mod fulltext;
 mod generated;
 mod hostile;
