@@ -21,7 +21,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, operations_left;
+        clock_ahead_h, failure_in, operations_left;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -73,17 +73,22 @@ static int fails_with(int error) {
     return error;
 }
 
+static int fails_once(void) {
+    return knobs->failure_in > 0 && atomic_fetch_sub(&knobs->failure_in, 1) == 1 && fails_with(EIO);
+}
+
 static int sync_fails(void) {
     crash_point();
     if (knobs->sync_delay_ms) usleep(knobs->sync_delay_ms * 1000);
-    return fails_with(knobs->sync_error);
+    return fails_once() || fails_with(knobs->sync_error);
 }
 
 static int write_fails(int file) {
     struct stat status;
-    if (!(knobs->write_error | knobs->sync_delay_ms | knobs->sync_error | knobs->operations_left)) return 0;
+    if (!(knobs->write_error | knobs->sync_delay_ms | knobs->sync_error | knobs->failure_in | knobs->operations_left))
+        return 0;
     if (file <= STDERR_FILENO || fstat(file, &status) < 0 || !S_ISREG(status.st_mode)) return 0;
-    return ((fcntl(file, F_GETFL) & O_DSYNC) && sync_fails()) || fails_with(knobs->write_error);
+    return ((fcntl(file, F_GETFL) & O_DSYNC) && sync_fails()) || fails_once() || fails_with(knobs->write_error);
 }
 
 int fsync(int file) { return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fsync)(file); }

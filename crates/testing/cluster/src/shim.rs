@@ -33,6 +33,8 @@ pub enum Knob {
     ClockLagSeconds,
     /// How far the time of day is ahead.
     ClockAheadHours,
+    /// Counts fsyncs and writes to files down; the last fails with `EIO`.
+    FailureIn,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
 }
@@ -67,6 +69,13 @@ impl Shim {
         let file = File::options().write(true).create(true).truncate(false).open(self.path(process))?;
         file.set_len(((Knob::OperationsLeft as usize + 1) * KNOB_BYTES) as u64)?;
         Ok(file.write_all_at(&value.to_ne_bytes(), (knob as usize * KNOB_BYTES) as u64)?)
+    }
+
+    /// What is left of a knob that counts down.
+    pub fn get(&self, process: Process, knob: Knob) -> Result<i32> {
+        let mut value = [0; KNOB_BYTES];
+        File::open(self.path(process))?.read_exact_at(&mut value, (knob as usize * KNOB_BYTES) as u64)?;
+        Ok(i32::from_ne_bytes(value))
     }
 
     fn path(&self, process: Process) -> PathBuf {

@@ -22,7 +22,7 @@ use crate::symbols::symbols;
 use crate::tally::Tally;
 use crate::thread::{BEGUN, Isolation};
 use crate::{
-    Event, Refusal, Thread, audit, cascades, fulltext, generated, guarded, interruptions, skip_locked,
+    Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded, interruptions, skip_locked,
 };
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
@@ -471,6 +471,7 @@ impl Row<'_> {
 pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
     innodb.prepare = Some(prepare);
     innodb.commit = Some(commit);
+    innodb.commit_in_order = Some(chosen::commit_in_order);
     innodb.roll_back = Some(roll_back);
     innodb.set_savepoint = Some(set_savepoint);
     innodb.return_to_savepoint = Some(return_to_savepoint);
@@ -486,7 +487,10 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
     // SAFETY: see above.
     guarded(|| unsafe {
         let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
-        let Some(session) = Session::of(Thread::new(thread)) else { return own(is_whole) };
+        let finish = |is_whole| chosen::commit(&Thread::new(thread), || own(is_whole));
+        let Some(session) = Session::of(Thread::new(thread)) else {
+            return if is_whole { finish(is_whole) } else { own(is_whole) };
+        };
         skip_locked::end_statement(&session.thread);
         interruptions::end_statement(&session.thread);
         session.observe();
@@ -502,7 +506,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
             roll_back(engine, thread, true);
             return FAILED;
         }
-        own(is_whole)
+        finish(is_whole)
     })
 }
 
@@ -523,6 +527,7 @@ unsafe extern "C" fn prepare(engine: *mut StorageEngine, thread: Opaque, is_whol
 unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
+        chosen::before_rollback(&Thread::new(thread));
         let own = || innodb().roll_back.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
         skip_locked::end_statement(&session.thread);

@@ -82,6 +82,8 @@ pub enum Event<'a> {
     /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
     /// about to fail.
     StoppedCommit,
+    /// The server is about to go on without committing a transaction that is chosen. The provider must end the process.
+    FailedChosen,
     /// The client has asked for a fresh session on the same connection.
     Reset,
     /// It is gone. This may be reported on another thread.

@@ -11,6 +11,7 @@ mod crashes;
 mod database_names;
 mod definitions;
 mod depth;
+mod failing_disks;
 mod fulltext;
 mod generated;
 mod hostile;

@@ -1,0 +1,122 @@
+//! A chosen transaction commits in InnoDB, or the process ends, whichever of its writes and syncs fails.
+
+use synod_cluster::{Knob, Process, Shim};
+
+use super::{ask, mariadb};
+use crate::support::{Cluster, eventually, store};
+
+const VICTIM: u8 = 2;
+const STATE: &str = "SELECT CONCAT(balance, ' ', (SELECT COUNT(*) FROM payment)) FROM account";
+
+struct Scene {
+    cluster: Cluster,
+    shim: Shim,
+    /// How many payments the log has.
+    paid: u32,
+}
+
+impl Scene {
+    async fn start() -> Self {
+        let cluster = mariadb(2).create();
+        let options = cluster.folder.path().join("own.cnf");
+        // With this, InnoDB too writes and syncs within the commit, and not a second later.
+        std::fs::write(&options, "[mariadbd]\ninnodb_flush_log_at_trx_commit = 1\n").unwrap();
+        cluster.edit(VICTIM, |config| config.mariadb.options_file = Some(options));
+        let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+        let others = cluster.folder.processes().into_iter().filter(|process| *process != store(VICTIM));
+        others.for_each(|process| cluster.spawn(process));
+        let scene = Self { cluster, shim, paid: 0 };
+        scene.revive();
+        scene.cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+        let schema = "CREATE TABLE IF NOT EXISTS account (id INT PRIMARY KEY, balance INT);
+            CREATE TABLE IF NOT EXISTS payment (id INT PRIMARY KEY, memo LONGTEXT); REPLACE account VALUES (1, 0)";
+        scene.cluster.write(schema).await;
+        scene
+    }
+
+    fn revive(&self) {
+        if self.cluster.pid(store(VICTIM)).is_none() {
+            let preload = |command: &mut _| self.shim.preload(Process::Store(VICTIM), command).unwrap();
+            self.cluster.spawn_with(store(VICTIM), preload);
+        }
+    }
+
+    /// What a strong read on the member gives, once it serves.
+    async fn read(&self, member: u8, sql: &str) -> String {
+        eventually(sql, async || {
+            self.revive();
+            let options = self.cluster.options(member);
+            let mut session = synod_mysql_protocol::client::Connection::open(&options).await.ok()?;
+            Some(session.scalar(sql).await.ok()?.to_string()).filter(|answer| answer != "pending")
+        })
+        .await
+    }
+
+    /// Pays on `primary`, and fails the victim's write or sync of this number. Says whether there were that many.
+    async fn pay(&mut self, primary: u8, savepoint: &str, operation: i32) -> bool {
+        let cluster = &self.cluster;
+        let (mut session, id) = eventually("the primary to take a transaction", async || {
+            self.revive();
+            if cluster.status().await.primary?.get() != primary {
+                cluster.synod(&format!("switchover --to {primary}")).await;
+            }
+            let options = cluster.options(primary);
+            let mut session = synod_mysql_protocol::client::Connection::open(&options).await.ok()?;
+            let id = session.scalar("BEGIN; SELECT synod_txn_id()").await.ok()?.to_string();
+            Some((session, id))
+        })
+        .await;
+        let mut reader = cluster.connect(VICTIM).await;
+        // The memo is too long for the server's cache of row changes, which then goes to a file.
+        let payment = format!(
+            "UPDATE account SET balance = balance + 1; {savepoint}
+             INSERT payment SELECT balance, REPEAT('x', 40000) FROM account; COMMIT"
+        );
+        self.shim.set(Process::Store(VICTIM), Knob::FailureIn, operation).unwrap();
+        let answer = session.query(payment).await;
+        let seen = reader.scalar(STATE).await;
+        let has_failed = self.shim.get(Process::Store(VICTIM), Knob::FailureIn).unwrap() <= 0;
+        self.shim.set(Process::Store(VICTIM), Knob::FailureIn, 0).unwrap();
+        drop(session);
+
+        let status = self.read(1, &format!("SELECT synod_txn_status('{id}')")).await;
+        let story = format!("operation {operation}, `{savepoint}`: {answer:?}, and {status}");
+        eprintln!("{story}");
+        let is_paid = status == "committed";
+        let is_in_doubt = answer.as_ref().is_err_and(|error| matches!(error.code(), None | Some(1180)));
+        assert!(is_in_doubt || answer.is_ok() == is_paid, "{story}");
+        self.paid += u32::from(is_paid);
+        let due = format!("{0} {0}", self.paid);
+        assert!(
+            answer.is_err() || seen.as_ref().map_or(true, |it| it.to_string() == due),
+            "{story}: {seen:?}"
+        );
+        for member in cluster.members() {
+            assert_eq!(self.read(member, STATE).await, due, "member {member}, {story}");
+        }
+        has_failed
+    }
+
+    async fn sweep(mut self, primary: u8) {
+        for savepoint in ["SAVEPOINT s;", ""] {
+            let mut operation = 1;
+            while self.pay(primary, savepoint, operation).await {
+                operation += 1;
+            }
+            assert!(operation > 1, "nothing has failed");
+        }
+        // The last payment was built on all of the others.
+        let mut session = self.cluster.connect(1).await;
+        assert_eq!(ask(&mut session, "SELECT MAX(id) FROM payment").await, self.paid.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_primary_loses_no_commit_whichever_write_or_sync_fails() {
+    Scene::start().await.sweep(VICTIM).await;
+}
+
+#[tokio::test]
+async fn a_replica_loses_no_commit_whichever_write_or_sync_fails() {
+    Scene::start().await.sweep(1).await;
+}
