@@ -178,7 +178,7 @@ impl Connection {
     }
 
     /// The next packet, unless it is an error.
-    async fn read_packet(&mut self) -> Result<Bytes, Error> {
+    pub async fn read_packet(&mut self) -> Result<Bytes, Error> {
         self.flush().await?;
         read_packet(&mut self.stream, &mut self.inbox, &mut self.outbox).await
     }

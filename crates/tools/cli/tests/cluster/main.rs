@@ -14,6 +14,7 @@ mod backup;
 mod catch_up;
 mod clients;
 mod clocks;
+mod command_bytes;
 mod commands;
 mod compare;
 mod copies;
