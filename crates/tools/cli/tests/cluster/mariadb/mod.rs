@@ -8,6 +8,7 @@ mod commands;
 mod commits;
 mod copies;
 mod crashes;
+mod cursor_loops;
 mod database_names;
 mod definitions;
 mod depth;
