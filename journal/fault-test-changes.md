@@ -1239,5 +1239,9 @@ before its result, and only from a store that has crashed or ended a term in tha
 `a_session_and_an_applier_name_the_same_error` had the next primary log its applier's error for such a change. With the same fault, it now asserts that the change is void and that only the
 former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. Which of its errors an applier would log
 matters only below format level 3, and is no longer tested.
+### `mariadb::answers::a_deletion_that_is_killed_does_not_say_ok`
+
+Each round left its transaction to the next round's `BEGIN`, which now gets 1213 if the deletion was killed. So each round ends with a `COMMIT`, which must succeed after
+an OK and get 1213 after an error. The kills, their timing and the check of the rows are unchanged.
 
 *Check: pending*

@@ -61,6 +61,22 @@ impl Failure {
         )
     }
 
+    pub fn denied_before() -> Self {
+        let why =
+            "the transaction was rolled back, since one of its statements ran out of time or was interrupted";
+        Self::new(
+            ABORTED,
+            format!("{why}; after such an error send ROLLBACK, or ROLLBACK TO an earlier savepoint"),
+        )
+    }
+
+    pub fn ended_by_kill() -> Self {
+        Self::new(
+            ABORTED,
+            "the transaction was rolled back, since KILL would commit it; send KILL outside a transaction",
+        )
+    }
+
     pub fn fenced() -> Self {
         Self::new(
             ABORTED,

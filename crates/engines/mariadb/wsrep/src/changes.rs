@@ -16,6 +16,7 @@ use synod_mariadb_record::{Digest, Version};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::cache::Cache;
+use crate::denial::Denial;
 use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
@@ -86,6 +87,7 @@ struct Transaction {
     /// Whether one of its statements has succeeded, so that the client counts on its locks.
     has_run_statement: bool,
     is_certified: bool,
+    denial: Denial,
 }
 
 struct Insert {
@@ -250,6 +252,33 @@ impl Thread {
     pub fn changed_rows(&self) -> Option<Digest> {
         Session::of(Thread(self.0))?.observe();
         TRANSACTION.with_borrow(|it| it.tally.digest())
+    }
+
+    /// Whether the open transaction has changed a row, and not undone that.
+    pub fn has_written(&self) -> bool {
+        Fields::get().is_some_and(|fields| fields.undo(self) > 0)
+    }
+
+    /// The client has been told that its open transaction did not commit.
+    pub fn deny_transaction(&self) {
+        let Some(session) = Session::of(Thread(self.0)) else { return };
+        session.observe();
+        TRANSACTION.with_borrow_mut(|it| {
+            it.number = self.transaction();
+            it.denial.note();
+        });
+    }
+
+    /// Whether it was told so, and has not returned to a savepoint from before that.
+    pub fn is_denied(&self) -> bool {
+        TRANSACTION.with_borrow(|it| it.denial.stands())
+    }
+}
+
+/// The thread's statement has succeeded. InnoDB need not hear of a savepoint from before the transaction's first table.
+pub(crate) fn note_success(thread: &Thread) {
+    if thread.is_returning_to_savepoint() && !thread.has_written() {
+        TRANSACTION.with_borrow_mut(|it| it.denial = Denial::default());
     }
 }
 
@@ -555,6 +584,7 @@ unsafe extern "C" fn set_savepoint(engine: *mut StorageEngine, thread: Opaque, p
         let own = || innodb().set_savepoint.expect("it was checked")(engine, thread, part);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
         session.mark(Tally::set_savepoint);
+        TRANSACTION.with_borrow_mut(|it| it.denial.set_savepoint(part));
         session.use_savepoint(own)
     })
 }
@@ -564,6 +594,7 @@ unsafe extern "C" fn return_to_savepoint(engine: *mut StorageEngine, thread: Opa
     guarded(|| unsafe {
         let own = || innodb().return_to_savepoint.expect("it was checked")(engine, thread, part);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        TRANSACTION.with_borrow_mut(|it| it.denial.return_to(part));
         session.roll_back(|| session.use_savepoint(own))
     })
 }

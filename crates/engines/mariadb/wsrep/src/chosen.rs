@@ -8,7 +8,6 @@ use std::cell::Cell;
 use std::ffi::c_int;
 
 use crate::abi::{Opaque, StorageEngine};
-use crate::fields::Fields;
 use crate::snapshot::innodb;
 use crate::{Event, Thread, audit, guarded};
 
@@ -25,7 +24,7 @@ thread_local! {
 
 /// The log has the thread's transaction.
 pub(crate) fn expect_commit(thread: &Thread) {
-    if Fields::get().is_some_and(|fields| fields.undo(thread) > 0) {
+    if thread.has_written() {
         COMMIT.set(Commit::Due);
     }
 }

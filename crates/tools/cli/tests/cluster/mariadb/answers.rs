@@ -117,6 +117,7 @@ async fn a_deletion_that_is_killed_does_not_say_ok() {
         killed.unwrap();
         let left = if deleted.is_ok() { "0" } else { "1" };
         assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, left, "{microseconds}");
+        play(&mut session, if deleted.is_ok() { "COMMIT" } else { "1213 COMMIT" }).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use synod_cluster::{Knob, Process, Shim};
 
-use super::{ask, mariadb};
+use super::{as_owner, ask, mariadb};
 use crate::support::{Cluster, eventually, store};
 
 const VICTIM: u8 = 2;
@@ -75,6 +75,8 @@ impl Scene {
         self.shim.set(Process::Store(VICTIM), Knob::FailureIn, operation).unwrap();
         let answer = session.query(payment).await;
         let seen = reader.scalar(STATE).await;
+        // Readers see a commit before InnoDB has written it. This waits for that, unless the server has ended.
+        as_owner(cluster, VICTIM, "SET wsrep_on = OFF; FLUSH LOCAL ENGINE LOGS").await;
         let has_failed = self.shim.get(Process::Store(VICTIM), Knob::FailureIn).unwrap() <= 0;
         self.shim.set(Process::Store(VICTIM), Knob::FailureIn, 0).unwrap();
         drop(session);

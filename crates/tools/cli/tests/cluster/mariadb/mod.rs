@@ -11,6 +11,7 @@ mod crashes;
 mod cursor_loops;
 mod database_names;
 mod definitions;
+mod denials;
 mod depth;
 mod failing_disks;
 mod fulltext;
