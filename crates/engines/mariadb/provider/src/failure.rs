@@ -25,6 +25,12 @@ pub fn means_not_committed(code: u32) -> bool {
         .contains(&code)
 }
 
+/// Whether it is the error of a file, such as the one that holds a large transaction's row changes until its commit is over.
+pub fn is_about_file(code: u32) -> bool {
+    const WRITE_FAILED: u32 = 1026;
+    (1..1000).contains(&code) || code == WRITE_FAILED
+}
+
 /// Whether the error tells a client that its open transaction is gone.
 pub fn tells_of_abort(code: u32) -> bool {
     [ABORTED, WRITE_CONFLICT, UNKNOWN_OUTCOME, NOT_PRIMARY].contains(&code)

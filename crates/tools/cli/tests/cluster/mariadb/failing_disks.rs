@@ -1,6 +1,7 @@
 //! A chosen transaction commits in InnoDB, or the process ends, whichever of its writes and syncs fails.
 
 use synod_cluster::{Knob, Process, Shim};
+use synod_mysql_protocol::client::Connection;
 
 use super::{as_owner, ask, mariadb};
 use crate::support::{Cluster, eventually, store};
@@ -46,7 +47,7 @@ impl Scene {
         eventually(sql, async || {
             self.revive();
             let options = self.cluster.options(member);
-            let mut session = synod_mysql_protocol::client::Connection::open(&options).await.ok()?;
+            let mut session = Connection::open(&options).await.ok()?;
             Some(session.scalar(sql).await.ok()?.to_string()).filter(|answer| answer != "pending")
         })
         .await
@@ -61,7 +62,7 @@ impl Scene {
                 cluster.synod(&format!("switchover --to {primary}")).await;
             }
             let options = cluster.options(primary);
-            let mut session = synod_mysql_protocol::client::Connection::open(&options).await.ok()?;
+            let mut session = Connection::open(&options).await.ok()?;
             let id = session.scalar("BEGIN; SELECT synod_txn_id()").await.ok()?.to_string();
             Some((session, id))
         })
