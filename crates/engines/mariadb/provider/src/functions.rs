@@ -92,8 +92,12 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     answer(thread, |member| {
         let sequencer = member.sequencer_for(thread)?;
         session::with(thread, |local| {
-            let session = local.session.clone();
-            Ok(local.id.get_or_reserve(thread.has_begun(), || sequencer.reserve(session)).id.to_string())
+            let (session, owner) = (local.session.clone(), local.user.clone());
+            Ok(local
+                .id
+                .get_or_reserve(thread.has_begun(), || sequencer.reserve(session, owner))
+                .id
+                .to_string())
         })
     })
 }

@@ -13,7 +13,8 @@ const MAX_BARRED: usize = 1 << 16;
 #[derive(Default)]
 pub struct Ids {
     last: u64,
-    reserved: HashMap<u64, Arc<Session>>,
+    /// Each with the user who asked for it, since a session can change its user.
+    reserved: HashMap<u64, (Arc<Session>, Arc<str>)>,
     barred: BTreeSet<u64>,
 }
 
@@ -26,9 +27,9 @@ impl Ids {
         self.last
     }
 
-    pub fn reserve(&mut self, session: Arc<Session>) -> u64 {
+    pub fn reserve(&mut self, session: Arc<Session>, owner: Arc<str>) -> u64 {
         let number = self.fresh();
-        self.reserved.insert(number, session);
+        self.reserved.insert(number, (session, owner));
         number
     }
 
@@ -41,8 +42,8 @@ impl Ids {
     /// Returns whether `number` is now sure not to be sequenced in future. A session whose number is fenced commits
     /// nothing more: its delayed statements could otherwise get in under another ID.
     pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
-        if let Some(session) = self.reserved.get(&number) {
-            if user.is_some_and(|user| user != session.user) {
+        if let Some((session, owner)) = self.reserved.get(&number) {
+            if user.is_some_and(|user| user != &**owner) {
                 return false;
             }
             session.fence();
