@@ -93,11 +93,7 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
         let sequencer = member.sequencer_for(thread)?;
         session::with(thread, |local| {
             let (session, owner) = (local.session.clone(), local.user.clone());
-            Ok(local
-                .id
-                .get_or_reserve(thread.has_begun(), || sequencer.reserve(session, owner))
-                .id
-                .to_string())
+            Ok(local.id.get_or_reserve(thread, || sequencer.reserve(session, owner)).id.to_string())
         })
     })
 }

@@ -40,14 +40,14 @@ async fn code_of(session: &mut Connection, command: u8, body: &[u8]) -> u16 {
 }
 
 /// A client that sends whatever packets it is told to.
-struct Raw {
+pub struct Raw {
     stream: Stream,
     inbox: Inbox,
     outbox: Outbox,
 }
 
 impl Raw {
-    async fn connect(options: &Options) -> (Self, Greeting) {
+    pub async fn connect(options: &Options) -> (Self, Greeting) {
         let stream = Stream::Plain(TcpStream::connect(&options.address).await.unwrap());
         let mut raw = Self { stream, inbox: Inbox::new(1 << 20), outbox: Outbox::default() };
         let greeting = Greeting::decode(&raw.receive().await.unwrap()).unwrap();
@@ -65,7 +65,7 @@ impl Raw {
     }
 
     /// The next packet, or the number of the error that it is; 0 if the connection was closed.
-    async fn receive(&mut self) -> Result<Vec<u8>, u16> {
+    pub async fn receive(&mut self) -> Result<Vec<u8>, u16> {
         loop {
             let Some(packet) = self.inbox.next_packet().unwrap() else {
                 self.stream.receive(&mut self.inbox).await.map_err(|_| 0u16)?;
@@ -79,13 +79,13 @@ impl Raw {
         }
     }
 
-    async fn reply(&mut self, payload: &[u8]) -> Result<Vec<u8>, u16> {
+    pub async fn reply(&mut self, payload: &[u8]) -> Result<Vec<u8>, u16> {
         self.outbox.packet(|out| out.extend(payload));
         self.stream.send(&mut self.outbox).await.unwrap();
         self.receive().await
     }
 
-    async fn request(&mut self, payload: &[u8]) -> Result<Vec<u8>, u16> {
+    pub async fn request(&mut self, payload: &[u8]) -> Result<Vec<u8>, u16> {
         self.outbox.set_sequence(0);
         self.reply(payload).await
     }

@@ -17,6 +17,7 @@ mod failing_disks;
 mod fulltext;
 mod generated;
 mod hostile;
+mod id_owners;
 mod ids;
 mod last_copy;
 mod outcomes;

@@ -1,0 +1,150 @@
+//! An ID speaks for one transaction of one user, or the answer says that it cannot.
+
+use synod_config::User;
+use synod_mysql_protocol::client::{Connection, Options};
+use synod_mysql_protocol::{AuthSwitch, Done, Login, NATIVE_PASSWORD, capability, command};
+
+use super::write_sets::play;
+use super::{ask, mariadb};
+use crate::protocol::Raw;
+use crate::support::{Cluster, DATABASE, PASSWORD, USER, store};
+
+#[tokio::test]
+async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_failure() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0);
+        CREATE PROCEDURE decline() IF (SELECT n FROM t) > 999 THEN UPDATE t SET n = 0; END IF;
+        CREATE FUNCTION decline() RETURNS INT BEGIN DELETE FROM t WHERE n > 999; RETURN 0; END;
+        CREATE PROCEDURE next_id() SET @id = synod_txn_id();
+        CREATE PROCEDURE second_try() BEGIN DELETE FROM t WHERE n > 999; UPDATE t SET n = n + 1; END";
+    cluster.write(schema).await;
+    for (script, status) in [
+        ("ID | DECLINE | PAY", "aborted"),
+        ("ID | DECLINE; PAY", "aborted"),
+        ("ID | INSERT IGNORE t VALUES (1, 0) | PAY", "aborted"),
+        ("ID | INSERT t SELECT * FROM t WHERE n > 999 | PAY", "aborted"),
+        ("ID | REPLACE t SELECT * FROM t WHERE n > 999 | PAY", "aborted"),
+        ("ID | DELETE FROM t WHERE FALSE | PAY", "aborted"),
+        ("ID | DELETE a FROM t a JOIN t b USING (id) WHERE b.n > 999 | PAY", "aborted"),
+        ("ID | UPDATE t a JOIN t b USING (id) SET a.n = 0 WHERE b.n > 999 | PAY", "aborted"),
+        ("ID | EXECUTE IMMEDIATE 'DECLINE' | PAY", "aborted"),
+        ("ID | CALL decline() | PAY", "aborted"),
+        ("ID | SELECT decline() | PAY", "aborted"),
+        ("LOCK TABLES t WRITE | ID | DECLINE | PAY", "aborted"),
+        ("BEGIN | ID | DECLINE | BEGIN | PAY | COMMIT", "aborted"),
+        ("BEGIN | ID | DECLINE | LOCK TABLES t WRITE | PAY", "aborted"),
+        ("MANUAL | ID | ROLLBACK | PAY | COMMIT", "aborted"),
+        ("MANUAL | ID | COMMIT | PAY | COMMIT", "aborted"),
+        ("MANUAL | ID | DECLINE | SET autocommit = 1 | PAY", "aborted"),
+        ("MANUAL | ID | DECLINE | BEGIN | PAY | COMMIT", "aborted"),
+        ("MANUAL | ID | DECLINE | CHECK TABLE t | PAY | COMMIT", "aborted"),
+        ("MANUAL | ID | DECLINE | LOCK TABLES t WRITE | PAY | COMMIT", "aborted"),
+        ("MANUAL | LOCK TABLES t WRITE | ID | DECLINE | UNLOCK TABLES | PAY | COMMIT", "aborted"),
+        ("ID | 1146 INSERT nowhere VALUES (1) | PAY", "aborted"),
+        ("ID | 1305 CALL nothing() | PAY", "aborted"),
+        ("ID | 1193 SET nothing = 1 | PAY", "committed"),
+        ("ID | 1146 SHOW CREATE TABLE nowhere | BEGIN | PAY | COMMIT", "committed"),
+        ("ID | 1049 USE nowhere | PAY", "committed"),
+        ("MANUAL | ID | 1193 SET nothing = 1 | BEGIN | PAY | COMMIT", "committed"),
+        ("ID | SELECT * FROM t | PREPARE p FROM 'PAY' | EXECUTE p", "committed"),
+        ("ID | MANUAL | BEGIN | DECLINE | PAY | COMMIT", "committed"),
+        ("MANUAL | ID | SET autocommit = 1 | PAY", "committed"),
+        ("MANUAL | ID | LOCK TABLES t WRITE | PAY | UNLOCK TABLES", "committed"),
+        (
+            "BEGIN | ID | DECLINE | CREATE TEMPORARY TABLE c (id INT) | UNLOCK TABLES | PAY | COMMIT",
+            "committed",
+        ),
+        ("BEGIN | ID | DECLINE | PREPARE p FROM 'BEGIN' | PAY | COMMIT", "committed"),
+        ("DECLINE; ID | PAY", "committed"),
+        ("MANUAL | DECLINE | COMMIT; ID | BEGIN | PAY | COMMIT", "committed"),
+        ("CALL next_id() | PAY", "committed"),
+        ("ID | CALL second_try()", "committed"),
+    ] {
+        let steps = script.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
+        let steps = steps.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999");
+        let mut session = cluster.connect_primary().await;
+        play(&mut session, &steps.replace("PAY", "UPDATE t SET n = n + 1")).await;
+        assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, status, "{script}");
+    }
+
+    // To prepare a statement is not to run it.
+    let mut session = cluster.connect_primary().await;
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    let pay = session.prepare("UPDATE t SET n = n + 1").await.unwrap();
+    session.prepare("CALL decline()").await.unwrap();
+    session.execute(pay, &[]).await.unwrap();
+    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
+}
+
+/// Logs in as a client that may send batches, which is one of MariaDB's own capabilities.
+async fn log_in(cluster: &Cluster, user: &str) -> Raw {
+    const NOT_MARIADB: u32 = 1;
+    const BATCHES: (usize, u8) = (28, 4);
+    let (mut raw, greeting) = Raw::connect(&cluster.options(1)).await;
+    let (user, database, method) = (user.into(), Some(DATABASE.into()), NATIVE_PASSWORD.into());
+    let (capabilities, proof) = (capability::USUAL & !NOT_MARIADB, greeting.challenge.proof(PASSWORD));
+    let mut login = Vec::new();
+    Login { capabilities, user, proof, database, method }.encode(&mut login);
+    login[BATCHES.0] = BATCHES.1;
+    assert_eq!(raw.reply(&login).await.unwrap()[0], Done::OK);
+    raw
+}
+
+async fn query(raw: &mut Raw, sql: &str) -> Result<Vec<u8>, u16> {
+    raw.request(&[&[command::QUERY], sql.as_bytes()].concat()).await
+}
+
+#[tokio::test]
+async fn a_batch_that_has_committed_some_of_its_rows_ends_in_1180() {
+    const EXECUTE_BATCH: u8 = 0xfa;
+    /// The types follow, and the only one is a whole number of four bytes.
+    const HEADER: [u8; 4] = [0x80, 0, 3, 0];
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0))").await;
+    let mut raw = log_in(&cluster, USER).await;
+    let prepare = [&[command::STMT_PREPARE][..], b"UPDATE t SET n = n - 1 WHERE id = ?"].concat();
+    let statement = raw.request(&prepare).await.unwrap()[1..5].to_vec();
+    raw.receive().await.unwrap();
+    for (opening, ids, answer, left) in [
+        ("DO 0", [1, 2, 3], Err(1180), "0"),
+        ("DO 0", [3, 2, 1], Err(4025), "2"),
+        ("BEGIN", [1, 2, 3], Err(4025), "2"),
+        ("DO 0", [1, 2, 4], Ok(()), "0"),
+    ] {
+        cluster.write("REPLACE t VALUES (1, 1), (2, 1), (3, 0)").await;
+        query(&mut raw, opening).await.unwrap();
+        let rows = ids.map(|id| [0, id, 0, 0, 0]).concat();
+        let batch = [&[EXECUTE_BATCH][..], &statement, &HEADER, &rows].concat();
+        assert_eq!(raw.request(&batch).await.map(drop), answer, "{opening}, {ids:?}");
+        query(&mut raw, "ROLLBACK").await.unwrap();
+        assert_eq!(ask(&mut cluster.connect(1).await, "SELECT SUM(n) FROM t").await, left);
+    }
+}
+
+#[tokio::test]
+async fn after_a_change_of_user_only_the_new_one_can_abort_a_transaction() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.edit(1, |config| config.users.extend(["first", "second"].map(|name| User::new(name, PASSWORD))));
+    cluster.restart(store(1)).await;
+    cluster.connect_primary().await;
+    for (asker, status) in [("first", "pending"), ("second", "aborted")] {
+        let mut raw = log_in(&cluster, "first").await;
+        let change =
+            [&[command::CHANGE_USER][..], b"second\0\0", DATABASE.as_bytes(), b"\0\x2d\0\0"].concat();
+        let AuthSwitch(challenge) = AuthSwitch::decode(&raw.request(&change).await.unwrap()).unwrap();
+        assert_eq!(raw.reply(&challenge.proof(PASSWORD)).await.unwrap()[0], Done::OK);
+        query(&mut raw, "BEGIN").await.unwrap();
+        query(&mut raw, "REPLACE t VALUES (1)").await.unwrap();
+        // The answer is the number of columns, the column, the row with its length, and an end.
+        query(&mut raw, "SELECT synod_txn_id()").await.unwrap();
+        raw.receive().await.unwrap();
+        let id = String::from_utf8(raw.receive().await.unwrap()[1..].to_vec()).unwrap();
+        raw.receive().await.unwrap();
+
+        let options = Options { user: asker.into(), ..cluster.options(1) };
+        let mut session = Connection::open(&options).await.unwrap();
+        assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, status, "{asker}");
+        assert_eq!(query(&mut raw, "COMMIT").await.is_ok(), status == "pending");
+    }
+}
