@@ -21,6 +21,8 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 pub struct Connection {
     /// Who is at the other end.
     pub peer: Identity,
+    /// The serial of the certificate that it showed, unless there is no TLS.
+    pub serial: Option<Serial>,
     /// The half that reads.
     pub receiver: Receiver,
     /// The half that writes.
@@ -42,7 +44,12 @@ impl Caller {
     /// The connection. The current runtime does all its I/O, so call this where it will be served.
     pub fn into_connection(self) -> Connection {
         self.socket.move_here();
-        Connection { peer: self.identity, receiver: self.receiver, sender: Sender::new(self.write) }
+        Connection {
+            peer: self.identity,
+            serial: self.serial,
+            receiver: self.receiver,
+            sender: Sender::new(self.write),
+        }
     }
 }
 

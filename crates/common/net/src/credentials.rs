@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use synod_telemetry::Metrics;
-use synod_types::{ClusterId, Identity, Revocations, Serial};
+use synod_types::{ClusterId, Epoch, Identity, Revocations, Serial};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -39,6 +39,7 @@ struct Trust {
     /// The CA file, the certificate and the key, if that is where they came from.
     files: Option<[PathBuf; 3]>,
     revoked: Revocations,
+    forced: Epoch,
     connections: Vec<(Identity, CertificateInfo, WeakSocket)>,
 }
 
@@ -70,9 +71,10 @@ impl Credentials {
         key: &Path,
     ) -> Result<Self, Error> {
         let files = [authority, certificate, key].map(PathBuf::from);
-        let (tls, revoked) = read(cluster, identity, &files)?;
+        let (tls, revoked, forced) = read(cluster, identity, &files)?;
         let credentials = Self::new(cluster, identity, tls, Some(files));
         credentials.revoke(&revoked);
+        credentials.trust.iter().for_each(|trust| trust.lock().forced = forced);
         Ok(credentials)
     }
 
@@ -87,8 +89,13 @@ impl Credentials {
     }
 
     fn new(cluster: ClusterId, identity: Identity, tls: Tls, files: Option<[PathBuf; 3]>) -> Self {
-        let trust =
-            Trust { tls: Arc::new(tls), files, revoked: Revocations::default(), connections: Vec::new() };
+        let trust = Trust {
+            tls: Arc::new(tls),
+            files,
+            revoked: Revocations::default(),
+            forced: Epoch(0),
+            connections: Vec::new(),
+        };
         Self { cluster, identity, trust: Some(Arc::new(Mutex::new(trust))) }
     }
 
@@ -118,6 +125,21 @@ impl Credentials {
         }
     }
 
+    /// All that is known to be revoked.
+    pub fn revoked(&self) -> Revocations {
+        self.trust.as_ref().map(|trust| trust.lock().revoked.clone()).unwrap_or_default()
+    }
+
+    /// The epoch of the last forced recovery that the files record, or 0.
+    pub fn forced(&self) -> Epoch {
+        self.trust.as_ref().map(|trust| trust.lock().forced).unwrap_or_default()
+    }
+
+    /// The CA file, if they came from files.
+    pub fn authority_file(&self) -> Option<PathBuf> {
+        Some(self.trust.as_ref()?.lock().files.as_ref()?[0].clone())
+    }
+
     /// Whether that certificate of `holder` is known to be revoked.
     pub fn is_revoked(&self, holder: Identity, serial: Serial) -> bool {
         self.trust.as_ref().is_some_and(|trust| serial < trust.lock().revoked.oldest_valid(holder))
@@ -127,9 +149,9 @@ impl Credentials {
     pub fn reload(&self) -> Result<(), Error> {
         let Some(trust) = &self.trust else { return Ok(()) };
         let Some(files) = trust.lock().files.clone() else { return Ok(()) };
-        let (tls, revoked) = read(self.cluster, self.identity, &files)?;
+        let (tls, revoked, forced) = read(self.cluster, self.identity, &files)?;
         let mut trust = trust.lock();
-        trust.tls = Arc::new(tls);
+        (trust.tls, trust.forced) = (Arc::new(tls), forced);
         trust.revoked = trust.revoked.union(&revoked);
         trust.cut_invalid();
         Ok(())
@@ -210,14 +232,19 @@ impl Trust {
     }
 }
 
-fn read(cluster: ClusterId, identity: Identity, files: &[PathBuf; 3]) -> Result<(Tls, Revocations), Error> {
+fn read(
+    cluster: ClusterId,
+    identity: Identity,
+    files: &[PathBuf; 3],
+) -> Result<(Tls, Revocations, Epoch), Error> {
     let [ca, cert, key] = files.each_ref().map(|path| {
         std::fs::read_to_string(path)
             .map_err(|error| Error::Setup(format!("cannot read {}: {error}", path.display())))
     });
     let tls = Tls::new(cluster, identity, [&ca?, &cert?, &key?])?;
     tls.check_own()?;
-    Ok((tls, revocation_list::read(&revocation_list::beside(&files[0]))?))
+    let revoked = revocation_list::read(&revocation_list::beside(&files[0]))?;
+    Ok((tls, revoked, revocation_list::read_forced(&revocation_list::forced_beside(&files[0]))?))
 }
 
 impl ResolvesServerCert for Credentials {

@@ -125,13 +125,13 @@ pub(crate) async fn call<P: Purpose>(
     frame::encode(purpose, &mut frames);
     secured.send(&frames).await?;
     let theirs = secured.receiver.recv::<Result<Hello, String>>().await?.map_err(Error::Refused)?;
-    secured.identify(&theirs, &ours, credentials).map_err(Error::Refused)?;
+    let serial = secured.identify(&theirs, &ours, credentials).map_err(Error::Refused)?;
     let Secured { mut receiver, write, .. } = secured;
     receiver.limit = MAX_BODY_BYTES;
     if !matches!(ours.identity, Identity::Member(_)) {
         receiver.reader = Reader::Observer;
     }
-    Ok(Connection { peer: theirs.identity, receiver, sender: Sender::new(write) })
+    Ok(Connection { peer: theirs.identity, serial, receiver, sender: Sender::new(write) })
 }
 
 /// The listener's steps before TLS.

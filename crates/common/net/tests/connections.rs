@@ -55,7 +55,7 @@ async fn messages_of_any_size_arrive_in_order_with_and_without_tls() {
     let tls = [ONE, TWO].map(|identity| authority.credentials(identity).unwrap());
     let plain = [ONE, TWO].map(|identity| Credentials::plaintext(CLUSTER, identity));
     for [server, client] in [tls, plain] {
-        let Connection { peer, mut receiver, sender } =
+        let Connection { peer, mut receiver, sender, .. } =
             call(&client, &echo_server(server).await).await.unwrap();
         assert_eq!(peer, ONE);
         let texts = [0, 1, 20 << 20, 70_000, 3].map(|size| "x".repeat(size));

@@ -141,6 +141,11 @@ impl Membership {
         changed
     }
 
+    /// This membership with all of `revoked` revoked too.
+    pub fn revoking(&self, revoked: &Revocations) -> Self {
+        Self { revoked: self.revoked.union(revoked), ..self.clone() }
+    }
+
     /// What the operator wishes for that member.
     pub fn candidacy(&self, id: MemberId) -> Candidacy {
         self.candidacies.get(&id).copied().unwrap_or_default()

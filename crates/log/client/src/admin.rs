@@ -101,9 +101,10 @@ impl Client {
 
     /// The way out when no majority can form: the members in `keep`, which must include this log
     /// node's and all be up, become the only voters and go on with the best log among them. The
-    /// others stay as learners. **Commits that none of `keep` holds are lost.**
+    /// others stay as learners, and what the caller knows to be revoked stays so.
+    /// **Commits that none of `keep` holds are lost.**
     pub async fn force(&self, keep: Vec<MemberId>) -> Result<View, Error> {
-        self.carry_out(Question::Force { keep }).await
+        self.carry_out(Question::Force { keep, revoked: self.credentials().revoked() }).await
     }
 
     async fn carry_out(&self, question: Question) -> Result<View, Error> {

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use synod_net::{Connection, Credentials};
-use synod_types::{Epoch, MemberId, Outcome, Position, Tip, TxnId};
+use synod_types::{Epoch, MemberId, Outcome, Position, Serial, Tip, TxnId};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
+    shown: Arc<Mutex<Option<Serial>>>,
     credentials: Credentials,
     address: String,
     member: Option<MemberId>,
@@ -44,19 +46,27 @@ impl Endpoint {
         call: Call,
         user_timeout: Option<Duration>,
     ) -> Result<Connection, synod_net::Error> {
-        synod_net::dial(&self.credentials, &self.address, self.member, &call, user_timeout).await
+        let connection =
+            synod_net::dial(&self.credentials, &self.address, self.member, &call, user_timeout).await?;
+        *self.shown.lock() = connection.serial;
+        Ok(connection)
     }
 }
 
 impl Client {
     /// A client of the log node at `address` (`host:port`). It connects when first used.
     pub fn new(credentials: Credentials, address: impl Into<String>) -> Self {
-        Self::at(Endpoint { credentials, address: address.into(), member: None })
+        Self::at(Endpoint { shown: Arc::default(), credentials, address: address.into(), member: None })
     }
 
     /// As [`new`](Self::new), but refuses to talk to any other log node than `member`'s.
     pub fn of_member(credentials: Credentials, address: impl Into<String>, member: MemberId) -> Self {
-        Self::at(Endpoint { credentials, address: address.into(), member: Some(member) })
+        Self::at(Endpoint {
+            shown: Arc::default(),
+            credentials,
+            address: address.into(),
+            member: Some(member),
+        })
     }
 
     /// A client of another member's log node, with the same credentials.
@@ -76,6 +86,11 @@ impl Client {
     /// The address that it dials.
     pub fn address(&self) -> &str {
         &self.0.endpoint.address
+    }
+
+    /// The certificate that the log node showed when it was last dialled, unless there is no TLS.
+    pub fn shown(&self) -> Option<Serial> {
+        *self.0.endpoint.shown.lock()
     }
 
     /// The last position that got into the log before `epoch` was closed. Waits until it is.

@@ -9,7 +9,7 @@ use synod_net::{Identity, Purpose, frame};
 use synod_types::codec::Added;
 use synod_types::{
     Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Pace, Position, Preference,
-    Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
+    Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
 use crate::{Outline, Report, Status, View};
@@ -161,6 +161,8 @@ pub enum Question {
     Survivor,
     Force {
         keep: Vec<MemberId>,
+        #[serde(default, with = "Added::<260>")]
+        revoked: Revocations,
     },
     /// A peer asks the primary's log node to have the primary promise never to sequence this ID. If a user is
     /// named, the primary refuses for an ID that another user holds.

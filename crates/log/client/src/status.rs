@@ -48,8 +48,9 @@ impl PeerStore {
     }
 }
 
-/// Who is primary and where, as one log node knows. It may be out of date: among several, the one
-/// with the highest epoch is the best guess. Use it to find the primary, never to prove anything.
+/// Who is primary and where, as one log node knows. It may be out of date: among several that are
+/// [believed](synod_types::Hearsay), the one with the highest epoch is the best guess.
+/// Use it to find the primary, never to prove anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// The newest epoch whose record is known to be chosen.

@@ -55,10 +55,20 @@ impl Source {
     pub async fn follow(&self, mut after: Point, feed: Feed) -> Stranded {
         let mut voids = BTreeSet::new();
         loop {
-            if let Some((log, outline)) = self.reach().await
-                && let Err(stranded) = self.relay(&log, &outline, &mut after, &mut voids, &feed).await
-            {
-                return stranded;
+            let mut routes = self.route.clone();
+            let epoch = routes.borrow().epoch;
+            let relay = async {
+                let Some((log, outline)) = self.reach().await else { return Ok(()) };
+                self.relay(&log, &outline, &mut after, &mut voids, &feed).await
+            };
+            // The log node may turn out to be one that was removed or given up.
+            let is_astray =
+                |route: &Route| route.highest.is_some_and(|it| it < epoch || it.is_forced_since(epoch));
+            tokio::select! {
+                relayed = relay => if let Err(stranded) = relayed {
+                    return stranded;
+                },
+                true = async { routes.wait_for(is_astray).await.is_ok() } => {}
             }
             sleep(RETRY_AFTER).await;
         }
@@ -77,8 +87,11 @@ impl Source {
         }
         let first = async {
             loop {
-                if let Ok(Ok(reached)) = asked.join_next().await? {
-                    return Some(reached);
+                // Members that were given up are still listed, and may have a majority among themselves.
+                if let Ok(Ok((log, outline))) = asked.join_next().await?
+                    && outline.epochs.last().is_none_or(|last| !route.epoch.is_forced_since(last.epoch))
+                {
+                    return Some((log, outline));
                 }
             }
         };
@@ -122,8 +135,12 @@ impl Source {
             let tip = batches.last().expect("it has the first").through();
             let step =
                 Step { batches, voids: voids.range(after.position.next()..=tip.position).copied().collect() };
+            if feed.steps.send(step).await.is_err() {
+                return Ok(());
+            }
+            // Only now, since this may be cancelled while it waits.
             *after = Point { epoch: tip.id.epoch, position: tip.position };
-            if feed.steps.send(step).await.is_err() || !is_sound {
+            if !is_sound {
                 return Ok(());
             }
         }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{StatusConnection, StoreStatus};
-use synod_types::{Addresses, Epoch, MemberId, Membership, Position, Revocations};
+use synod_types::{Addresses, Epoch, Hearsay, Member, MemberId, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -41,26 +41,30 @@ enum PollAnswer {
 }
 
 impl Remote {
-    /// Asks the members in the file, and any others that they name. Takes at most `limit`.
+    /// Asks the members in the file, and any others that they name. Takes at most `limit`. One that
+    /// [has been removed](Hearsay) counts as giving no answer.
     pub async fn poll(&self, limit: Duration) -> ClusterPoll {
         self.poll_over(&mut Connections::default(), limit).await
     }
 
     pub(crate) async fn poll_over(&self, connections: &mut Connections, limit: Duration) -> ClusterPoll {
         let deadline = Instant::now() + limit;
-        let (mut poll, mut asking) = (ClusterPoll(BTreeMap::new()), JoinSet::new());
+        let (mut asked, mut asking) = (Vec::<(MemberId, PolledMember)>::new(), JoinSet::new());
         for (&id, addresses) in &self.peers {
-            poll.0.insert(id, self.ask(id, addresses, connections, &mut asking));
+            asked.push((id, self.ask(id, addresses, asked.len(), connections, &mut asking)));
         }
-        while let Ok(Some(Ok((id, answer)))) = timeout_at(deadline, asking.join_next()).await {
+        while let Ok(Some(Ok((index, answer)))) = timeout_at(deadline, asking.join_next()).await {
+            // A newcomer is asked at every address that is given for it, since the first may be a removed member's lie.
             if let PollAnswer::Log(Ok(status)) = &answer {
-                for member in status.view.membership.members() {
-                    poll.0
-                        .entry(member.id)
-                        .or_insert_with(|| self.ask(member.id, &member.addresses, connections, &mut asking));
+                for Member { id, addresses, .. } in status.view.membership.members() {
+                    let is_asked = asked.iter().any(|(other, it)| other == id && it.addresses == *addresses);
+                    if !is_asked && !self.peers.contains_key(id) {
+                        asked.push((*id, self.ask(*id, addresses, asked.len(), connections, &mut asking)));
+                    }
                 }
             }
-            poll.0.entry(id).and_modify(|polled| match answer {
+            let polled = &mut asked[index].1;
+            match answer {
                 // Nothing else that such a node says can be relied on, so it counts as one that gave no answer.
                 PollAnswer::Log(Ok(Status { contradicted: Some(why), .. })) => {
                     polled.log = Err(why);
@@ -68,26 +72,30 @@ impl Remote {
                 }
                 PollAnswer::Log(answer) => polled.log = answer,
                 PollAnswer::Store(answer) => polled.store = answer,
-            });
+            }
         }
-        poll
+        disbelieve_removed(&mut asked);
+        // Of several answers for one member the last is kept, so the newest goes there.
+        asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));
+        ClusterPoll(asked.into_iter().collect())
     }
 
     fn ask(
         &self,
         id: MemberId,
         addresses: &Addresses,
+        index: usize,
         connections: &mut Connections,
-        asking: &mut JoinSet<(MemberId, PollAnswer)>,
+        asking: &mut JoinSet<(usize, PollAnswer)>,
     ) -> PolledMember {
         connections.0.retain(|member, (dialled, ..)| *member != id || dialled == addresses);
         let connect = || (addresses.clone(), self.client(id, addresses), StatusConnection::default());
         let (_, client, to_store) = connections.0.entry(id).or_insert_with(connect).clone();
         let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
-        asking.spawn(async move { (id, PollAnswer::Log(log.status().await.map_err(reason))) });
+        asking.spawn(async move { (index, PollAnswer::Log(log.status().await.map_err(reason))) });
         asking.spawn(async move {
             (
-                id,
+                index,
                 PollAnswer::Store(
                     to_store.status(&credentials, &store, id).await.map_err(|error| error.to_string()),
                 ),
@@ -96,6 +104,19 @@ impl Remote {
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
         PolledMember { addresses: addresses.clone(), client, log, store, is_contradicted: false }
+    }
+}
+
+fn disbelieve_removed(asked: &mut [(MemberId, PolledMember)]) {
+    let mut answered = Vec::from_iter(asked.iter_mut().filter(|(_, polled)| polled.log.is_ok()));
+    let hearsay = answered.iter().filter_map(|(member, polled)| {
+        let revoked = polled.log.as_ref().ok()?.view.membership.revoked();
+        Some(Hearsay { member: *member, shown: polled.client.shown(), revoked })
+    });
+    let believed = Hearsay::believed(&Vec::from_iter(hearsay));
+    for ((id, polled), _) in answered.iter_mut().zip(believed).filter(|(_, is_believed)| !is_believed) {
+        let why = format!("another member says that member {id} was removed");
+        (polled.log, polled.store) = (Err(why.clone()), Err(why));
     }
 }
 
@@ -108,17 +129,24 @@ fn reason(error: Error) -> String {
 }
 
 impl ClusterPoll {
-    /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead.
+    /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead. It is never one
+    /// from before the forced recovery that the operator's files record.
     pub fn best_log_node(&self) -> Result<(&Client, &Status)> {
         let answered = self.0.values().filter_map(|seen| Some((&seen.client, seen.log.as_ref().ok()?)));
         let rank = |status: &Status| {
             let is_caught_up = !status.view.membership.members().is_empty();
             (status.view.epoch, status.leader == Some(status.node.member), is_caught_up, status.chosen)
         };
-        answered.max_by_key(|(_, status)| rank(status)).ok_or_else(|| {
+        let (client, status) = answered.max_by_key(|(_, status)| rank(status)).ok_or_else(|| {
             let reason = self.0.values().find_map(|seen| seen.log.clone().err()).unwrap_or_default();
             anyhow!("no log node answers ({reason}); if the cluster is stopped, `synod up` starts it")
-        })
+        })?;
+        let forced = client.credentials().forced();
+        ensure!(
+            !forced.is_forced_since(status.promised),
+            "no log node that answers knows of the recovery that was forced in epoch {forced}: start the members that it kept"
+        );
+        Ok((client, status))
     }
 
     /// The epoch that that log node knows to be open.

@@ -1,18 +1,17 @@
 //! Keeps track of which member is the primary.
 //!
-//! Every log node pushes its view on a connection of its own, and the highest epoch wins. Nothing
-//! waits for an answer, so a frozen member delays nobody.
+//! Every log node pushes its view on a connection of its own. `views` says which of those count, and of them the highest
+//! epoch wins. Once the router has found its bearings, nothing waits for an answer, so a frozen member delays nobody.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
-use std::task::Poll;
+use std::collections::BTreeMap;
 
-use synod_client::{Client, Credentials, View};
+use synod_client::{Credentials, View};
 use synod_config::Peer;
 use synod_telemetry::Health;
 use synod_types::{Addresses, Epoch, MemberId, Revocations};
 use tokio::sync::watch;
+
+use crate::views::Views;
 
 /// The newest epoch that a reachable log node knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +22,8 @@ pub struct Route {
     pub primary: Option<(MemberId, String)>,
     /// The address of the log node of each member in that epoch.
     pub logs: Vec<(MemberId, String)>,
+    /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
+    pub highest: Option<Epoch>,
 }
 
 impl Route {
@@ -30,7 +31,18 @@ impl Route {
     /// member is primary again: that member closes its old sessions itself, and a session that we date to
     /// the old epoch may really belong to the new one.
     pub fn deposes(&self, member: MemberId, epoch: Epoch) -> bool {
-        self.epoch > epoch && self.primary.as_ref().is_none_or(|(primary, _)| *primary != member)
+        self.disowns(member, epoch) || (self.epoch > epoch && !self.leads_to(member))
+    }
+
+    /// Whether `member` in `epoch` has turned out to be no part of the cluster's history: it had been removed, or given up.
+    /// The log may then not refuse its commits, so nothing that it says counts.
+    pub fn disowns(&self, member: MemberId, epoch: Epoch) -> bool {
+        let is_given_up = self.epoch.is_forced_since(epoch) && !self.leads_to(member);
+        is_given_up || self.highest.is_some_and(|highest| highest < epoch)
+    }
+
+    fn leads_to(&self, member: MemberId) -> bool {
+        self.primary.as_ref().is_some_and(|(primary, _)| *primary == member)
     }
 
     /// Whether there is a primary to lead to.
@@ -45,56 +57,26 @@ impl Route {
 /// Keeps `publish` up to date, for ever.
 pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Sender<Route>) {
     let mut directory = Directory::new(peers);
-    let mut watches = Watches::new();
+    let mut views = Views::new(credentials.clone(), peers);
     loop {
-        let views = newest_views(&mut watches);
-        credentials.revoke(&agreed_revocations(&views));
-        let route = directory.route(views);
+        let mut route = Route::default();
+        if let Some((believed, highest)) = views.weigh() {
+            credentials.revoke(&agreed_revocations(&believed));
+            route = Route { highest: Some(highest), ..directory.route(believed) };
+        }
         if publish.borrow().health() != route.health() {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
         }
         if *publish.borrow() != route {
             publish.send_replace(route);
         }
-        // The addresses in the router's file stay watched, whatever a view says. Otherwise a removed
-        // member that answers first could give false addresses for all the others, and the router would
-        // never hear of its removal.
-        let learned = directory.dialled.iter().map(|(&member, addresses)| (member, addresses.log.clone()));
-        let wanted: BTreeSet<_> =
-            peers.iter().map(|peer| (peer.id, peer.log.clone())).chain(learned).collect();
-        watches.retain(|watched, _| wanted.contains(watched));
-        for watched in wanted {
-            let watch =
-                |(member, log): &(_, String)| Client::of_member(credentials.clone(), log, *member).watch();
-            watches.entry(watched).or_insert_with_key(watch);
-        }
-
-        let mut changes: Vec<_> = watches.values_mut().map(|view| Box::pin(view.changed())).collect();
-        poll_fn(|context| match changes.iter_mut().any(|change| change.as_mut().poll(context).is_ready()) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        })
-        .await;
+        views.watch(directory.dialled.iter().map(|(&member, addresses)| (member, addresses.log.clone())));
+        views.changed().await;
     }
 }
 
-/// What each member's log node last said, by member and address.
-type Watches = BTreeMap<(MemberId, String), watch::Receiver<Option<View>>>;
-
-/// Picks one view for each member, so that a member which answers at two addresses is not counted as two
-/// witnesses.
-fn newest_views(watches: &mut Watches) -> Vec<View> {
-    let heard = watches
-        .iter_mut()
-        .filter_map(|((member, _), view)| Some((*member, view.borrow_and_update().clone()?)));
-    let mut heard: Vec<_> = heard.collect();
-    heard.sort_by_key(|(member, view)| (*member, Reverse(view.epoch)));
-    heard.dedup_by_key(|(member, _)| *member);
-    heard.into_iter().map(|(_, view)| view).collect()
-}
-
-/// The revocations that at least two log nodes report. A removed member could otherwise name
-/// itself primary; and if one node's word were enough, it could say that the others were removed.
+/// The revocations that at least two log nodes report. They last until the router stops, so one node's word is not
+/// enough: it may be a removed member, which says that the others were removed.
 pub(crate) fn agreed_revocations(views: &[View]) -> Revocations {
     Revocations::seconded(&views.iter().map(|view| view.membership.revoked()).collect::<Vec<_>>())
 }
@@ -133,6 +115,6 @@ impl Directory {
         let primary = best.primary.and_then(|member| Some((member, self.dialled.get(&member)?.sql.clone())));
         let logs =
             best.membership.members().iter().map(|member| (member.id, self.dialled[&member.id].log.clone()));
-        Route { epoch: best.epoch, primary, logs: logs.collect() }
+        Route { epoch: best.epoch, primary, logs: logs.collect(), highest: None }
     }
 }

@@ -120,6 +120,14 @@ async fn a_deposed_primary_may_answer_before_its_silence_ends_the_session() {
     assert_eq!(rest(client).await, b"1290");
 }
 
+#[tokio::test]
+async fn a_member_that_turns_out_to_be_removed_gets_no_time_to_answer() {
+    let scene = Scene::with_lease(Duration::from_secs(400));
+    let (client, _server) = scene.session(&scene.elect(A, 9_000_001).await).await;
+    scene.route.send_replace(Route { highest: Some(Epoch(22)), ..Route::default() });
+    assert_eq!(tokio::time::timeout(Duration::from_secs(4), rest(client)).await.unwrap(), b"");
+}
+
 #[test]
 fn only_a_later_epoch_with_another_primary_deposes() {
     let route = |epoch, member: Option<_>| Route {

@@ -70,7 +70,7 @@ pub(crate) async fn serve<E: Engine>(
     me: Identity,
     state: &State<E>,
 ) -> Result<(), synod_net::Error> {
-    let Connection { mut receiver, sender, peer } = connection;
+    let Connection { mut receiver, sender, peer, .. } = connection;
     let is_other_member = matches!(peer, Identity::Member(_)) && peer != me;
     let mut wanted = None;
     loop {

@@ -81,7 +81,7 @@ async fn serve(
 
 async fn peer(
     node: &Shared,
-    Connection { peer, receiver, sender }: Connection,
+    Connection { peer, receiver, sender, .. }: Connection,
     bulk: bool,
 ) -> Result<(), Error> {
     let Identity::Member(member) = peer else { return Ok(()) };

@@ -12,7 +12,7 @@ use synod_client::Cause;
 use synod_client::Client;
 use synod_client::protocol::{Answer, Order, Question, Refusal};
 use synod_paxos::{Change, ChangeRefused};
-use synod_types::{Epoch, MemberId, NodeId, Ruling, TxnId};
+use synod_types::{Epoch, MemberId, NodeId, Revocations, Ruling, TxnId};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -207,7 +207,12 @@ pub fn vouch(node: &Shared) -> Answer {
 }
 
 /// Makes the disks that now answer for `keep` the only voters.
-pub async fn force(node: &Shared, relay: &Relay, keep: Vec<MemberId>) -> Result<Answer, String> {
+pub async fn force(
+    node: &Shared,
+    relay: &Relay,
+    keep: Vec<MemberId>,
+    revoked: Revocations,
+) -> Result<Answer, String> {
     let lease = node.config.lease;
     if timeout(lease * 2, confirm(node)).await.is_ok() {
         return Err("the cluster has a majority, so nothing needs forcing; use `synod member remove`".into());
@@ -227,9 +232,12 @@ pub async fn force(node: &Shared, relay: &Relay, keep: Vec<MemberId>) -> Result<
         );
     }
     warn!("an operator is forcing the membership: commits that only other members hold are lost");
+    // The forced membership counts only once it is chosen, and a removed member might call before that.
+    node.credentials.revoke(&revoked);
     for _ in 0..TRY_PERIODS {
         let before = node.update(|node, now| {
-            node.core.force(now, voters.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            node.core.force_revoking(now, voters.clone(), revoked.clone(), since_1970);
             node.core.promised()
         });
         let forced = node.wait_for(lease * 2, |node, _| {

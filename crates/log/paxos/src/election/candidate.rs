@@ -19,6 +19,8 @@ use crate::{Event, LogSummary, Message, Time};
 pub(super) struct Forced {
     /// These replace the log's voters.
     pub voters: Vec<NodeId>,
+    /// These stay revoked, though the log may have missed that.
+    pub revoked: synod_types::Revocations,
     pub since_1970: Duration,
 }
 
@@ -177,8 +179,10 @@ impl Candidate {
         if !adoption.is_done(&local.log) || local.disk.durable().promised != local.promised {
             return None;
         }
-        let forced =
-            self.forced.as_ref().map(|forced| with_only_voters(local.log.membership(), &forced.voters));
+        let forced = self
+            .forced
+            .as_ref()
+            .map(|forced| with_only_voters(local.log.membership(), &forced.voters).revoking(&forced.revoked));
         let has_primary = !self.vacant && local.store.progress(now).stands();
         Some(Transition::Lead { has_primary, forced })
     }

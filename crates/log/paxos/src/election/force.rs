@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use synod_types::{Entry, NodeId, Position, Survivor};
+use synod_types::{Entry, NodeId, Position, Revocations, Survivor};
 
 use super::Forced;
 use crate::{Accept, Core, Halt, Heartbeat, LogSlice, Message, Time};
@@ -33,7 +33,18 @@ impl Core {
     /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
     /// `since_1970` is the time of day: see [`synod_types::Epoch::forced_for`].
     pub fn force(&mut self, now: Time, voters: Vec<NodeId>, since_1970: Duration) {
-        self.prepare(now, true, Some(Forced { voters, since_1970 }));
+        self.force_revoking(now, voters, Revocations::default(), since_1970);
+    }
+
+    /// As [`force`](Self::force). The forced membership also has the revocations that the operator knows of.
+    pub fn force_revoking(
+        &mut self,
+        now: Time,
+        voters: Vec<NodeId>,
+        revoked: Revocations,
+        since_1970: Duration,
+    ) {
+        self.prepare(now, true, Some(Forced { voters, revoked, since_1970 }));
     }
 
     /// A survey would wait for the very members that are being given up, so a forced epoch ends it.

@@ -94,7 +94,7 @@ impl Core {
         let highest = self.local.promised.max(self.election_timer.highest_seen);
         let mut epoch = highest.next_for(self.local.member());
         let mut gives_up_at = self.election_timer.back_off(now, &self.local.config);
-        if let Some(Forced { voters, since_1970 }) = &forced {
+        if let Some(Forced { voters, since_1970, .. }) = &forced {
             epoch = highest.forced_for(self.local.member(), *since_1970);
             recipients = voters.iter().map(|voter| voter.member).collect();
             gives_up_at += self.local.config.lease;

@@ -6,13 +6,13 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use synod_config::units;
 use synod_net::{Authority, CertificateStatus, Identity};
-use synod_types::MemberId;
+use synod_types::{MemberId, Membership};
 
 use super::{Target, Usage};
-use crate::layout::{Folder, Host};
+use crate::layout::{Folder, Host, record_revocations_beside};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote};
 
 /// For a revocation to be chosen, through a failover or two.
@@ -169,6 +169,20 @@ pub async fn revoke_removed(folder: &Folder, remote: &Remote, id: MemberId) -> R
     remote.insist(TIMEOUT, async |log| log.revoke(holder, keep).await).await?;
     folder.record_revocations(&poll.agreed_revocations().iter().chain([(holder, keep)]).collect())?;
     advise_to_deploy_revocations(folder)
+}
+
+/// Records a removal beside the operator's own CA file, where there is no folder. Later commands go by that, and so does a
+/// forced recovery from a log that has missed it.
+pub fn record_removal(remote: &Remote, before: &Membership, id: MemberId) -> Result<()> {
+    let Some(ca) = remote.credentials.authority_file() else { return Ok(()) };
+    let holder = Identity::Member(id);
+    let revoked = [(holder, before.removing(id).revoked().oldest_valid(holder))].into_iter().collect();
+    record_revocations_beside(&ca, &revoked).context(
+        "the removal is not recorded here: run `synod cert renew` in the cluster's folder, and deploy it",
+    )?;
+    let file = synod_net::revocation_list::beside(&ca);
+    say!("{} now lists it. Copy that into the tls folders of the members and the routers.", file.display());
+    Ok(())
 }
 
 /// Running processes hear of a revocation from the log. The files matter at their next start.

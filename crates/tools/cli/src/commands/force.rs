@@ -4,12 +4,13 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use synod_types::{MemberId, Recovery, StoreState, Survivor, TxnId};
+use synod_net::revocation_list;
+use synod_types::{Epoch, MemberId, Recovery, Revocations, StoreState, Survivor, TxnId};
 use tokio::time::timeout;
 
 use super::Target;
-use crate::layout::{Folder, Process};
-use crate::remote::{ClusterPoll, list};
+use crate::layout::{Folder, Process, record_forced_beside};
+use crate::remote::{ClusterPoll, Remote, list};
 
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -47,15 +48,31 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = args.target.folder()? {
         revoke_votes(&folder, &recovery.give_up).await?;
     }
+    record(&args.target, &remote, view.epoch).context("the recovery is done, but is not recorded here")?;
     if !recovery.give_up.is_empty() {
         say!("Start {} again, one member at a time, or use `synod member remove`.", list(&recovery.give_up));
     }
     Ok(())
 }
 
+/// Keeps commands, and routers that start anew, from the members that were given up.
+fn record(target: &Target, remote: &Remote, epoch: Epoch) -> Result<()> {
+    let Some(ca) = remote.credentials.authority_file() else { return Ok(()) };
+    record_forced_beside(&ca, epoch)?;
+    if let Some(folder) = target.folder()? {
+        folder.record_revocations(&Revocations::default())?;
+    }
+    let file = revocation_list::forced_beside(&ca);
+    say!("Copy {} into the tls folders of the routers and of other operators.", file.display());
+    Ok(())
+}
+
 /// Asks every log node that is up what it holds, and decides from that and from what its store said.
 async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
-    poll.best_log_node()?;
+    // Members that an earlier recovery gave up may be all that is left.
+    if poll.0.values().all(|polled| polled.log.is_err()) {
+        poll.best_log_node()?;
+    }
     let mut survivors = Vec::new();
     for (member, polled) in poll.0.iter().filter(|(_, polled)| polled.log.is_ok()) {
         let answer = timeout(ANSWER_WITHIN, polled.client.survivor()).await.ok().and_then(Result::ok);

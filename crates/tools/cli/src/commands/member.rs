@@ -325,7 +325,9 @@ async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {
     check_majority_without(&ClusterReport::of(&poll), id)?;
     leave(&remote, id, limit).await?;
     say!("Member {id} is out of the cluster.");
-    let Some(folder) = folder else { return Ok(()) };
+    let Some(folder) = folder else {
+        return cert::record_removal(&remote, &poll.membership().cloned().unwrap_or_default(), id);
+    };
     cert::revoke_removed(&folder, &remote, id).await?;
     retire(&folder, id).await
 }

@@ -25,6 +25,7 @@ pub use synod_remote::Process;
 use synod_types::MemberId;
 
 pub use self::adoption::FoundingRows;
+pub use self::certificates::{record_forced_beside, record_revocations_beside};
 pub use self::pid_file::PidFile;
 pub use self::plan::{Draft, Host, Plan};
 pub use self::scratch::Scratch;
