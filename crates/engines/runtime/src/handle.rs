@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_client::{Client, Credentials, PeerStore};
+use synod_client::{Client, Confirmation, Credentials, PeerStore};
 use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -204,13 +204,53 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// The first half of [`wait_latest`](Self::wait_latest), for an engine that does its own waiting: a
-    /// position that covers every commit acknowledged before the call. It waits while there is no majority.
+    /// position that covers every commit acknowledged before the call. It waits while there is no majority,
+    /// and while the rows hold commits that a forced recovery has given up. The supervisor then replaces them.
     pub async fn confirm(&self) -> Position {
         match &self.log {
-            Log::Node(client) => confirm(client).await,
+            Log::Node(client) => loop {
+                if let Ok(confirmation) = client.confirmation().await
+                    && (self.is_checked(confirmation.epoch)
+                        || Box::pin(self.is_borne_out(client, confirmation)).await == Ok(true))
+                {
+                    return confirmation.position;
+                }
+                sleep(RETRY_AFTER).await;
+            },
             #[cfg(feature = "solo")]
             Log::Solo(_) => self.state.engine().position(),
         }
+    }
+
+    /// Whether no recovery lies between the last check of the rows and `epoch`.
+    fn is_checked(&self, epoch: Epoch) -> bool {
+        !epoch.is_forced_since(*self.state.borne_out_by.lock())
+    }
+
+    /// Whether the rows, and what they have yet to apply, lie on the log in which a position was confirmed.
+    async fn is_borne_out(
+        &self,
+        log: &Client,
+        confirmation: Confirmation,
+    ) -> Result<bool, synod_client::Error> {
+        let Confirmation { position, epoch } = confirmation;
+        // The local log may have been given up too, and would bear the rows out. One that has reached this epoch has not.
+        match log.closed_at(Epoch(epoch.0 - 1)).await {
+            Ok(_) | Err(synod_client::Error::Forgotten { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        for tip in self.state.tips() {
+            let is_given_up = match log.has_given_up(tip, epoch).await {
+                // Rows that fall short of the position meet the running checksum on their way there.
+                Err(synod_client::Error::Forgotten { .. }) => tip.position > position,
+                known => known?,
+            };
+            if is_given_up {
+                return Ok(false);
+            }
+        }
+        *self.state.borne_out_by.lock() = epoch;
+        Ok(true)
     }
 
     async fn ask_outcome(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use synod_client::View;
-use synod_types::Position;
+use synod_types::{Epoch, Position, Tip};
 use tokio::sync::{Notify, watch};
 
 use crate::compare::Shared;
@@ -151,6 +151,10 @@ pub(crate) struct State<E: Engine> {
     pub condition: Mutex<Condition>,
     /// The engine has not been given anything beyond this position to apply.
     pub given: Mutex<Position>,
+    /// The last transaction of the last batch that it was given as a replica.
+    pub last_given: Mutex<Tip>,
+    /// The log of this epoch is known to hold all that the rows have been given.
+    pub borne_out_by: Mutex<Epoch>,
     /// The records that this store or another cannot apply.
     pub disputes: watch::Sender<Vec<Dispute>>,
     /// Notified when a store says that there is such a record.
@@ -166,6 +170,8 @@ impl<E: Engine> State<E> {
         provenance.reload(engine.position());
         Self {
             given: Mutex::new(engine.position()),
+            last_given: Mutex::default(),
+            borne_out_by: Mutex::default(),
             engine: RwLock::new(engine),
             admission: Mutex::default(),
             role: watch::Sender::new(Role::Recovering),
@@ -196,7 +202,14 @@ impl<E: Engine> State<E> {
         self.provenance.reload(engine.position());
         *self.condition.lock() = Condition::Following;
         *self.given.lock() = engine.position();
+        (*self.last_given.lock(), *self.borne_out_by.lock()) = Default::default();
         *self.engine.write() = engine;
+    }
+
+    /// Where the rows end, and where they will once the engine has applied what it was given, if that is further on.
+    pub fn tips(&self) -> Vec<Tip> {
+        let (given, applied) = (*self.last_given.lock(), self.engine().applied());
+        if given.position > applied.position { vec![applied, given] } else { vec![applied] }
     }
 
     /// The record that the rows could not apply.

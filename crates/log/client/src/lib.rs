@@ -33,6 +33,7 @@ mod watch;
 
 pub use attachment::{Attachment, Event, Fence, Reporter};
 pub use client::Client;
+pub use confirm::Confirmation;
 pub use error::{Detached, Error};
 pub use failover::{Cause, Failover};
 pub use lease::Lease;

@@ -12,7 +12,7 @@ use synod_types::{
     Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
-use crate::{Outline, Report, Status, View};
+use crate::{Confirmation, Outline, Report, Status, View};
 
 /// The largest message of a connection that carries no transactions.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
@@ -176,6 +176,7 @@ pub enum Question {
         after: Position,
     },
     Vouch,
+    Confirmation,
 }
 
 impl Question {
@@ -186,7 +187,7 @@ impl Question {
             Self::Order(_) | Self::Force { .. } | Self::CheckLog { .. } | Self::Vouch => {
                 caller == Identity::Admin
             }
-            Self::Confirm | Self::Outline => true,
+            Self::Confirm | Self::Confirmation | Self::Outline => true,
             Self::ClosedAt { .. }
             | Self::Outcome { .. }
             | Self::Status
@@ -247,6 +248,8 @@ pub enum Answer {
     Outline(Outline),
     /// The time of day.
     Time(Timestamp),
+    /// A confirmed position, and its epoch.
+    Confirmation(Confirmation),
 }
 
 /// Why a [`Question`] got no answer. Each stands for the [`Error`](crate::Error) of the same name.

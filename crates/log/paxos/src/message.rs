@@ -57,7 +57,14 @@ pub enum Message {
     /// Asks the leader for a position that covers every commit acknowledged so far (Raft's ReadIndex).
     Confirm { ticket: Ticket },
     /// Answers a `Confirm`, once a majority has shown that the sender still leads.
-    Confirmed { nonce: u64, ticket: Ticket, position: Position },
+    Confirmed {
+        nonce: u64,
+        ticket: Ticket,
+        position: Position,
+        /// The sender's epoch. An earlier build sends none.
+        #[serde(default, with = "Added::<261>")]
+        epoch: Epoch,
+    },
     /// Carries only the envelope's witnesses, to show a node that its disk seems to have gone back.
     Testimony,
     /// One follower times its way to another, with as many bytes as the leader has in flight.

@@ -24,8 +24,9 @@ pub enum Output {
     LeaseEnded { epoch: Epoch, reason: Reason },
     /// Ask the local store to finish its commits and release the lease, which soon ends in any case.
     HandOver { epoch: Epoch, to: MemberId, cause: HandoverCause },
-    /// `position` covers every commit acknowledged before tickets up to `through` were drawn.
-    Confirmed { through: Ticket, position: Position },
+    /// `position` covers every commit acknowledged before tickets up to `through` were drawn. It is one of `epoch`'s log,
+    /// which matters since a forced recovery uses positions again.
+    Confirmed { through: Ticket, position: Position, epoch: Epoch },
     /// Something worth a line in the log.
     Event(Event),
     /// This node must stop.

@@ -83,7 +83,7 @@ fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
             let StoreReport { applied, flushed, .. } = ack.store.report;
             max([count(ack.epoch), ack.round, ack.matched.0, ack.accepted.0, applied.0, flushed.0])
         }
-        Message::Confirmed { position, .. } => position.0,
+        Message::Confirmed { position, epoch, .. } => position.0.max(count(*epoch)),
     };
     max(witnesses.iter().chain([from]).map(witness)).max(in_message)
 }

@@ -156,8 +156,8 @@ impl Core {
             Message::Confirm { ticket } => {
                 self.if_leading(|leader, _| leader.handle_confirm(peer, from.nonce, ticket))
             }
-            Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
-                self.local.handle_confirmed(ticket, position);
+            Message::Confirmed { nonce, ticket, position, epoch } if nonce == my_nonce => {
+                self.local.handle_confirmed(ticket, position, epoch);
             }
             Message::Promising { epoch } => {
                 self.if_candidate(|candidate, local| candidate.handle_promising(local, now, epoch));

@@ -208,7 +208,8 @@ impl Oracle {
                     "granted a lease for epoch {epoch} that the chosen log does not bear out"
                 );
             }
-            Output::Confirmed { through, position } => {
+            Output::Confirmed { through, position, epoch } => {
+                ensure!(epoch.proposer().is_some(), "confirmed position {position} in no leader's epoch");
                 let answered = self.reads.extract_if((member, Ticket(0))..=(member, through), |_, _| true);
                 let owed = answered.map(|(_, chosen)| chosen).max().unwrap_or_default();
                 ensure!(position >= owed, "confirmed position {position} to a read that began at {owed}");

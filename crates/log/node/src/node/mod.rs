@@ -7,7 +7,7 @@ mod shared;
 
 use std::time::Duration;
 
-use synod_client::{PeerStore, Report, Status, View};
+use synod_client::{Confirmation, PeerStore, Report, Status, View};
 use synod_config::Config;
 use synod_net::{BusyPoll, Credentials};
 use synod_paxos::{Core, Halt, Output, StoreProgress, StoreReport, Ticket, Time};
@@ -46,7 +46,7 @@ pub struct Node {
     /// The chosen position, for subscriptions to wait on.
     pub chosen: watch::Sender<Position>,
     /// The newest ticket answered, and its confirmed position.
-    pub confirmed: watch::Sender<(Ticket, Position)>,
+    pub confirmed: watch::Sender<(Ticket, Confirmation)>,
     pub view: watch::Sender<View>,
     pub failovers: Failovers,
     /// Why the next poll must stop the node, if that was found outside the core.

@@ -24,6 +24,7 @@ mod filling_disks;
 mod fleet;
 mod force;
 mod forgotten_epochs;
+mod given_up_rows;
 mod large_transactions;
 mod limits;
 mod log;
