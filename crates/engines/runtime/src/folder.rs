@@ -38,6 +38,23 @@ pub fn engine_folder(config: &Config) -> PathBuf {
     config.store.dir.join(ENGINE)
 }
 
+/// Whether `path` is the folder of some cluster's store.
+pub fn is_store_folder(path: &Path) -> bool {
+    path.join("identity").is_file() && path.join(ENGINE).is_dir()
+}
+
+/// Copies the rows out of the folder of a store that is stopped, and changes nothing there.
+pub fn copy_stopped_rows(store: &Path, to: &Path) -> io::Result<()> {
+    let _lock = RealFolder::open(store)?.lock().map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => io::Error::other("its store is running: stop that first"),
+        _ => error,
+    })?;
+    if let Some(subject) = read_verdict(&store.join(ENGINE)) {
+        return Err(io::Error::other(format!("a majority has outvoted those rows in {subject}")));
+    }
+    crate::copy_tree(&store.join(ENGINE), to)
+}
+
 /// Where the rows last diverged. It is kept on disk, because an engine may restart its process to change rows.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Divergence {

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use synod_net::revocation_list;
 use synod_types::{Epoch, MemberId, Recovery, Revocations, StoreState, Survivor, TxnId};
 use tokio::time::timeout;
@@ -24,6 +24,9 @@ pub struct Args {
     /// Accept the loss without being asked
     #[arg(long)]
     yes: bool,
+    /// Go on even though a store holds, or may hold, commits that the forced log lacks
+    #[arg(long)]
+    give_up_rows: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -32,6 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
     check_logs(&poll, &plan(&poll).await?).await?;
     let recovery = plan(&poll).await?;
     explain(&recovery);
+    check_stores(&args, &poll, &recovery)?;
     ensure!(args.yes || is_confirmed("force")?, "nothing was changed; to accept the loss, repeat with --yes");
 
     // The operator may have thought for a long time, and a member may have come back meanwhile.
@@ -40,6 +44,7 @@ pub async fn run(args: Args) -> Result<()> {
     let end = |it: &Recovery| it.safe.0 + it.in_doubt.len() as u64;
     let is_same = again.keep == recovery.keep && end(&again) == end(&recovery) && again.safe >= recovery.safe;
     ensure!(is_same, "the members that answer have changed: run this again");
+    check_stores(&args, &poll, &again)?;
 
     let keep = kept(&recovery);
     let forced = timeout(TIMEOUT, poll.0[&again.source].client.force(keep.clone())).await;
@@ -81,7 +86,37 @@ async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
         let store = polled.store.as_ref().ok().map(|it| StoreState { applied: it.tip, flushed: it.flushed });
         survivors.push(Survivor { store, ..survivor });
     }
-    Ok(Recovery::plan(&survivors)?)
+    let mut recovery = Recovery::plan(&survivors)?;
+    // A store may well outlive its log node.
+    let source = survivors.iter().find(|it| it.node.member == recovery.source).expect("it is a survivor");
+    for member in recovery.give_up.clone() {
+        let tip = poll.0.get(&member).and_then(|polled| polled.store.as_ref().ok()).map(|store| store.tip);
+        recovery
+            .stores_ahead
+            .extend(tip.filter(|&tip| !source.log.includes(tip)).map(|tip| (member, tip.position)));
+    }
+    Ok(recovery)
+}
+
+/// Commits that are still at hand are not given up with the same word as those that are gone.
+fn check_stores(args: &Args, poll: &ClusterPoll, recovery: &Recovery) -> Result<()> {
+    if args.give_up_rows {
+        return Ok(());
+    }
+    if let Some((member, reaches)) = recovery.stores_ahead.iter().max_by_key(|(_, reaches)| reaches) {
+        bail!(
+            "nothing was changed: member {member}'s store holds commits up to position {reaches} that would be lost. To keep \
+             them, stop that store, and give its folder to `synod init --adopt`. To lose them, repeat with --give-up-rows"
+        );
+    }
+    let silent = Vec::from_iter(kept(recovery).into_iter().filter(|member| poll.0[member].store.is_err()));
+    ensure!(
+        silent.is_empty(),
+        "nothing was changed: the store of {} does not answer, and may hold commits that are in no log. Start it, or \
+         repeat with --give-up-rows",
+        list(&silent)
+    );
+    Ok(())
 }
 
 /// Has the kept members read the log files that `draft` counts on, so that the next plan knows of any damage.

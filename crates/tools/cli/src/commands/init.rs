@@ -31,6 +31,8 @@ pub struct Args {
     #[arg(long, default_value = "4400", value_parser = parse_ports)]
     port: Ports,
     /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
+    ///
+    /// It may also be the folder of a stopped store, of either engine, whose cluster has lost its logs.
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
     /// Number the transactions after those of a cluster whose rows are to be copied in, as its `synod status` shows them

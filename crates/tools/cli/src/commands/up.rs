@@ -36,6 +36,8 @@ pub struct Args {
     #[arg(long, value_parser = parse_ports)]
     port: Option<Ports>,
     /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
+    ///
+    /// It may also be the folder of a stopped store, of either engine, whose cluster has lost its logs.
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
     #[command(flatten)]

@@ -14,6 +14,7 @@ mod newcomer;
 mod pid_file;
 mod plan;
 mod processes;
+mod salvage;
 mod scratch;
 
 use std::fmt;

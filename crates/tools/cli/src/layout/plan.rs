@@ -116,7 +116,7 @@ pub struct Plan {
     pub password: Option<String>,
     /// The default database.
     pub database: String,
-    /// A `mariadb-backup` copy of the database to start with, instead of an empty one.
+    /// A `mariadb-backup` copy of the database, or a stopped store's folder, to start with instead of an empty one.
     pub adopt: Option<PathBuf>,
     /// The last epoch and position of a cluster that this one takes over from, without its rows.
     pub after: Option<(Epoch, Position)>,
@@ -186,6 +186,9 @@ impl Folder {
         let mut draft = self.draft(plan)?;
         // This comes first, so that a backup which is refused leaves no part of a cluster behind.
         let rows = match (&plan.adopt, plan.after) {
+            (Some(store), _) if synod_runtime::is_store_folder(store) => {
+                Some(self.salvage(&mut draft.template, store)?)
+            }
             (Some(backup), _) => Some(self.adopt(&mut draft.template, backup)?),
             (None, Some((epoch, position))) => {
                 Some(self.empty_after(&mut draft.template, epoch, position)?)

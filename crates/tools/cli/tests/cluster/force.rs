@@ -161,7 +161,8 @@ async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forc
     cluster.restart(log(2)).await;
     cluster.restart_member(3).await;
 
-    force(&cluster, "--yes").await.ok();
+    force(&cluster, "--yes").await.fails(1, "--give-up-rows");
+    force(&cluster, "--yes --give-up-rows").await.ok();
     let new = commit(&cluster, 2).await;
     for member in [2, 3] {
         assert_eq!(outcome(&cluster, member, new).await, Outcome::Committed, "on member {member}");

@@ -70,3 +70,52 @@ async fn given_up_rows_answer_no_strong_read_on_the_row_store() {
 async fn given_up_rows_answer_no_strong_read_on_mariadb() {
     a_store_that_was_given_up_answers_no_strong_read(mariadb(3), "SET wsrep_sync_wait = 1").await;
 }
+
+/// Member 3 alone is left, and its log's folder is older than its rows.
+async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str) {
+    let old = setup.start().await;
+    old.synod("switchover --to 1").await.ok();
+    old.write(TABLE).await;
+    old.write("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 0); COMMIT").await;
+    old.wait_until_settled().await;
+    let (log_folder, earlier) = (old.data(log(3)), old.folder.path().join("earlier"));
+    old.kill(log(3));
+    copy_folder(&log_folder, &earlier);
+    old.restart(log(3)).await;
+    old.write("UPDATE t SET v = 7").await;
+    wait_until_it_shows(&old, 3, "7").await;
+    old.kill(log(3));
+    [1, 2].into_iter().for_each(|member| old.kill_member(member));
+    std::fs::remove_dir_all(&log_folder).unwrap();
+    std::fs::rename(earlier, log_folder).unwrap();
+    old.restart(log(3)).await;
+    force(&old, "--yes").await.fails(1, "synod init --adopt");
+
+    let home = Home::new(1);
+    let adopt = format!(
+        "up --dir {} --port {} --user {USER} --password {PASSWORD} --members 1 --set store.memory=64MiB --engine {engine} \
+         --no-start --adopt {}",
+        home.path().join("new").display(),
+        home.port(),
+        old.data(store(3)).display()
+    );
+    synod(&adopt).await.fails(1, "stop that first");
+    old.stop(store(3)).await;
+    force(&old, "--yes").await.fails(1, "does not answer");
+    synod(&adopt).await.ok();
+
+    let new = Cluster::laid_out_in(home, "new");
+    new.folder.processes().into_iter().for_each(|process| new.spawn(process));
+    new.write("UPDATE t SET id = 2").await;
+    assert_eq!(new.write("SELECT id, v FROM t").await.text(), [["2", "7"]]);
+}
+
+#[tokio::test]
+async fn rows_that_outlive_every_log_found_a_cluster_on_the_row_store() {
+    rows_that_outlive_every_log_found_a_cluster(Cluster::of(3), "rowstore").await;
+}
+
+#[tokio::test]
+async fn rows_that_outlive_every_log_found_a_cluster_on_mariadb() {
+    rows_that_outlive_every_log_found_a_cluster(mariadb(3), "mariadb").await;
+}

@@ -203,7 +203,8 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
         cluster.restart_member(member).await;
     }
 
-    cluster.synod("member force --yes").await.ok();
+    cluster.synod("member force --yes").await.fails(1, "--give-up-rows");
+    cluster.synod("member force --yes --give-up-rows").await.ok();
     cluster.write("BEGIN; DELETE FROM synod.t WHERE id = 2; INSERT INTO synod.t VALUES (2); COMMIT").await;
     cluster.wait_until_settled().await;
     for member in cluster.members() {
