@@ -64,6 +64,12 @@ pub struct View {
 }
 
 impl View {
+    /// Whether one member votes alone, in an era beyond the last `recorded` recovery. That is just what the keeper of a
+    /// removed member can bring about, so it is not taken on that member's word.
+    pub fn is_lone_recovery(&self, recorded: Epoch) -> bool {
+        self.membership.voters().count() == 1 && self.epoch.is_forced_since(recorded)
+    }
+
     /// Where the primary is, according to the membership.
     pub fn primary_addresses(&self) -> Option<&Addresses> {
         Some(&self.membership.get(self.primary?)?.addresses)

@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
-use synod_client::{Client, Credentials, Error, Identity};
+use anyhow::{Result, anyhow, bail, ensure};
+use synod_client::{Client, Credentials, Error, Identity, Status};
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
 use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
@@ -121,6 +121,7 @@ impl Remote {
         loop {
             let poll = self.poll(ANSWER_WITHIN).await;
             let (client, status) = poll.best_log_node()?;
+            self.check_seconded(&poll, status)?;
             // Long enough for an election, short enough to get past a node that froze.
             let attempt = status.view.lease * 3 + ANSWER_WITHIN;
             let problem = match timeout(attempt, request(client)).await {
@@ -134,6 +135,22 @@ impl Remote {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// Those who know that `best` was removed may all be silent just now.
+    fn check_seconded(&self, poll: &ClusterPoll, best: &Status) -> Result<()> {
+        let (member, epoch) = (best.node.member, best.view.epoch);
+        let answers = poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
+        let is_alone = answers.filter(|it| !epoch.is_forced_since(it.view.epoch)).count() == 1
+            && self.peers.keys().any(|&other| other != member);
+        ensure!(
+            !(is_alone
+                && self.credentials.status().is_some()
+                && best.view.is_lone_recovery(self.credentials.forced())),
+            "only member {member} says that it votes alone. If an operator made it so, write {epoch} to a file `forced-epoch` \
+             beside the CA file"
+        );
+        Ok(())
     }
 }
 

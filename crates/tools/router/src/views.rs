@@ -2,6 +2,9 @@
 //!
 //! A view does not count if its sender [has been removed](Hearsay), or if it is from before a forced recovery. Either is still
 //! known while those who told of it are away, since the last view of each is kept.
+//!
+//! Those who know of a removal may never have been heard. So a member that has been forced to vote alone counts only if the
+//! router has seen that happen, its files record it, or a second member is in that era too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +20,9 @@ use tokio::time::{Instant, timeout_at};
 
 /// How long a router that has just started waits for silent members, if those that answer are no majority.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
+
+/// A reload may bring the record of a recovery while no view changes.
+const WEIGH_EVERY: Duration = Duration::from_secs(1);
 
 /// A member, and an address of its log node.
 type Place = (MemberId, String);
@@ -36,6 +42,8 @@ struct Watch {
     current: watch::Receiver<Option<View>>,
     /// Whether the node has answered, or been found not to run.
     is_heard: bool,
+    /// The epoch of its first view.
+    first: Option<Epoch>,
     /// The view with the highest epoch that it has sent, and the certificate that it showed then.
     newest: Option<(View, Option<Serial>)>,
 }
@@ -61,7 +69,7 @@ impl Views {
         for place in wanted {
             self.watches.entry(place).or_insert_with_key(|(member, log)| {
                 let client = Client::of_member(self.credentials.clone(), log, *member);
-                Watch { current: client.watch(), client, is_heard: false, newest: None }
+                Watch { current: client.watch(), client, is_heard: false, first: None, newest: None }
             });
         }
     }
@@ -80,10 +88,7 @@ impl Views {
                 true => Poll::Ready(()),
                 false => Poll::Pending,
             });
-        match self.waits_until {
-            Some(deadline) => timeout_at(deadline, any).await.unwrap_or(()),
-            None => any.await,
-        }
+        let _ = timeout_at(self.waits_until.unwrap_or(Instant::now() + WEIGH_EVERY), any).await;
     }
 
     /// The present views that count, and the highest epoch that their senders have ever reported. Gives nothing while it is
@@ -95,6 +100,7 @@ impl Views {
             let is_newest = |view: &&View| watch.newest.as_ref().is_none_or(|(it, _)| it.epoch <= view.epoch);
             if let Some(view) = view.as_ref().filter(is_newest) {
                 watch.newest = Some((view.clone(), watch.client.shown()));
+                watch.first.get_or_insert(view.epoch);
             }
             let generation = credentials.revoked().oldest_valid(Identity::Member(*member)).generation;
             watch.newest.take_if(|(_, shown)| shown.is_some_and(|shown| shown.generation < generation));
@@ -103,11 +109,12 @@ impl Views {
         let heard = self.watches.iter().zip(present).filter_map(|((&(member, _), watch), present)| {
             let (newest, shown) = watch.newest.as_ref()?;
             let hearsay = Hearsay { member, shown: *shown, revoked: newest.membership.revoked() };
-            Some((hearsay, (newest.epoch, present.map(|view| (member, view)))))
+            let is_doubted = self.is_doubted(member, watch, newest);
+            Some((hearsay, (!is_doubted).then_some((newest.epoch, present.map(|view| (member, view))))))
         });
         let (hearsay, heard): (Vec<_>, Vec<_>) = heard.unzip();
         let believed = heard.into_iter().zip(Hearsay::believed(&hearsay)).filter(|(_, is)| *is);
-        let (epochs, present): (Vec<_>, Vec<_>) = believed.map(|(it, _)| it).unzip();
+        let (epochs, present): (Vec<_>, Vec<_>) = believed.filter_map(|(it, _)| it).unzip();
         let highest = epochs.into_iter().max().unwrap_or_default();
 
         let latest = highest.max(credentials.forced());
@@ -128,5 +135,15 @@ impl Views {
             self.waits_until = None;
         }
         Some((views.into_iter().map(|(_, view)| view).collect(), highest))
+    }
+
+    fn is_doubted(&self, member: MemberId, watch: &Watch, view: &View) -> bool {
+        let others = self.watches.iter().filter(|((other, _), _)| *other != member);
+        let mut epochs = others.filter_map(|(_, other)| Some(other.newest.as_ref()?.0.epoch));
+        watch.client.shown().is_some()
+            && self.filed.iter().any(|(other, _)| *other != member)
+            && view.is_lone_recovery(self.credentials.forced())
+            && watch.first.is_some_and(|first| !view.epoch.is_forced_since(first))
+            && !epochs.any(|epoch| !view.epoch.is_forced_since(epoch))
     }
 }

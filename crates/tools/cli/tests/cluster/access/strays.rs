@@ -21,6 +21,10 @@ async fn is_primary(cluster: &Cluster, member: u8) -> bool {
     session.query("SELECT synod_txn_id()").await.is_ok()
 }
 
+async fn assert_no_route(cluster: &Cluster) {
+    assert_eq!(Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code()), Some(1040));
+}
+
 /// Commits a row through the router, and returns the transaction's ID.
 async fn pay(cluster: &Cluster, row: u32) -> String {
     let sql = format!(
@@ -64,23 +68,33 @@ async fn a_removed_member_that_is_forced_and_removes_the_others_wins_no_router_a
     cluster.kill(Process::Router);
     files.iter().zip(before).for_each(|(file, text)| fs::write(file, text).unwrap());
     let _ = fs::remove_file(cluster.folder.tls_folder(Identity::Admin).join("revocations"));
-    take_over_member_three(&cluster).await;
 
-    // A router that hears nobody else cannot know better.
+    // A router that hears nobody else, and sees the recovery happen, cannot tell it from the operator's.
     cluster.kill_member(1);
     [2, 4].into_iter().for_each(|member| cluster.freeze_member(member));
+    cluster.restart(log(3)).await;
     cluster.restart(Process::Router).await;
+    assert_no_route(&cluster).await;
+    take_over_member_three(&cluster).await;
     let mut session = cluster.connect_primary().await;
 
     // One member's word against its own is enough to end that.
     cluster.wake_member(2);
     wait_until("the session to be closed", async || session.query("SELECT 1").await.is_err()).await;
-    assert_eq!(Connection::open(&cluster.router_options()).await.unwrap_err().code(), Some(1040));
+    assert_no_route(&cluster).await;
     let believes_neither =
         async || operator(&cluster, "txn 11-1").await.stderr.contains("no log node answers");
     wait_until("a command to believe neither", believes_neither).await;
 
-    cluster.wake_member(4);
+    // Whoever comes later does not take its word, however long the others are silent.
+    cluster.freeze_member(2);
+    cluster.restart(Process::Router).await;
+    for _ in 0..2 {
+        assert_no_route(&cluster).await;
+    }
+    assert_ne!(operator(&cluster, "txn 11-1").await.code, Some(0));
+
+    [2, 4].into_iter().for_each(|member| cluster.wake_member(member));
     let id = pay(&cluster, 1).await;
     let rows = cluster.connect(2).await.query("SET synod_read = 'latest'; SELECT id FROM t").await.unwrap();
     assert_eq!(rows.text(), [["1"]]);
@@ -122,8 +136,7 @@ async fn nobody_is_led_back_to_members_that_were_given_up() {
     }
     wait_until("a second cluster", async || is_primary(&cluster, 2).await || is_primary(&cluster, 3).await)
         .await;
-    let refusal = async || Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code());
-    assert_eq!(refusal().await, Some(1040));
+    assert_no_route(&cluster).await;
     operator(&cluster, &format!("txn {id}")).await.fails(1, "knows of the recovery");
 
     // A router that starts anew goes by the operator's record.
@@ -131,7 +144,7 @@ async fn nobody_is_led_back_to_members_that_were_given_up() {
         [Identity::Admin, Identity::Router].map(|it| cluster.folder.tls_folder(it).join("forced-epoch"));
     fs::copy(from, to).unwrap();
     cluster.restart(Process::Router).await;
-    assert_eq!(refusal().await, Some(1040));
+    assert_no_route(&cluster).await;
 
     cluster.restart(log(1)).await;
     pay(&cluster, 2).await;
