@@ -27,8 +27,9 @@ async fn the_router_leaves_a_frozen_primary_and_closes_its_sessions() {
 async fn without_a_majority_the_router_says_so() {
     let cluster = Cluster::start().await;
     let primary = cluster.primary().await;
-    cluster.kill_member(primary);
+    // In the other order, a successor can be elected between the two.
     cluster.kill_member(cluster.others(primary)[0]);
+    cluster.kill_member(primary);
 
     let refusal = Connection::open(&cluster.router_options()).await.unwrap_err();
     assert!(refusal.code() == Some(1040) && refusal.to_string().contains("no primary"), "{refusal}");

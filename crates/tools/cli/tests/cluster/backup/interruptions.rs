@@ -179,7 +179,8 @@ async fn a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over() {
     // The stores stay up, so the checkpoint can still be read.
     [1, 2].into_iter().for_each(|member| cluster.kill(log(member)));
     cluster.restart_member(3).await;
-    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
+    let force =
+        format!("member force --yes --give-up-rows --config {}", cluster.folder.admin_file().display());
     wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
     backup.signal(Signal::CONT);
     let is_copied =
