@@ -1243,5 +1243,17 @@ matters only below format level 3, and is no longer tested.
 
 Each round left its transaction to the next round's `BEGIN`, which now gets 1213 if the deletion was killed. So each round ends with a `COMMIT`, which must succeed after
 an OK and get 1213 after an error. The kills, their timing and the check of the rows are unchanged.
+### Three recoveries that lose a store's commits say so
+
+`force::a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log` and `membership::after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits`
+forced with `--yes`. Each now demands that this is refused, and then adds `--give-up-rows`. Their faults and their other assertions are the same.
+`backup::interruptions::a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over` only adds that word.
+
+*Check: pending*
+
+### A majority is lost with the primary last
+
+`routing::without_a_majority_the_router_says_so` killed the primary and then a follower. Once the other two elected a successor in between, and the router rightly
+led to it while its lease lasted. The follower now goes first. The same two members die, and the assertions are the same.
 
 *Check: pending*

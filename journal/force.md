@@ -97,8 +97,8 @@ The simulated store has only positions, so the store's own check for lost rows i
 
 - Given-up members that are a majority of the old voters, and that run where no kept member can reach them, form a second
   cluster. No protocol can prevent that. When the two meet, the older era gives way and keeps its files.
-- If the only copy of the rows is a store that is ahead of every log, the command refuses. Going on from that store would
-  need a base made up from its last transaction.
+- If the only copy of the rows is a store that is ahead of every log, the command refuses.
+  [A new cluster can adopt that store](bugs/force-throws-away-the-survivors-commits.md).
 - A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.
 - An attempt that fails leaves promises of a forced era behind, so the next ordinary election looks like a recovery. By reasoning, not
   by a test: a member with a longer unchosen tail then sets its log aside and is rebuilt, where cutting the tail would have done.

@@ -112,10 +112,6 @@ clock set back stops a running cluster. A clock more than a year *ahead* does ke
 
 - A node that is cut off, and whose `tls/` is from before a revocation, does not know of it until it has caught up or is
   deployed to. The same goes for one that started while fewer than two members that know of it could answer. Until then a removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can.
-- A router that starts with such a folder follows a removed member in its file until two others have answered. Two removed
-  members in its file can tell it that the others were removed.
-- A removal with `--config` reaches no folder until the next `cert renew` or `member add`, and then only if two log nodes answer.
-- `synod status` believes any member in its file. Removing with `--dir` deletes the entry; with `--config` you must.
-- A revocation that `member force` undid stays in the files, but not in the log, whose list `synod cert status` shows. After
-  such a recovery, remove with `--dir`: `--config` can still miss the newer holder of a number.
+- [Routers](bugs/session-stays-on-a-removed-member.md) and [commands](bugs/txn-believes-a-removed-member.md) with such a folder depend on hearing a member that knows.
+- A removal with `--config` reaches only the operator's own folder until the next `cert renew` or `member add`.
 - Without TLS nothing is proved, and so nothing is revoked.

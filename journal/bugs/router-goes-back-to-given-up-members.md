@@ -1,0 +1,14 @@
+# A router went back to members that were given up
+
+After `member force`, the two lost members were started while the kept log node restarted. They formed a second cluster, and the router led
+there: a strong read lacked a commit, and a payment was acknowledged and then lost. It ranked only the views of the moment.
+
+It now keeps each believed member's highest epoch, and passes over any view from before a forced recovery. `member force` also writes its
+epoch to `forced-epoch` in the `tls` folders that it reaches, for commands and for routers that start anew. The binlog server takes no log from
+an earlier era than its route's.
+
+The test is `access::strays::nobody_is_led_back_to_members_that_were_given_up`.
+
+**Cost.** There is one more file to deploy. To go back to the given-up members on purpose, it must be deleted and the routers restarted. Speed was not measured.
+
+**What is left.** A router that starts without that file, and hears only the given-up members, cannot know. Without TLS there is no such file.

@@ -1,0 +1,24 @@
+# A router followed a removed member
+
+Whoever kept a removed member's disk forced it to a high epoch. A router that started with an old folder and heard it first sent it
+clients, and it acknowledged payments that the cluster never saw. Its sessions stayed there once the router knew better. With one
+old member down, all sessions went there for good.
+
+The router took the highest epoch. It closed sessions only for a higher one, asked only the members that the best view named, and
+needed two reports to doubt anybody.
+
+Now `Hearsay::believed` leaves out a log node whose certificate another's membership has revoked by a removal. One word is enough. If two
+accuse each other, two members outweigh one, and otherwise neither is believed. The router asks the members of every view, keeps each
+one's last view, and closes at once the sessions of a member that it no longer believes. At its start it waits for a majority, or
+for every member to answer or refuse, for up to 5 s. A member that was forced to vote alone counts only if the router saw that happen,
+a second member is in that era, or `forced-epoch` in its folder says so. The binlog server shares all this, and leaves such a log node too.
+
+The tests are `access::strays::a_removed_member_that_is_forced_and_removes_the_others_wins_no_router_and_no_command` and those in
+`hearsay.rs`. No test plays a removed member against the binlog server.
+
+**Cost.** A failover waits for nothing new. A router that starts while a majority is silent takes up to 5 s. One that starts after
+a recovery to one member leads nowhere until a second is back or it has `forced-epoch`. While one member's word stands against a removed
+member's, there is no route. Speed was not measured.
+
+**What is left.** A router that has heard from no member that knows of the removal, and watches the removed one being forced, sees just
+what it would see in a real recovery. Two removed members can second each other. A deployed `revocations` ends both.
