@@ -177,7 +177,7 @@ pub fn may_find(member: &Member, query: String) -> bool {
 }
 
 /// Runs `read` in a session of its own. Gives `None` if that fails.
-fn look<T: Send + 'static>(
+pub fn look<T: Send + 'static>(
     member: &Member,
     read: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
 ) -> Option<T> {

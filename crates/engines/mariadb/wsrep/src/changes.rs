@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use synod_mariadb_record::{Digest, Version};
 
@@ -79,6 +80,8 @@ struct Transaction {
     /// The server's number for it, as of its last change.
     number: Option<u64>,
     tally: Tally,
+    /// A moment before InnoDB began its first change.
+    first_change: Option<Instant>,
     /// The checks that were off for the last change.
     skipped_checks: i64,
     /// The first change of what an applier will take for the present statement.
@@ -254,6 +257,11 @@ impl Thread {
         TRANSACTION.with_borrow(|it| it.tally.digest())
     }
 
+    /// A moment before InnoDB began the transaction's first change, and so before any check of a foreign key.
+    pub fn first_change(&self) -> Option<Instant> {
+        TRANSACTION.with_borrow(|it| it.first_change)
+    }
+
     /// Whether the open transaction has changed a row, and not undone that.
     pub fn has_written(&self) -> bool {
         Fields::get().is_some_and(|fields| fields.undo(self) > 0)
@@ -364,6 +372,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     // The two halves of a move are logged as one update.
     let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
     session.allow_cascades(kind);
+    TRANSACTION.with_borrow_mut(|it| it.first_change = it.first_change.or_else(|| Some(Instant::now())));
     let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),

@@ -114,7 +114,12 @@ pub trait Provider: Sized + Send + Sync + 'static {
     fn last_committed(&self) -> u64;
 
     /// The transaction has read or written the row or table that these parts name.
-    fn append_key<'a>(write_set: &mut Self::WriteSet, parts: impl Iterator<Item = &'a [u8]>, is_write: bool);
+    fn append_key<'a>(
+        thread: &Thread,
+        write_set: &mut Self::WriteSet,
+        parts: impl Iterator<Item = &'a [u8]>,
+        is_write: bool,
+    );
 
     /// The next piece of the transaction's binlog events.
     fn append_data(write_set: &mut Self::WriteSet, events: &[u8]);
@@ -146,9 +151,14 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// a schema change. The server holds locks of the victim's, so this must not block.
     fn may_abort(&self, transaction: u64) -> bool;
 
-    /// Returns once this server may run the statement in `events`, with nothing beside it. `names` are those of the
-    /// first database and table that the server gives for it, as far as it has any.
-    fn begin_schema_change(&self, thread: &Thread, events: &[u8], names: &[&[u8]]) -> Result<Gtid, Refusal>;
+    /// Returns once this server may run the statement in `events`, with nothing beside it. `names` are those that the
+    /// server gives for it: each of a database, and then of a table if it is about one.
+    fn begin_schema_change(
+        &self,
+        thread: &Thread,
+        events: &[u8],
+        names: &[Vec<&[u8]>],
+    ) -> Result<Gtid, Refusal>;
 
     /// That statement is over, and the server has stored its position.
     fn end_schema_change(&self, thread: &Thread);

@@ -4,6 +4,7 @@ mod adoption;
 mod answers;
 mod before_images;
 mod binlog;
+mod cascades;
 mod commands;
 mod commits;
 mod copies;

@@ -1,0 +1,147 @@
+//! A write set is sequenced only if a replica will do just the same with it, whatever others have done meanwhile.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::write_sets::{assert_agreement, play};
+use super::{ask, mariadb};
+use crate::support::{Cluster, wait_until};
+
+async fn assert_everywhere(cluster: &Cluster, query: &str, expected: &str) {
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, query).await, expected, "member {member}");
+    }
+}
+
+#[tokio::test]
+async fn a_cascade_does_not_commit_after_a_child_that_it_has_missed() {
+    let cluster = mariadb(3).start().await;
+    let (mut first, mut second) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    for (key, action, checks, cascade) in [
+        ("UNIQUE", "DELETE CASCADE", 0, "DELETE FROM `a-parent` WHERE id = 2"),
+        ("KEY", "UPDATE SET NULL", 1, "UPDATE `a-parent` SET a = 6 WHERE id = 2"),
+    ] {
+        let tables = format!(
+            "DROP TABLE IF EXISTS `a-child`, `a-parent` | CREATE TABLE `a-parent` (id INT PRIMARY KEY, a INT, {key} (a))
+            | CREATE TABLE `a-child` (id INT PRIMARY KEY, a INT REFERENCES `a-parent` (a) ON {action})
+            | INSERT `a-parent` VALUES (1, 4 + {checks}), (2, 5) | INSERT `a-child` VALUES (10, 5)"
+        );
+        play(&mut first, &format!("{tables} | BEGIN | {cascade}")).await;
+        play(&mut second, &format!("SET foreign_key_checks = {checks} | INSERT `a-child` VALUES (3, 5)"))
+            .await;
+        play(&mut first, "1213 COMMIT").await;
+        assert_everywhere(&cluster, "SELECT COUNT(a) FROM `a-child`", "2").await;
+        play(&mut first, cascade).await;
+        assert_everywhere(&cluster, "SELECT COUNT(a) FROM `a-child`", "0").await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+/// InnoDB drops the lock on a gap if the entry that carries it is removed during a `REPLACE`.
+#[tokio::test]
+async fn a_lost_lock_on_a_gap_fails_only_a_transaction_that_has_removed_a_parent() {
+    let cluster = mariadb(3).start().await;
+    let tables = "CREATE TABLE parent (id INT PRIMARY KEY, k INT UNIQUE, balance INT); CREATE TABLE other (id INT KEY, n INT);
+        CREATE TABLE child (id INT PRIMARY KEY, k INT REFERENCES parent (k) ON DELETE CASCADE);
+        INSERT parent VALUES (5, 5, 0), (6, 6, 0), (7, 7, 0), (9, 9, 0)";
+    cluster.write(tables).await;
+    let (mut remover, mut bystander) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let mut loader = cluster.connect_primary().await;
+    play(&mut loader, "SET foreign_key_checks = 0").await;
+    play(&mut remover, "SET tx_isolation = 'READ-COMMITTED'").await;
+    for (id, change, commit) in [
+        (5, "DELETE FROM parent", "1213 COMMIT"),
+        (6, "UPDATE parent SET k = NULL", "1213 COMMIT"),
+        (7, "UPDATE parent SET balance = 1", "COMMIT"),
+    ] {
+        play(&mut bystander, "BEGIN | INSERT child VALUES (1, 9) | DO GET_LOCK('gate', 0)").await;
+        play(&mut remover, &format!("BEGIN | {change} WHERE id = {id}")).await;
+        let replacing =
+            play(&mut remover, "REPLACE other VALUES (1, GET_LOCK('gate', 99) + RELEASE_LOCK('gate'))");
+        let undoing = async {
+            let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE state = 'User lock'";
+            wait_until("the REPLACE to wait", async || ask(&mut bystander, waiting).await == "1").await;
+            play(&mut bystander, "ROLLBACK | DO RELEASE_LOCK('gate')").await;
+        };
+        tokio::join!(replacing, undoing);
+        play(&mut loader, &format!("INSERT child VALUES ({id}, {id})")).await;
+        play(&mut remover, commit).await;
+    }
+    assert_everywhere(&cluster, "SELECT COUNT(*) FROM child", "3").await;
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn steady_writes_neither_fail_nor_keep_a_cascade_out() {
+    let cluster = mariadb(3).start().await;
+    let tables = "CREATE TABLE parent (id INT PRIMARY KEY, a INT, KEY (a)); INSERT parent SELECT seq, seq FROM seq_1_to_9;
+        CREATE TABLE versioned (id INT PRIMARY KEY) WITH SYSTEM VERSIONING; INSERT versioned VALUES (1), (2), (9);
+        CREATE TABLE strict (id SERIAL PRIMARY KEY, a INT REFERENCES versioned (id) ON DELETE CASCADE);
+        CREATE TABLE loose (id SERIAL PRIMARY KEY, a INT REFERENCES parent (a) ON DELETE CASCADE);
+        INSERT strict (a) VALUES (1), (2); INSERT loose (a) VALUES (1), (2)";
+    cluster.write(tables).await;
+    let is_done = Cell::new(false);
+    let writers = join_all(["strict", "loose", "loose"].map(async |table| {
+        let mut session = cluster.connect_primary().await;
+        while !is_done.get() {
+            play(&mut session, &format!("INSERT {table} (a) VALUES (9)")).await;
+        }
+    }));
+    let cascades = async {
+        // Nobody waits for a new session. It gets through once the primary has read which keys are unique.
+        let slow = "BEGIN; DELETE FROM versioned WHERE id = 1; DO SLEEP(0.1); COMMIT";
+        wait_until("a first try to commit", async || {
+            cluster.connect_primary().await.query(slow).await.is_ok()
+        })
+        .await;
+        let mut session = cluster.connect_primary().await;
+        let slow = "BEGIN; DELETE FROM parent WHERE id = 1; DO SLEEP(0.1); COMMIT";
+        wait_until("the cascade to commit", async || session.query(slow).await.is_ok()).await;
+        is_done.set(true);
+    };
+    tokio::join!(writers, cascades);
+    assert_agreement(&cluster, 0).await;
+}
+
+/// At the end of a copy, InnoDB does not know the child's foreign key for a moment.
+#[tokio::test]
+async fn no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys() {
+    let cluster = mariadb(3).start().await;
+    let tables = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent SELECT seq FROM seq_1_to_2000;
+        CREATE TABLE child (id INT PRIMARY KEY, a INT REFERENCES parent (id) ON DELETE CASCADE);
+        INSERT child SELECT seq, seq FROM seq_1_to_2000";
+    cluster.write(tables).await;
+    let mut changer = cluster.connect_primary().await;
+    let mut sessions = join_all((0..30).map(|_| cluster.connect_primary())).await;
+    let mut took = Duration::from_millis(100);
+    for round in 0..8 {
+        // They start one after another, for as long as the change should take.
+        let deletions = join_all(sessions.iter_mut().zip(0..).map(async |(session, n)| {
+            sleep(took * n / 30).await;
+            let _ = session.query(format!("DELETE FROM parent WHERE id = {}", round * 30 + n)).await;
+        }));
+        let change = async {
+            let began = Instant::now();
+            play(&mut changer, "ALTER TABLE child FORCE, ALGORITHM = COPY").await;
+            began.elapsed().min(Duration::from_secs(1))
+        };
+        took = tokio::join!(deletions, change).1;
+        assert_everywhere(&cluster, "SELECT COUNT(*) FROM child WHERE a NOT IN (SELECT id FROM parent)", "0")
+            .await;
+    }
+
+    // This write is over before the key comes, and is logged after it. The other has nothing to do with the key.
+    let [writer, bystander, ..] = &mut sessions[..] else { unreachable!() };
+    cluster.write("CREATE TABLE p (id INT KEY); CREATE TABLE c (id INT KEY); INSERT p VALUES (1); INSERT c VALUES (1)").await;
+    play(writer, "BEGIN | DELETE FROM p").await;
+    play(bystander, "BEGIN | DELETE FROM parent WHERE id = 2000").await;
+    let key =
+        "SET foreign_key_checks = 0 | ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES p (id) ON DELETE CASCADE";
+    play(&mut changer, key).await;
+    play(writer, "1213 COMMIT").await;
+    play(bystander, "COMMIT").await;
+    assert_agreement(&cluster, 0).await;
+}
