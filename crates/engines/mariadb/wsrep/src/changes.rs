@@ -24,7 +24,8 @@ use crate::symbols::symbols;
 use crate::tally::Tally;
 use crate::thread::{BEGUN, Isolation};
 use crate::{
-    Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded, interruptions, skip_locked,
+    Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded, interruptions, old_rows,
+    skip_locked,
 };
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
@@ -190,6 +191,7 @@ impl Session {
     fn forget(&self) {
         TRANSACTION.take();
         cascades::forget();
+        old_rows::forget();
         fulltext::forget();
         IMAGE.with_borrow_mut(|image| {
             image.clear();
@@ -351,6 +353,14 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         let why = "a trigger or a function has cascaded into this table before the statement could change its row; \
                    use an AFTER trigger, or a statement of its own";
         session.thread.raise(TABLE_IN_USE, why);
+        return FAILED;
+    }
+    if let Change::Update { old, .. } | Change::Delete(old) = change
+        // SAFETY: the caller vouches for the handler.
+        && unsafe { old_rows::is_spoiled(handler, old) }
+    {
+        let why = "this cannot be replicated: the server has overwritten its copy of the old row; assign each column only once";
+        session.thread.raise(NOT_SUPPORTED, why);
         return FAILED;
     }
     // SAFETY: the caller vouches for the records.

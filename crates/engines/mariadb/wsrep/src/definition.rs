@@ -50,6 +50,8 @@ pub enum Step<'a> {
     Dropping,
     /// Read the rows of the table whose files have this path, as a part of a schema change.
     Scanning(&'a Path),
+    /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`.
+    Upserting,
 }
 
 /// A table as a statement would leave it.

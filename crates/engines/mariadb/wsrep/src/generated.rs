@@ -29,7 +29,7 @@ use crate::symbols::symbols;
 use crate::{Sql, Thread, guarded, images};
 
 // The places of fields in the server's classes. `prove_generated_columns` tries them out.
-const TABLE_RECORDS: usize = 72;
+pub(crate) const TABLE_RECORDS: usize = 72;
 const TABLE_GENERATED_COLUMNS: usize = 176;
 const FIELD_VALUE: usize = 8;
 const FIELD_TABLE: usize = 24;
@@ -150,12 +150,14 @@ unsafe extern "C" fn save_in_field(expression: Opaque, column: Opaque, is_exact:
         if target.is_stored() && !is_for_new_row(&thread, &target) {
             return 0;
         }
-        if !target.is_locator() {
-            return own(expression, column, is_exact);
-        }
-        let replaced = defaults::for_computing(&thread);
+        let replaced = target.is_locator().then(|| defaults::for_computing(&thread));
         let error = own(expression, column, is_exact);
-        replaced.restore();
+        if let Some(replaced) = replaced {
+            replaced.restore();
+        }
+        if target.is_in_second_record() {
+            crate::old_rows::note_computed(field(column, FIELD_TABLE));
+        }
         error
     })
 }

@@ -145,3 +145,24 @@ async fn no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys() {
     play(bystander, "COMMIT").await;
     assert_agreement(&cluster, 0).await;
 }
+
+/// In these modes the server writes a column's second value into its copy of the old row.
+#[tokio::test]
+async fn an_old_image_is_the_row_that_innodb_read() {
+    let cluster = mariadb(3).start().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY, v INT, w TEXT, g INT AS (v + 1), KEY (g));
+        INSERT t (id, v) VALUES (1, 100), (5, 100); CREATE VIEW twice AS SELECT id, v, v AS again FROM t";
+    cluster.write(tables).await;
+    let upsert = "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE";
+    for mode in ["ORACLE", "SIMULTANEOUS_ASSIGNMENT"] {
+        let script = format!(
+            "SET sql_mode = {mode} | 4078 {upsert} id = 3, id = 5 | 4078 {upsert} v = 3, t.`V` := 5
+            | 4078 {upsert} w = 'a', w = 'b', w = 'c' | {upsert} v = IF(v = 100, v, 100), w = CONCAT(v, ',v=')
+            | 1235 INSERT INTO twice (id) VALUES (1) ON DUPLICATE KEY UPDATE v = 3, again = 5"
+        );
+        play(&mut cluster.connect_primary().await, &script).await;
+    }
+    assert_everywhere(&cluster, "SELECT GROUP_CONCAT(id, ':', v ORDER BY id) FROM t", "1:100,5:100").await;
+    cluster.write(&format!("{upsert} v = 3, v = 5")).await;
+    assert_agreement(&cluster, 0).await;
+}
