@@ -88,7 +88,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
             "a reader on a replica would make it fail there; SET lock_wait_timeout in the session instead",
         ));
     }
-    if thread.is_renaming_tables() && thread.has_temporary_tables() {
+    // Replicas would take the name of a temporary one for that of the lasting one which it hides.
+    if (thread.is_renaming_tables() || thread.is_dropping_sequences()) && thread.has_temporary_tables() {
         return Err(Failure::temporary_tables());
     }
     Ok(())
