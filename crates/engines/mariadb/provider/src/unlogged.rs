@@ -2,15 +2,20 @@
 //!
 //! The server offers `CREATE TABLE ... SELECT` only as rows, after it has made the table. It also goes on with a
 //! `CREATE OR REPLACE` that it has refused for its engine. Neither is looked for: no table is made or dropped outside
-//! a logged change, whatever the statement is.
+//! a logged change, whatever the statement is. But a crash would finish a drop that is stopped only at the last moment, so
+//! those two are also stopped before they open a table.
 
-use synod_mariadb_server::Marker;
+use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
 use wsrep::{Subject, Thread};
 
+use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::session::{self, Local};
+
+/// The server's errors for an engine that it does not know, and for one that it does not replicate.
+const WRONG_ENGINE: [u32; 2] = [1286, 4165];
 
 /// Whether the thread's statement works on tables, and the other members know nothing of it.
 fn is_changing_tables(thread: &Thread) -> bool {
@@ -20,6 +25,33 @@ fn is_changing_tables(thread: &Thread) -> bool {
 fn refusal() -> Failure {
     let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
     Failure::new(failure::NOT_SUPPORTED, advice)
+}
+
+/// The thread is about to run a `CREATE TABLE`.
+pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
+    let is_refused =
+        is_changing_tables(thread) && thread.with_query(|it| may_replace_table(it) && has_query(it));
+    if is_refused { Err(refusal()) } else { Ok(()) }
+}
+
+/// Is false only if a `CREATE` surely replaces no table but a temporary one. The server may skip an executable comment.
+fn may_replace_table(statement: &[u8]) -> bool {
+    let is_in_comment = |word: &[u8]| {
+        let before = &statement[..word.as_ptr().addr() - statement.as_ptr().addr()];
+        before.windows(3).any(|it| it == b"/*!" || it == b"*M!")
+    };
+    let is_temporary = tokens(statement).find(|word| is_listed("temporary table sequence", word));
+    !is_temporary.is_some_and(|word| is_listed("temporary", word) && !is_in_comment(word))
+        && tokens(statement).any(|word| is_listed("replace", word))
+}
+
+fn has_query(creation: &[u8]) -> bool {
+    // A partition's `VALUES` come after its name.
+    let is_query = |words: &[&[u8]]| is_listed("values", words[2]) && !is_listed("partition", words[0]);
+    let words = Vec::from_iter(tokens(creation));
+    let has_bounds = |words: &[&[u8]]| words.get(3).is_some_and(|it| is_listed("less in", it));
+    words.iter().any(|word| is_listed("select", word))
+        || words.windows(4).any(|it| is_query(it) && !has_bounds(it))
 }
 
 /// The thread is about to make a table of InnoDB's.
@@ -70,10 +102,18 @@ pub fn before_table(thread: &Thread) {
 }
 
 /// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times
-/// out, it does not log the statement, and yet runs it.
+/// out, it does not log the statement, and yet runs it. So it does a `CREATE` whose engine it has refused.
 pub fn before_error(thread: &Thread, code: u32) {
     let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
     if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
+        thread.interrupt();
+    }
+    let is_creating = || thread.is_creating_table() || thread.is_creating_sequence();
+    if WRONG_ENGINE.contains(&code)
+        && is_creating()
+        && is_changing_tables(thread)
+        && thread.with_query(may_replace_table)
+    {
         thread.interrupt();
     }
 }

@@ -44,6 +44,8 @@ const ALTER_INSTANT: c_int = 5;
 /// Something that a statement is about to do.
 #[derive(Clone, Copy)]
 pub enum Step<'a> {
+    /// Run a `CREATE TABLE`, of which nothing has been done or offered to the log yet.
+    Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
     /// Drop such a table, or any partitioned one.
@@ -168,6 +170,8 @@ pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
     // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
     let mut partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
     partitions.as_deref_mut().map_or(Ok(()), crate::table_cache::install)?;
+    // SAFETY: the caller vouches for the same.
+    unsafe { crate::creations::install() }?;
     let own = innodb.drop_table.ok_or("its InnoDB cannot drop tables")?;
     DROP_TABLE.set(own).map_err(|_| "it is loaded already")?;
     // The partition engine deletes a file of its own before it turns to InnoDB, and so must be stopped itself.

@@ -1,0 +1,44 @@
+//! Asks the provider before the server runs a `CREATE TABLE`.
+//!
+//! With `OR REPLACE`, the server notes in its own log that it will drop the old table before any engine hears of that, and its
+//! recovery would finish the job. Nothing calls us earlier if the statement is dynamic SQL in a stored program. So the entry
+//! for `execute` in the method table of the statement's class leads here.
+
+use std::mem::transmute;
+use std::sync::OnceLock;
+
+use crate::abi::Opaque;
+use crate::definition::{Step, allows};
+use crate::guarded;
+use crate::snapshot::{place_in, words_of};
+use crate::symbols::address;
+
+type Execute = unsafe extern "C" fn(Opaque, Opaque) -> bool;
+
+static OWN: OnceLock<Execute> = OnceLock::new();
+
+/// # Safety
+/// The server must have no thread that runs statements yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    const CLASS: &str = "_ZTV20Sql_cmd_create_table";
+    let place = place_in(words_of(CLASS)?, "_ZN25Sql_cmd_create_table_like7executeEP3THD")?;
+    // SAFETY: the entry is that method, whose mangled name vouches for its argument. The loader has made the table's page
+    // read-only, as it is again afterwards.
+    unsafe {
+        let entry = address(CLASS)?.cast::<usize>().add(place);
+        let page = entry.map_addr(|at| at - at % libc::sysconf(libc::_SC_PAGESIZE) as usize).cast();
+        OWN.set(transmute::<usize, Execute>(*entry)).map_err(|_| "it is loaded already")?;
+        if libc::mprotect(page, 1, libc::PROT_READ | libc::PROT_WRITE) != 0 {
+            return Err(format!("its method tables cannot be written: {}", std::io::Error::last_os_error()));
+        }
+        entry.write(execute as Execute as usize);
+        libc::mprotect(page, 1, libc::PROT_READ);
+    }
+    Ok(())
+}
+
+/// Returns whether the statement has failed.
+unsafe extern "C" fn execute(statement: Opaque, thread: Opaque) -> bool {
+    // SAFETY: the server's own method gets the server's arguments.
+    !guarded(|| allows(Step::Creating)) || unsafe { OWN.get().expect("it was set first")(statement, thread) }
+}
