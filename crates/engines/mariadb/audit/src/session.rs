@@ -6,6 +6,9 @@ use std::io;
 pub(crate) const NOT_THE_SERVERS: &str =
     "NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
 
+/// How the names of the tables begin on which a primary tries out a `CREATE TABLE`.
+pub const REHEARSAL: &str = "synod_rehearsal_";
+
 /// A condition on `information_schema.referential_constraints`: InnoDB itself changes the rows of the key's table.
 pub(crate) const CASCADES: &str =
     "(update_rule IN ('CASCADE', 'SET NULL') OR delete_rule IN ('CASCADE', 'SET NULL'))";

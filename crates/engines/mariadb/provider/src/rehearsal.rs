@@ -2,7 +2,7 @@
 //! InnoDB would make it.
 //!
 //! Judging the real statement comes too late in two cases. With `OR REPLACE` the old table is gone by then, so that is
-//! logged only if its rehearsal has passed. And InnoDB never hears of a table that has another engine by way of `LIKE` or
+//! logged only if its rehearsal and a [`trial`] have passed. And InnoDB never hears of a table that has another engine by way of `LIKE` or
 //! of its partitions, which the server lets pass.
 //!
 //! Replicas get a temporary table as the server prints it, which can lose something. So its copy must equal the rehearsal's.
@@ -10,6 +10,7 @@
 //! The rehearsal has every privilege, and is not replicated. So it begins with words of our own, and can name no other table.
 
 use std::cell::Cell;
+use std::time::SystemTime;
 
 use synod_mariadb_server::{REHEARSAL, meaning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
@@ -19,13 +20,14 @@ use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::table_rules;
+use crate::trial::{self, Home};
 
 /// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own.
 const PATIENCE: u32 = 60;
 const PATIENCE_UNDER_LOCKS: u32 = 1;
 
 /// The server's error for a system-versioned table in `mysql`.
-const NO_VERSIONING_HERE: u32 = 4132;
+pub const NO_VERSIONING_HERE: u32 = 4132;
 
 thread_local! {
     /// The last statement that copies a temporary table, and the meaning of the definition that replicas would make of it.
@@ -55,7 +57,9 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         preparation.push(format!("USE `{}`", String::from_utf8_lossy(&database).replace('`', "``")).into());
     }
     preparation.push([b"SET time_zone = '", &thread.time_zone()[..], b"'"].concat());
-    if thread.overridden_variables().iter().any(|name| name == "explicit_defaults_for_timestamp") {
+    let overridden = thread.overridden_variables();
+    let is_overridden = |variable: &str| overridden.iter().any(|name| name == variable);
+    if is_overridden("explicit_defaults_for_timestamp") {
         preparation
             .push(b"SET explicit_defaults_for_timestamp = NOT @@explicit_defaults_for_timestamp".into());
     }
@@ -64,14 +68,21 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
     }
     let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
     let [mode, character_set] = thread.dialect();
-    let settings = format!("lock_wait_timeout = {patience}, foreign_key_checks = 0, sql_mode = '{mode}'");
+    let checks =
+        if is_overridden("foreign_key_checks") { "NOT @@GLOBAL.foreign_key_checks" } else { "DEFAULT" };
+    preparation.insert(1, format!("SET foreign_key_checks = {checks}").into());
+    let settings = format!("lock_wait_timeout = {patience}, sql_mode = '{mode}'");
     preparation.push(format!("SET NAMES {character_set}, {settings}").into());
     preparation.extend(statements.into_iter().map(|(_, text)| text));
 
-    let replaces = creation.replaces;
-    let name = format!("{REHEARSAL}{}", thread.connection());
-    let rehearsing =
-        Sql::spawn(&member.server, "synod-rehearsal", move |sql| run(sql, &preparation, &creation, &name));
+    // A crash can leave a trial's tables behind, so no name is used twice.
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+    let name = format!("{REHEARSAL}{}_{time:x}", thread.connection());
+    let (own_name, real_name) =
+        (name.clone(), String::from_utf8_lossy(&creation.name.table).replace('`', ""));
+    let rehearsing = Sql::spawn(&member.server, "synod-rehearsal", move |sql| {
+        run(sql, &preparation, &creation, &own_name)
+    });
     let rehearsing = rehearsing.map_err(|error| Failure::new(failure::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => {
@@ -79,11 +90,8 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
             table_rules::check(member, &table)
         }
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
-        Err(error) if replaces || is_copy || error.code == failure::TIMED_OUT => {
-            Err(Failure::new(error.code, format!("a trial under another name has failed: {}", error.message)))
-        }
-        // The real statement will say what is wrong, and under the right name.
-        Err(_) => Ok(()),
+        // The real statement might not fail, and nothing is known of the table that it would make.
+        Err(error) => Err(Failure::new(error.code, error.message.replace(&name, &real_name))),
     }
 }
 
@@ -111,28 +119,37 @@ fn run(
         // The default database may have been dropped, which matters only if the statement needs it.
         let _ = sql.query_bytes(step);
     }
-    let mut rehearse_in = |prefix: &[u8]| -> Result<_, SqlError> {
-        let name = [prefix, name.as_bytes()].concat();
-        let table = sql.rehearse(&creation.under(&name))?;
+    let home = Home::of(sql, &creation.name)?;
+    let mut rehearse_in = |prefix: &[u8], creation: &Creation| -> Result<_, SqlError> {
+        let whole_name = [prefix, name.as_bytes()].concat();
+        let table = sql.rehearse(&creation.under(&whole_name))?;
         if table.is_none() {
-            sql.query_bytes(&[b"DROP TABLE IF EXISTS ", &name[..]].concat())?;
+            sql.query_bytes(&[b"DROP TABLE IF EXISTS ", &whole_name[..]].concat())?;
+        }
+        let is_allowed = |table| table_rules::check(Member::get(), table).is_ok();
+        if let Some(home) =
+            home.as_ref().filter(|_| creation.replaces && table.as_ref().is_some_and(is_allowed))
+        {
+            let is_short = table.as_ref().is_some_and(|table| trial::has_short_rows(creation, table));
+            trial::run(sql, home, creation, if is_short { prefix } else { &creation.name.database }, name)?;
         }
         Ok(table)
     };
     // In the table's own database, another session's `SHOW TABLES` may catch sight of it.
-    match rehearse_in(b"mysql.") {
-        Err(error) if error.code == NO_VERSIONING_HERE => rehearse_in(&creation.database),
-        result => result,
-    }
+    let carried = home.as_ref().and_then(|home| home.carry(&creation.definition));
+    carried
+        .map(|definition| rehearse_in(b"mysql.", &Creation { definition, ..creation.clone() }))
+        .filter(|result| !result.as_ref().is_err_and(|error| error.code == NO_VERSIONING_HERE))
+        .unwrap_or_else(|| rehearse_in(&creation.name.database, creation))
 }
 
 /// A statement of the form `CREATE [OR REPLACE] {TABLE | SEQUENCE} [IF NOT EXISTS] name definition`.
-struct Creation {
-    replaces: bool,
-    kind: Vec<u8>,
-    /// The name's database with its dot, or nothing.
-    database: Vec<u8>,
-    definition: Vec<u8>,
+#[derive(Clone)]
+pub struct Creation {
+    pub replaces: bool,
+    pub kind: Vec<u8>,
+    pub name: Name,
+    pub definition: Vec<u8>,
 }
 
 impl Creation {
@@ -146,9 +163,34 @@ impl Creation {
         skip(&mut rest, "if not exists");
 
         let start_of = |token: &[u8]| token.as_ptr().addr() - statement.as_ptr().addr();
+        let (name, length) = Name::parse(rest)?;
+        let last = rest[length - 1];
+        let (head, tail) = statement.split_at(start_of(last) + last.len());
+        let find_last = |mark: &[u8]| head.windows(mark.len()).rposition(|window| window == mark);
+        let is_in_executable_comment = find_last(b"/*!").max(find_last(b"/*M!")) > find_last(b"*/");
+        let opening: &[u8] = if is_in_executable_comment { b"/*! " } else { b"" };
+        Some(Self { replaces, kind: kind.to_vec(), name, definition: [opening, tail].concat() })
+    }
+
+    pub fn under(&self, name: &[u8]) -> Vec<u8> {
+        [b"CREATE ", &self.kind[..], b" ", name, b" ", &self.definition].concat()
+    }
+}
+
+/// A table's name, as a statement spells it.
+#[derive(Clone)]
+pub struct Name {
+    /// With its dot, or nothing.
+    pub database: Vec<u8>,
+    pub table: Vec<u8>,
+}
+
+impl Name {
+    /// The name with which `rest` starts, and its number of tokens.
+    pub fn parse(mut rest: &[&[u8]]) -> Option<(Self, usize)> {
         let mut last: &[u8] = rest.split_off_first()?;
         let mut name = last.to_vec();
-        let mut database = Vec::new();
+        let (mut database, mut length) = (Vec::new(), 1);
         for &token in rest {
             // A doubled quote within a name splits it into two tokens.
             let is_same_quote = b"`\"".contains(&token[0]) && token[0] == last[0];
@@ -159,20 +201,12 @@ impl Creation {
                 database = [&name[..], b"."].concat();
             }
             name.extend(token);
-            last = token;
+            (last, length) = (token, length + 1);
         }
         if last[0].is_ascii_punctuation() && !b"`\"._$".contains(&last[0]) {
             return None;
         }
-        let (head, tail) = statement.split_at(start_of(last) + last.len());
-        let find_last = |mark: &[u8]| head.windows(mark.len()).rposition(|window| window == mark);
-        let is_in_executable_comment = find_last(b"/*!").max(find_last(b"/*M!")) > find_last(b"*/");
-        let opening: &[u8] = if is_in_executable_comment { b"/*! " } else { b"" };
-        Some(Self { replaces, kind: kind.to_vec(), database, definition: [opening, tail].concat() })
-    }
-
-    fn under(&self, name: &[u8]) -> Vec<u8> {
-        [b"CREATE ", &self.kind[..], b" ", name, b" ", &self.definition].concat()
+        Some((Self { table: name.split_off(database.len()), database }, length))
     }
 }
 
@@ -208,7 +242,7 @@ mod tests {
             assert_eq!(String::from_utf8_lossy(&creation.under(b"n")), expected);
             assert_eq!(creation.replaces, replaces);
         }
-        assert_eq!(parse("CREATE TABLE `d``` . t (a INT)").unwrap().database, b"`d```.");
+        assert_eq!(parse("CREATE TABLE `d``` . t (a INT)").unwrap().name.database, b"`d```.");
         assert!(parse("CREATE --\u{7f} TABLE x (a INT) SELECT f()\n TABLE t (a INT)").is_none());
         assert!(parse("CREATE TABLE [t(a INT) SELECT f() #] (a INT)").is_none());
     }

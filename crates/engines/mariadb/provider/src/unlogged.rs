@@ -34,13 +34,13 @@ pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
     if is_refused { Err(refusal()) } else { Ok(()) }
 }
 
-/// Is false only if a `CREATE` surely replaces no table but a temporary one. The server may skip an executable comment.
+/// Is false only if a `CREATE TABLE` surely replaces no table but a temporary one. The server may skip an executable comment.
 fn may_replace_table(statement: &[u8]) -> bool {
     let is_in_comment = |word: &[u8]| {
         let before = &statement[..word.as_ptr().addr() - statement.as_ptr().addr()];
         before.windows(3).any(|it| it == b"/*!" || it == b"*M!")
     };
-    let is_temporary = tokens(statement).find(|word| is_listed("temporary table sequence", word));
+    let is_temporary = tokens(statement).find(|word| is_listed("temporary table", word));
     !is_temporary.is_some_and(|word| is_listed("temporary", word) && !is_in_comment(word))
         && tokens(statement).any(|word| is_listed("replace", word))
 }
@@ -102,15 +102,14 @@ pub fn before_table(thread: &Thread) {
 }
 
 /// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times
-/// out, it does not log the statement, and yet runs it. So it does a `CREATE` whose engine it has refused.
+/// out, it does not log the statement, and yet runs it. So it does a `CREATE TABLE` whose engine it has refused.
 pub fn before_error(thread: &Thread, code: u32) {
     let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
     if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
         thread.interrupt();
     }
-    let is_creating = || thread.is_creating_table() || thread.is_creating_sequence();
     if WRONG_ENGINE.contains(&code)
-        && is_creating()
+        && thread.is_creating_table()
         && is_changing_tables(thread)
         && thread.with_query(may_replace_table)
     {

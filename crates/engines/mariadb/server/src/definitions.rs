@@ -18,9 +18,11 @@ pub(crate) const SERVER_VERSION_AT: usize = 51;
 /// Servers before MariaDB 10.0 wrote no UUID and rounded the length up, and an adopted database may still have their files.
 const FIRST_EXACT_VERSION: u32 = 100_000;
 
-/// Every definition of a table or a view in the data directory `dir`, but those of the server's own scratch tables.
+/// Every definition of a table or a view in the data directory `dir`, but those of scratch tables.
 pub(crate) fn all(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    find(dir, |name| name.ends_with(b".frm") && !name.starts_with(b"#"))
+    find(dir, |name| {
+        name.ends_with(b".frm") && !name.starts_with(b"#") && !name.starts_with(crate::REHEARSAL.as_bytes())
+    })
 }
 
 /// Whether the data directory `dir` has a copy of a table that an `ALTER TABLE` has yet to put in its place.

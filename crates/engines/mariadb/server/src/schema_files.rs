@@ -14,8 +14,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::definitions::{SERVER_VERSION_AT, TABLE, UUID};
 
-/// How the names of the tables begin on which a primary tries out a `CREATE TABLE`.
-pub const REHEARSAL: &str = "synod_rehearsal_";
+pub use synod_mariadb_audit::REHEARSAL;
 
 /// The files of InnoDB, Aria, MyISAM and CSV.
 const ROWS: [&str; 7] = ["ibd", "MAD", "MAI", "MYD", "MYI", "CSV", "CSM"];
@@ -183,7 +182,7 @@ impl Changes {
 /// The server's scratch tables begin with `#`.
 fn is_part_of_schema(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let is_scratch = name.starts_with('#') || (path.starts_with("mysql") && name.starts_with(REHEARSAL));
+    let is_scratch = name.starts_with('#') || name.starts_with(REHEARSAL);
     !is_scratch && !has_extension(path, &ROWS)
 }
 

@@ -21,7 +21,7 @@ use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableL
 use self::catalog::{Catalog, hash_of_definition};
 pub use self::sum::RowSum;
 use self::table::{Scope, Table};
-use crate::session::{NOT_THE_SERVERS, QueryError, Row, Session, texts};
+use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, texts};
 
 /// How soon an idle snapshot notices that it must end.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -96,8 +96,10 @@ impl Reader<'_> {
     fn listing(&mut self) -> io::Result<Vec<[String; 3]>> {
         if self.listing.is_none() {
             let list = "SELECT table_schema, table_name, table_type FROM information_schema.tables";
-            self.listing =
-                Some(texts(&mut self.sql, &format!("{list} WHERE table_schema {NOT_THE_SERVERS}"))?);
+            let list = format!(
+                "{list} WHERE table_schema {NOT_THE_SERVERS} AND LOCATE('{REHEARSAL}', table_name) <> 1"
+            );
+            self.listing = Some(texts(&mut self.sql, &list)?);
         }
         Ok(self.listing.clone().unwrap_or_default())
     }

@@ -25,6 +25,7 @@ mod outcomes;
 mod power_cuts;
 mod private_state;
 mod provisional;
+mod replacements;
 mod rights;
 mod schema;
 mod sequences;

@@ -1,7 +1,7 @@
 //! What one server knows and the others do not, such as its caches, must not make a schema change end otherwise there.
 
 use super::schema::assert_no_rows_were_replaced;
-use super::{as_owner, ask, error_of, mariadb};
+use super::{as_owner, ask, behind_the_logs_back, error_of, mariadb};
 use crate::support::{Cluster, store, wait_until};
 
 async fn assert_all_agree(cluster: &Cluster) {
@@ -116,8 +116,15 @@ async fn a_session_and_an_applier_name_the_same_error() {
     let cluster = mariadb(3).proxied().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
-    hold_up(&cluster, change, async { cluster.isolate(primary) }).await;
+    // The parent is there for the trial alone. Members do not compare a table of such a name.
+    behind_the_logs_back(&cluster, primary, "CREATE TABLE synod_rehearsal_0 (id INT PRIMARY KEY)").await;
+    let change =
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES synod_rehearsal_0 (id))";
+    let fault = async {
+        behind_the_logs_back(&cluster, primary, "DROP TABLE synod_rehearsal_0").await;
+        cluster.isolate(primary)
+    };
+    hold_up(&cluster, change, fault).await;
     cluster.heal();
     cluster.wait_for_output(store(primary), "rebuilding them").await;
     cluster.write("REPLACE t VALUES (1)").await;
@@ -127,6 +134,20 @@ async fn a_session_and_an_applier_name_the_same_error() {
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);
     cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn a_replacement_whose_parent_goes_while_it_waits_leaves_the_old_table() {
+    let cluster = mariadb(1).start().await;
+    cluster
+        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE old LIKE t; CREATE TABLE z LIKE t")
+        .await;
+    let mut session = cluster.connect_primary().await;
+    let replacing = async {
+        error_of(&mut session, "CREATE OR REPLACE TABLE old (id INT PRIMARY KEY REFERENCES z (id))").await;
+    };
+    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u, z TO gone", replacing).await, None);
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "0");
 }
 
 /// Replicas get the temporary table as the server prints it, and make their copy from that.
