@@ -4,7 +4,7 @@
 //! trial's foreign keys refer to empty copies of their parents, so that it touches nothing which the log knows of.
 
 use synod_mariadb_server::tokens;
-use wsrep::{NewTable, Sql, SqlError};
+use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::expressions::is_listed;
 use crate::failure;
@@ -109,6 +109,12 @@ pub fn has_short_rows(creation: &Creation, table: &NewTable) -> bool {
     length
         .is_some_and(|length| usize::from(length) + BYTES_PER_COLUMN * table.columns.len() < SHORT_ROW_BYTES)
         && !tokens(&creation.definition).any(|token| is_listed("row_format key_block_size", token))
+}
+
+/// Whether the thread's statement has had a trial that a change of another table could overturn.
+pub fn rests_on_other_tables(thread: &Thread) -> bool {
+    let has = |word| thread.with_query(|text| tokens(text).any(|token| is_listed(word, token)));
+    thread.is_creating_table() && has("replace") && has("references")
 }
 
 /// Makes `creation`'s table as `prefix` and `name` say. Its rehearsal must have passed.
