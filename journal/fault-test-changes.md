@@ -1257,3 +1257,10 @@ forced with `--yes`. Each now demands that this is refused, and then adds `--giv
 led to it while its lease lasted. The follower now goes first. The same two members die, and the assertions are the same.
 
 *Check: pending*
+### Two tests needed a `CREATE OR REPLACE` that fails after its drop
+
+A missing parent is now found in a trial, before anything is logged. `a_session_and_an_applier_name_the_same_error` gives the primary a parent for the trial alone, and takes it
+away while the statement waits, so that the statement fails as before. The list of statements for binlog replicas drops the table that the failure now leaves. It no longer
+sends a replacement that fails after its drop, but still has other failures that drop tables.
+
+*Check: pending.*

@@ -1,0 +1,15 @@
+# A deletion ignored a foreign key while the child was being copied
+
+A `DELETE` or an `UPDATE` of a parent that began near the end of a copy of its child neither cascaded nor failed on the primary. It was logged after the change, so replicas
+did. Members differed, or all writes stopped.
+
+**Cause.** InnoDB lacks the key for a moment, as on a stock server, and we let the write commit afterwards.
+
+**Fix.** The primary reads InnoDB's foreign keys before and after each change of tables (`links.rs`). A transaction whose first change came before the end of that gets 1213, if it
+has removed a key of a parent whose child was worked on, or has written a child whose parent was. That also covers a key that is added after the write.
+
+**Test.** `mariadb::cascades::no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys`.
+
+**Cost.** Those transactions must be sent again. Each change of tables holds up writes for two more readings of the foreign keys, which was not measured.
+
+**Rejected.** Holding statements until the change is over. One that had begun before, and waited for a lock, would need this check all the same.
