@@ -26,6 +26,7 @@ use crate::trial::{self, Home};
 const PATIENCE: u32 = 60;
 const PATIENCE_UNDER_LOCKS: u32 = 1;
 
+const NO_SUCH_TABLE: u32 = 1146;
 /// The server's error for a system-versioned table in `mysql`.
 pub const NO_VERSIONING_HERE: u32 = 4132;
 
@@ -90,6 +91,9 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
             table_rules::check(member, &table)
         }
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
+        Err(error) if error.code == NO_SUCH_TABLE && thread.has_temporary_tables() => {
+            Err(Failure::temporary_tables())
+        }
         // The real statement might not fail, and nothing is known of the table that it would make.
         Err(error) => Err(Failure::new(error.code, error.message.replace(&name, &real_name))),
     }
