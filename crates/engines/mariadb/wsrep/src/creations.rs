@@ -10,8 +10,7 @@ use std::sync::OnceLock;
 use crate::abi::Opaque;
 use crate::definition::{Step, allows};
 use crate::guarded;
-use crate::snapshot::{place_in, words_of};
-use crate::symbols::address;
+use crate::snapshot::{place_in, replace_method, words_of};
 
 type Execute = unsafe extern "C" fn(Opaque, Opaque) -> bool;
 
@@ -20,21 +19,13 @@ static OWN: OnceLock<Execute> = OnceLock::new();
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    const CLASS: &str = "_ZTV20Sql_cmd_create_table";
-    let place = place_in(words_of(CLASS)?, "_ZN25Sql_cmd_create_table_like7executeEP3THD")?;
-    // SAFETY: the entry is that method, whose mangled name vouches for its argument. The loader has made the table's page
-    // read-only, as it is again afterwards.
+    let table = words_of("_ZTV20Sql_cmd_create_table")?;
+    let place = place_in(table, "_ZN25Sql_cmd_create_table_like7executeEP3THD")?;
+    // SAFETY: the entry is that method, whose mangled name vouches for its argument.
     unsafe {
-        let entry = address(CLASS)?.cast::<usize>().add(place);
-        let page = entry.map_addr(|at| at - at % libc::sysconf(libc::_SC_PAGESIZE) as usize).cast();
-        OWN.set(transmute::<usize, Execute>(*entry)).map_err(|_| "it is loaded already")?;
-        if libc::mprotect(page, 1, libc::PROT_READ | libc::PROT_WRITE) != 0 {
-            return Err(format!("its method tables cannot be written: {}", std::io::Error::last_os_error()));
-        }
-        entry.write(execute as Execute as usize);
-        libc::mprotect(page, 1, libc::PROT_READ);
+        OWN.set(transmute::<usize, Execute>(table[place])).map_err(|_| "it is loaded already")?;
+        replace_method(table, place, execute as Execute as usize)
     }
-    Ok(())
 }
 
 /// Returns whether the statement has failed.

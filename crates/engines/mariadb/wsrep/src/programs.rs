@@ -10,7 +10,7 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
-use crate::snapshot::{HEADER, place_in, words_of};
+use crate::snapshot::{HEADER, place_in, replace_method, words_of};
 use crate::{Thread, fields, guarded};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
@@ -31,17 +31,8 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     let own = tables.iter().map(|table| (table[HEADER..].as_ptr().addr(), table[place]));
     OWN.set(own.collect()).map_err(|_| "it is loaded already")?;
     for table in tables {
-        // SAFETY: the word is within the table, in a page of constants, and is given a function of the same type.
-        unsafe {
-            let size = libc::sysconf(libc::_SC_PAGESIZE) as usize;
-            let word = table.as_ptr().add(place).cast_mut();
-            let page = word.map_addr(|it| it & !(size - 1)).cast();
-            if libc::mprotect(page, size, libc::PROT_READ | libc::PROT_WRITE) != 0 {
-                return Err("its method tables cannot be changed".into());
-            }
-            word.write_volatile(execute as Execute as usize);
-            libc::mprotect(page, size, libc::PROT_READ);
-        }
+        // SAFETY: ours takes the same arguments, and the caller vouches for the threads.
+        unsafe { replace_method(table, place, execute as Execute as usize) }?;
     }
     Ok(())
 }

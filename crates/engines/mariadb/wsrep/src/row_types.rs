@@ -13,7 +13,7 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
-use crate::snapshot::{place_in, words_of};
+use crate::snapshot::{place_in, replace_method, words_of};
 use crate::symbols::symbols;
 use crate::{Thread, guarded};
 
@@ -46,27 +46,9 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     unsafe {
         let own = (transmute::<usize, Run>(table[places[0]]), transmute::<usize, Resume>(table[places[1]]));
         OWN.set(own).map_err(|_| "it is loaded already")?;
-        let start = table.as_ptr().expose_provenance();
-        let [first, second] = places.map(|place| start + place * size_of::<usize>());
-        replace(first, run as Run as usize)?;
-        replace(second, resume as Resume as usize)
+        replace_method(table, places[0], run as Run as usize)?;
+        replace_method(table, places[1], resume as Resume as usize)
     }
-}
-
-/// # Safety
-/// `address` must be that of a word in a method table, which the loader has made read-only, and which nobody is using.
-unsafe fn replace(address: usize, method: usize) -> Result<(), String> {
-    // SAFETY: the caller vouches for the word, and its page is left as it was found.
-    unsafe {
-        let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
-        let page = (address - address % page_bytes) as Opaque;
-        if libc::mprotect(page, page_bytes, libc::PROT_READ | libc::PROT_WRITE) != 0 {
-            return Err(format!("a method table cannot be changed: {}", std::io::Error::last_os_error()));
-        }
-        (address as *mut usize).write_volatile(method);
-        libc::mprotect(page, page_bytes, libc::PROT_READ);
-    }
-    Ok(())
 }
 
 /// A request begins. A handler of the last one may never have returned.
