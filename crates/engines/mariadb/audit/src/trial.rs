@@ -3,19 +3,14 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use crate::session::{NOT_THE_SERVERS, Session, quote, texts};
+use crate::session::{Session, is_users_table, quote, texts};
 
 /// Says what is wrong with each table that a member could not read, or from which it would give wrong answers.
 pub fn try_adopted_tables(sql: &mut dyn Session) -> io::Result<Vec<String>> {
+    let is_users_table = is_users_table(sql)?;
     let mut list = |columns: &str, source: &str| {
-        texts(
-            sql,
-            &format!(
-                "SELECT table_schema, table_name, {columns} FROM information_schema.{source} \
-                             AND table_schema {NOT_THE_SERVERS}"
-            ),
-        )
-        .map(BTreeSet::<[String; 3]>::from_iter)
+        let select = format!("SELECT table_schema, table_name, {columns} FROM information_schema.{source}");
+        texts(sql, &format!("{select} AND {is_users_table}")).map(BTreeSet::<[String; 3]>::from_iter)
     };
     let tables = list("''", "tables WHERE table_type <> 'VIEW'")?;
     let virtual_columns = list("column_name", "columns WHERE extra LIKE '%VIRTUAL%'")?;
