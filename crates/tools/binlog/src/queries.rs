@@ -103,14 +103,9 @@ impl Query {
 }
 
 impl Question {
-    /// A query that gives the answer. Inside a consistent `snapshot`, the binlog ends where that was taken.
-    pub fn rewrite(
-        &self,
-        names: Names,
-        outline: &Outline,
-        snapshot: Option<Position>,
-    ) -> Result<String, Stranded> {
-        let end = Point::at(snapshot.unwrap_or(outline.head), outline)?;
+    /// A query that gives the answer. The binlog is said to reach to `end`, all of which the session's reads will see.
+    pub fn rewrite(&self, names: Names, outline: &Outline, end: Position) -> Result<String, Stranded> {
+        let end = Point::at(end, outline)?;
         let (file, offset) = (names.file(end.file()), end.offset());
         // As `SHOW` gives it, and as a literal for `SELECT`.
         let value = |variable: &str| match variable {
@@ -173,7 +168,7 @@ mod tests {
             panic!("it is not rewritten")
         };
         assert_eq!(
-            question.rewrite(Names(ClusterId(7)), &outline, None).unwrap(),
+            question.rewrite(Names(ClusterId(7)), &outline, Position(0)).unwrap(),
             "select 1 AS `@@GLOBAL.log_bin`, @@log_bin_index, 8 d"
         );
         for sql in ["SELECT '@@log_bin'", "ROLLBACK TO SAVEPOINT sp", "SELECT 'SHOW MASTER STATUS'"] {

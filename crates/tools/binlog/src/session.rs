@@ -233,19 +233,27 @@ impl Session<'_> {
                 self.snapshot = None;
                 self.primary.link.send_command(command::QUERY, begin.as_bytes()).await?;
                 self.primary.link.read_answer().await?;
-                let [position] =
-                    self.primary.link.select("SELECT synod_snapshot() LIMIT 1", self.capabilities).await?;
-                let position = position.and_then(|text| text.parse().ok()).ok_or(Malformed("no position"))?;
-                self.snapshot = Some(Position(position));
+                self.snapshot = Some(self.ask_position("SELECT synod_snapshot() LIMIT 1").await?);
                 Ok(Some("DO 0".into()))
             }
             Query::Binlog(question) => {
-                let outline = self.server.source.outline().await?;
-                let select = question.rewrite(self.server.names, &outline, self.snapshot)?;
                 // A primary that is losing its lease would fail a strong read, and a replica gives up after that error.
-                Ok(Some(format!("SET STATEMENT wsrep_sync_wait = 0 FOR {select}")))
+                let weakly = |select: &str| format!("SET STATEMENT wsrep_sync_wait = 0 FOR {select}");
+                // The log's head would not do. A reader that notes it and then reads would miss what is chosen, and not
+                // yet committed on the primary.
+                let end = match self.snapshot {
+                    Some(position) => position,
+                    None => self.ask_position(&weakly("SELECT synod_position() LIMIT 1")).await?,
+                };
+                let outline = self.server.source.outline().await?;
+                Ok(Some(weakly(&question.rewrite(self.server.names, &outline, end)?)))
             }
         }
+    }
+
+    async fn ask_position(&mut self, select: &str) -> Result<Position, Error> {
+        let [position] = self.primary.link.select(select, self.capabilities).await?;
+        Ok(Position(position.and_then(|text| text.parse().ok()).ok_or(Malformed("no position"))?))
     }
 
     /// Answers a query with an error, unless that is the end of the session.

@@ -1,6 +1,7 @@
 //! Stock binlog readers at the cluster's one address.
 
 mod debezium;
+mod positions;
 mod refusals;
 mod replicas;
 mod statements;
