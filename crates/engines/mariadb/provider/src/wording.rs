@@ -2,7 +2,7 @@
 //!
 //! No parsed result shows these faults, since they lie in how the server words a statement for its replicas.
 
-use synod_mariadb_server::{are_comments_run_everywhere, tokens};
+use synod_mariadb_server::{are_comments_run_everywhere, are_comments_set_apart, tokens};
 use wsrep::{Subject, Thread};
 
 use crate::expressions::{UNITS, are_repeatable, is_listed};
@@ -21,6 +21,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     let is_misread = |token: &&[u8]| !token.is_ascii() && !typed.contains(token);
     let why = if let Some(why) = statements.iter().find_map(|(_, text)| ambiguity(thread, text)) {
         why
+    } else if logged != typed && !thread.with_query(are_comments_set_apart) {
+        "the server would join what is on both sides of a versioned comment's mark; take the SQL out of the comment"
     } else if logged.contains(&&b"?"[..]) {
         "replicas would not get the parameters; put their values in the statement"
     } else if is_view && logged.first() == Some(&&b"alter"[..]) {
@@ -69,6 +71,8 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
         Some("a replica might skip a comment of this version; take its text out of the comment")
     } else if tokens(text).any(may_be_blank) {
         Some("a character outside quotes may count as a blank; quote the name, or first SET NAMES utf8mb4")
+    } else if tokens(text).any(|token| token == b"[") {
+        Some("Synod cannot read a name in square brackets; put it in backquotes")
     } else if tokens(text).any(runs_past_its_end) {
         Some("this sql_mode changes the meaning of a backslash before a quote; use the default one")
     } else if has_false_marks {

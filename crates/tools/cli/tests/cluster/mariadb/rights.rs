@@ -74,6 +74,33 @@ async fn no_comment_hides_a_statement_from_the_primary() {
     assert_members_agree(&cluster).await;
 }
 
+/// The server logs a view or a stored program without the marks of its comments, so that two dashes can meet.
+#[tokio::test]
+async fn no_text_becomes_sql_as_the_server_drops_a_comment() {
+    let cluster = start().await;
+    let hidden = "'\n + (SELECT COUNT(*) FROM mysql.global_priv) # '\n";
+    for request in [
+        format!("CREATE VIEW v AS SELECT 1 -/*!*/- {hidden} AS a"),
+        format!("CREATE VIEW v AS SELECT 1 --/*M!100000 {hidden} */ AS a"),
+        format!("CREATE VIEW v AS SELECT 1 -/*!80000 skipped */- {hidden} AS a"),
+        format!("EXECUTE IMMEDIATE \"CREATE VIEW v AS SELECT 1 -/*M!999999*/- {hidden} AS a\""),
+        format!("CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1 /*! -*/- {hidden}"),
+        format!("CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1 -/*!*/- {hidden}"),
+        "CREATE VIEW v AS SELECT 'a'/*!*/'b' AS a".into(),
+        "CREATE PROCEDURE p() DO now/*!*/()".into(),
+    ] {
+        assert_refused(&cluster, &cluster.router_options(), &request, 1235).await;
+    }
+    for request in [
+        "CREATE TABLE a (id INT/*!50000 NOT NULL*/KEY)",
+        "CREATE VIEW v AS SELECT /*!40001 DISTINCT*/ 1 -/* plain */- 2 AS a, ABS(/*!80000 1 + */1) AS b, '-/*!*/-' AS c",
+        "/*!50106 CREATE*/ /*!50117 DEFINER=`synod`@`%`*/ /*!50106 EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1 */",
+    ] {
+        cluster.write(request).await;
+    }
+    assert_members_agree(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_schema_change_sets_only_listed_variables() {
     let cluster = start().await;
@@ -143,6 +170,9 @@ async fn an_account_statement_means_the_same_whoever_sends_it() {
         "REVOKE ALL PRIVILEGES, GRANT OPTION FROM CURRENT_USER",
         "SET ROLE clerk; GRANT SELECT ON t TO CURRENT_ROLE",
         "SET ROLE clerk; CREATE ROLE junior WITH ADMIN CURRENT_ROLE",
+        // Neither has a comment at its end.
+        "SET ROLE clerk; /*!GRANT SELECT ON synod.*/* TO CURRENT_ROLE",
+        "SET sql_mode = MSSQL; ALTER USER IF EXISTS [#], CURRENT_USER ACCOUNT LOCK",
     ] {
         assert_refused(&cluster, &login(&cluster, "dba"), request, 1235).await;
     }
