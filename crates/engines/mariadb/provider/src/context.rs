@@ -72,6 +72,13 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
             "sql_mode or the character set has changed since it was parsed; use EXECUTE IMMEDIATE",
         ));
     }
+    let names_its_database =
+        thread.subject() == Some(Subject::Database) && !all.iter().any(|it| is_listed("alter", it));
+    if has_left_database(thread) && !names_its_database {
+        return Err(Failure::unrepeatable(
+            "the default database has changed since it was parsed; use EXECUTE IMMEDIATE",
+        ));
+    }
     if thread.time_limit().is_some() && sets("max_statement_time") {
         return Err(Failure::unrepeatable(
             "the limit would hold on replicas too; SET max_statement_time in the session",
@@ -143,7 +150,7 @@ fn is_constant(value: &[u8]) -> bool {
     value.iter().all(u8::is_ascii_digit) || is_listed(WORDS, value) || (value[0] == b'\'' && value.is_ascii())
 }
 
-/// Notices a stored program that changes its own dialect. The server has parsed all of its statements by then, and logs
+/// Notices a stored program that changes its own dialect or database. The server has parsed all of its statements by then, and logs
 /// each with the dialect under which it runs.
 #[derive(Default)]
 pub struct Program {
@@ -151,17 +158,25 @@ pub struct Program {
     current: Option<Dialect>,
     /// The one that it has first left.
     original: Option<Dialect>,
+    /// The default database in which its current statement has begun.
+    database: Option<Vec<u8>>,
+    /// The server has looked up its names in one database, and would log them with another.
+    has_left_database: bool,
 }
 
 impl Program {
     pub fn begin_statement(&mut self, thread: &Thread) {
         self.current = thread.nested_dialect();
+        self.database = thread.nested_database();
     }
 
     pub fn end_statement(&mut self, thread: &Thread) {
         let before = self.current.take();
+        self.has_left_database |= self.database.take().is_some_and(|it| Some(it) != thread.nested_database());
         match thread.nested_dialect() {
-            None => self.original = None,
+            None => {
+                *self = Self::default();
+            }
             now if now != before => self.original = self.original.or(before),
             Some(_) => {}
         }
@@ -174,4 +189,9 @@ fn was_read_otherwise(thread: &Thread) -> bool {
     let parsed_in =
         thread.prepared_dialect().or_else(|| session::with(thread, |local| local.program.original));
     parsed_in.is_some_and(|dialect| dialect != now)
+}
+
+/// A prepared statement runs in the database in which it was prepared.
+fn has_left_database(thread: &Thread) -> bool {
+    thread.prepared_dialect().is_none() && session::with(thread, |local| local.program.has_left_database)
 }

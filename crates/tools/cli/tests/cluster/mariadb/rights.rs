@@ -101,6 +101,28 @@ async fn no_text_becomes_sql_as_the_server_drops_a_comment() {
     assert_members_agree(&cluster).await;
 }
 
+/// The primary would check and drop the table of the first database, and replicas drop that of the second.
+#[tokio::test]
+async fn no_program_moves_a_schema_change_to_another_database() {
+    let cluster = start().await;
+    let body = "EXECUTE IMMEDIATE 'USE other'; DROP TABLE t; END";
+    let programs = format!(
+        "CREATE DATABASE other; CREATE TABLE other.t (id INT KEY); CREATE PROCEDURE p() BEGIN {body};
+         CREATE PROCEDURE away() EXECUTE IMMEDIATE 'USE other'; CREATE PROCEDURE other.q() ALTER TABLE t ADD q INT"
+    );
+    cluster.write(&programs).await;
+    for request in
+        [&format!("BEGIN NOT ATOMIC {body}"), "CALL p()", "BEGIN NOT ATOMIC CALL away(); DROP TABLE t; END"]
+    {
+        assert_refused(&cluster, &cluster.router_options(), request, 1235).await;
+    }
+    let allowed = "BEGIN NOT ATOMIC CALL other.q(); ALTER TABLE t ADD a INT; EXECUTE IMMEDIATE 'USE other';
+        EXECUTE IMMEDIATE 'ALTER TABLE t ADD b INT'; END; ALTER TABLE t ADD c INT;
+        BEGIN NOT ATOMIC DROP DATABASE other; CREATE DATABASE other; END";
+    cluster.write(allowed).await;
+    assert_members_agree(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_schema_change_sets_only_listed_variables() {
     let cluster = start().await;
