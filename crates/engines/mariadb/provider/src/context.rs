@@ -176,6 +176,7 @@ impl Program {
         match thread.nested_dialect() {
             None => {
                 *self = Self::default();
+                thread.leave_block();
             }
             now if now != before => self.original = self.original.or(before),
             Some(_) => {}

@@ -61,8 +61,8 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
         _ => false,
     };
     // In these character sets, a character's second byte can look like a backslash or a backquote.
-    let has_false_marks = is_listed("big5 cp932 gbk sjis", character_set.as_bytes())
-        && text.windows(2).any(|pair| !pair[0].is_ascii() && b"\\`".contains(&pair[1]));
+    let has_false_marks =
+        is_listed("big5 cp932 gbk sjis", character_set.as_bytes()) && may_have_false_marks(text);
     // The server takes DEL after two dashes for a blank, as it does some other bytes in some character sets.
     let may_be_blank = |token: &[u8]| {
         token == b"\x7f" || !(token.is_ascii() || b"'\"`".contains(&token[0]) || thread.speaks_utf8())
@@ -73,6 +73,8 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
         Some("a character outside quotes may count as a blank; quote the name, or first SET NAMES utf8mb4")
     } else if tokens(text).any(|token| token == b"[") {
         Some("Synod cannot read a name in square brackets; put it in backquotes")
+    } else if thread.may_be_in_block() && depends_on_dialect(text) {
+        Some("its block may have been parsed in another sql_mode or character set; use EXECUTE IMMEDIATE")
     } else if tokens(text).any(runs_past_its_end) {
         Some("this sql_mode changes the meaning of a backslash before a quote; use the default one")
     } else if has_false_marks {
@@ -80,6 +82,19 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
     } else {
         None
     }
+}
+
+/// Whether some `sql_mode` or character set has the quotes or comments of `text` end elsewhere than another.
+fn depends_on_dialect(text: &[u8]) -> bool {
+    let varies = |token: &[u8]| match token {
+        [quote @ (b'\'' | b'"' | b'`'), inside @ .., _] => inside.contains(quote) || inside.ends_with(b"\\"),
+        _ => !token.is_ascii(),
+    };
+    tokens(text).any(varies) || may_have_false_marks(text)
+}
+
+fn may_have_false_marks(text: &[u8]) -> bool {
+    text.windows(2).any(|pair| !pair[0].is_ascii() && b"\\`".contains(&pair[1]))
 }
 
 /// The server words a routine's head anew for the log, and escapes its texts even in a mode that has no escapes.

@@ -5,17 +5,27 @@
 //!
 //! A program runs only through the virtual `execute` of its instructions, and all of those lead here.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
 use crate::snapshot::{HEADER, place_in, replace_method, words_of};
+use crate::symbols::symbols;
 use crate::{Thread, fields, guarded};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
 const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \
     jump jump_if_not preturn set set_case_expr set_row_field set_row_field_by_name set_trigger_field stmt";
+
+/// `BEGIN NOT ATOMIC`, or an `IF` or a loop outside of a stored program.
+const BLOCK: i32 = 142;
+
+thread_local! {
+    /// The connection whose current statement has begun such a block.
+    static IN_BLOCK: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 type Execute = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int;
 
@@ -37,6 +47,26 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     Ok(())
 }
 
+impl Thread {
+    /// Whether the current statement may have been parsed as a part of an anonymous block. The server runs that in the
+    /// dialect of the moment, and does not remember the one in which it has parsed it.
+    pub fn may_be_in_block(&self) -> bool {
+        IN_BLOCK.get() == Some(self.connection()) && self.prepared_dialect().is_none()
+    }
+
+    /// Call this at the end of a statement that is not within another.
+    pub fn leave_block(&self) {
+        IN_BLOCK.set(IN_BLOCK.get().filter(|&connection| connection != self.connection()));
+    }
+}
+
+fn begin_instruction(thread: &Thread) {
+    // SAFETY: a `Thread` is alive for as long as it is lent. At a block's first instruction, the block is still current.
+    if unsafe { (symbols().thd_sql_command)(thread.0) } == BLOCK {
+        IN_BLOCK.set(Some(thread.connection()));
+    }
+}
+
 fn may_run_programs(thread: &Thread) -> bool {
     // The search for fields runs a block of its own, and opens nothing of a user's.
     if thread.connection() == 0 { fields::is_searching() } else { !thread.is_applier() }
@@ -48,7 +78,8 @@ unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: Opaque) 
         let class = instruction.cast::<usize>().read();
         let found = OWN.get().and_then(|all| all.iter().find(|(table, _)| *table == class));
         let own = transmute::<usize, Execute>(found.expect("only the listed classes lead here").1);
-        may_run_programs(&Thread::new(thread)).then_some(own)
+        let thread = Thread::new(thread);
+        may_run_programs(&thread).then_some(own).inspect(|_| begin_instruction(&thread))
     });
     // SAFETY: it is the method that the server meant to call.
     own.map_or(-1, |own| unsafe { own(instruction, thread, next) })

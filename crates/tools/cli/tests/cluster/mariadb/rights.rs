@@ -101,6 +101,28 @@ async fn no_text_becomes_sql_as_the_server_drops_a_comment() {
     assert_members_agree(&cluster).await;
 }
 
+/// Each session would parse a comment where a replica finds the rest of the statement.
+#[tokio::test]
+async fn no_block_hides_a_statement_by_changing_its_dialect() {
+    let cluster = start().await;
+    let change = "ALTER TABLE t COMMENT 'a\\' # ', RENAME mysql.t\n";
+    let block = format!("BEGIN NOT ATOMIC DO 1; {change}; END");
+    let prepare = format!("PREPARE s FROM '{}'", block.replace('\'', "''"));
+    for request in [
+        format!("SET STATEMENT sql_mode = '' FOR {block}"),
+        format!("SET STATEMENT sql_mode = '' FOR IF TRUE THEN {change}; END IF"),
+        format!("{prepare}; SET sql_mode = ''; EXECUTE s"),
+    ] {
+        let request = format!("SET sql_mode = NO_BACKSLASH_ESCAPES; {request}");
+        assert_refused(&cluster, &cluster.router_options(), &request, 1235).await;
+    }
+    let allowed = r#"CREATE PROCEDURE p() ALTER TABLE t COMMENT 'it\'s';
+        BEGIN NOT ATOMIC ALTER TABLE t COMMENT 'it''s'; EXECUTE IMMEDIATE "ALTER TABLE t COMMENT 'it\\'s'"; END;
+        CALL p(); ALTER TABLE t COMMENT 'it\'s'"#;
+    cluster.write(allowed).await;
+    assert_members_agree(&cluster).await;
+}
+
 /// The primary would check and drop the table of the first database, and replicas drop that of the second.
 #[tokio::test]
 async fn no_program_moves_a_schema_change_to_another_database() {
