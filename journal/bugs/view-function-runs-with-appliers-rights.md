@@ -12,3 +12,7 @@ Tests: `mariadb::views::a_replica_makes_a_view_without_running_its_functions` an
 Cost: one more hook, which rewrites a word in 21 of the server's method tables. Each instruction of a stored program passes through it, which was not measured. No SQL is refused.
 
 A prototype raised an error instead. That refused harmless views, and logs that have one could not have been replayed. No existing hook sees a function's `IF` or `RETURN`.
+
+An attack made 541 views that pass a function to one built-in after another, and members agreed on all. But a function that loops held up all writes from the primary's session, and `KILL` was refused.
+So did `LEFT('a', BENCHMARK(...))`. The first instruction within a schema change now sets an alarm of five seconds, and a view that calls `BENCHMARK` is refused. Other slow constants were not tried.
+Test: `mariadb::views::a_view_whose_function_never_ends_is_given_up`.

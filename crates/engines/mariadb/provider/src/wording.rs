@@ -29,6 +29,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         "replicas would not keep the view's options; use CREATE OR REPLACE VIEW"
     } else if is_view && has(&typed, "view if not exists") && !has(&logged, "view if not exists") {
         "replicas would not get IF NOT EXISTS; use CREATE OR REPLACE VIEW"
+    } else if thread.is_creating_view() && calls_benchmark(&logged) {
+        "every member might run BENCHMARK while writes wait; call it outside the view"
     } else if thread.is_dropping_tables() && has(&typed, "if exists") && !has(&logged, "if exists") {
         "replicas would not get IF EXISTS; drop the temporary tables by themselves"
     } else if logged.iter().any(is_misread) && !thread.speaks_utf8() {
@@ -102,6 +104,12 @@ fn has_gained_escapes(thread: &Thread, typed: &[&[u8]], logged: &[&[u8]]) -> boo
     let has_backslash = |token: &&&[u8]| token[0] == b'\'' && token.contains(&b'\\');
     thread.dialect()[0].contains("NO_BACKSLASH_ESCAPES")
         && !typed.iter().filter(has_backslash).eq(logged.iter().filter(has_backslash))
+}
+
+/// The server takes a call of it for a cheap constant, and may evaluate that to learn a column's type.
+fn calls_benchmark(view: &[&[u8]]) -> bool {
+    let mut body = view.windows(2).skip_while(|pair| pair[0] != b"as");
+    body.any(|pair| is_listed("benchmark `benchmark` \"benchmark\"", pair[0]) && pair[1] == b"(")
 }
 
 /// The server evaluates the expression as it parses it, and keeps only the value.

@@ -9,15 +9,19 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use crate::abi::Opaque;
 use crate::snapshot::{HEADER, place_in, replace_method, words_of};
 use crate::symbols::symbols;
-use crate::{Thread, fields, guarded};
+use crate::{Pass, Thread, fields, guarded};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
 const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \
     jump jump_if_not preturn set set_case_expr set_row_field set_row_field_by_name set_trigger_field stmt";
+
+/// How long a session's schema change may spend in functions. All writes wait meanwhile, and no `KILL` reaches it.
+const LIMIT: Duration = Duration::from_secs(5);
 
 /// `BEGIN NOT ATOMIC`, or an `IF` or a loop outside of a stored program.
 const BLOCK: i32 = 142;
@@ -61,6 +65,9 @@ impl Thread {
 }
 
 fn begin_instruction(thread: &Thread) {
+    if thread.is_changing_schema() {
+        thread.limit_pass(Pass::Rebuild, LIMIT);
+    }
     // SAFETY: a `Thread` is alive for as long as it is lent. At a block's first instruction, the block is still current.
     if unsafe { (symbols().thd_sql_command)(thread.0) } == BLOCK {
         IN_BLOCK.set(Some(thread.connection()));

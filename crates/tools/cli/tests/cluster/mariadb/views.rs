@@ -1,9 +1,12 @@
 //! The server runs a `DETERMINISTIC` function when it opens a view, to learn a column's type. Synod's own threads have every
 //! privilege, so none may get there.
 
+use std::time::Duration;
+
 use synod_mariadb_audit::{Client, tables_with_exact_keys};
 use synod_runtime::{RowRange, Snapshot, TableList};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{ask, behind_the_logs_back, mariadb};
@@ -54,6 +57,25 @@ async fn a_replica_makes_a_view_without_running_its_functions() {
         ask(&mut cluster.connect(replica).await, "SELECT CONCAT(a, b, c) FROM nested").await,
         "abc1.556aaa"
     );
+    cluster.synod("verify").await.ok();
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
+
+/// All writes wait for a schema change, and no `KILL` ends one.
+#[tokio::test]
+async fn a_view_whose_function_never_ends_is_given_up() {
+    let cluster = mariadb(2).start().await;
+    let function = "CREATE FUNCTION width() RETURNS INT DETERMINISTIC BEGIN
+        DECLARE n INT; DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END;
+        WHILE TRUE DO SET n = SLEEP(1); END WHILE; RETURN 3; END";
+    cluster.write(function).await;
+    let slow = "CREATE VIEW short AS SELECT LEFT('abc', `Benchmark` (1e15, MD5('a'))) AS a";
+    for (view, error) in [(VIEW, 1969), (slow, 1235)] {
+        let mut session = cluster.connect_primary().await;
+        let answer = timeout(Duration::from_secs(60), session.query(view)).await.expect("writes still wait");
+        assert_eq!(answer.unwrap_err().code(), Some(error), "{view}");
+    }
+    cluster.write("CREATE VIEW short AS SELECT 1 AS benchmark").await;
     cluster.synod("verify").await.ok();
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
