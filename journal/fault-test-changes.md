@@ -1264,3 +1264,8 @@ away while the statement waits, so that the statement fails as before. The list 
 sends a replacement that fails after its drop, but still has other failures that drop tables.
 
 *Check: pending.*
+### A file for `LOAD DATA INFILE` moved, and ranges got a field
+
+`mariadb::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
+
+*Check:* As strict. The same rows are loaded by the same statement, no assertion has changed, and the new field acts only on the catalog.

@@ -10,3 +10,5 @@ Test: `mariadb::sums::a_key_of_the_most_parts_is_compared`.
 
 Cost: rows that agree in the first 15 columns of their key are scanned, and not sought. That was not measured. A client that writes such a condition itself still
 crashes the one server that it asks.
+
+That is still open: a `read-only` user did it with `c0 = 0 AND ... AND c31 > 5`. `mariadb::sums::a_clients_range_over_the_most_parts_of_a_key_crashes_no_server` shows it, and is expected to fail.

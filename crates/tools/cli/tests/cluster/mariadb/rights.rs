@@ -311,3 +311,19 @@ async fn a_change_that_was_prepared_under_another_collation_is_the_same_everywhe
     wait_until("the replica to stop or to go on", async || has_stopped() || has_gone_on().await).await;
     assert!(!has_stopped(), "the replica has parsed it otherwise");
 }
+
+/// This is among the known issues: the server does not remember the `sql_mode` in which it has parsed a block.
+#[tokio::test]
+#[should_panic(expected = "the block's change was logged with another sql_mode")]
+async fn a_change_in_a_block_is_logged_with_the_mode_in_which_it_was_parsed_or_refused() {
+    let cluster = mariadb(1).start().await;
+    let request = "CREATE TABLE t (id INT KEY);
+        SET STATEMENT sql_mode = REAL_AS_FLOAT FOR BEGIN NOT ATOMIC ALTER TABLE t ADD r REAL; END";
+    let mut session = cluster.connect_primary().await;
+    if session.query(request).await.is_err_and(|it| it.code() == Some(1235)) {
+        return;
+    }
+    let kind =
+        "SELECT data_type FROM information_schema.columns WHERE table_schema = 'synod' AND column_name = 'r'";
+    assert_eq!(ask(&mut session, kind).await, "float", "the block's change was logged with another sql_mode");
+}

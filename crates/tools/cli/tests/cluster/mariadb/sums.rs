@@ -155,3 +155,17 @@ async fn a_key_of_the_most_parts_is_compared() {
     let said = cluster.synod("verify").await.fails(1, "the stores differ").stdout;
     assert!(said.contains("c30 = 0, c31 = 151\n"), "{said}");
 }
+
+/// This is among the known issues.
+#[tokio::test]
+#[should_panic(expected = "the server has gone")]
+async fn a_clients_range_over_the_most_parts_of_a_key_crashes_no_server() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let list =
+        |suffix: &str, between: &str| Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between);
+    let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
+    cluster.write(&format!("CREATE TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n))")).await;
+    cluster.write("INSERT INTO wide (n) SELECT seq FROM seq_1_to_200").await;
+    let range = format!("SELECT COUNT(*) FROM wide WHERE {} AND n > 5", list(" = 0", " AND "));
+    cluster.connect_primary().await.query(range).await.expect("the server has gone");
+}
