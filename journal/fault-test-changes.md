@@ -1269,3 +1269,9 @@ sends a replacement that fails after its drop, but still has other failures that
 `mariadb::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
 
 *Check:* As strict. The same rows are loaded by the same statement, no assertion has changed, and the new field acts only on the catalog.
+former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. That version is now called
+`a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
+
+*Check:* The three tests have the same faults, and assert the opposite outcome on the same members. The fuzzer's warning is that of the new rule, and needs the end of a term.
+The fourth test was weaker, since nothing showed which of its errors an applier logs, and that matters until an upgrade is finished. So `a_session_and_an_applier_name_the_same_error`
+has its former fault and assertions again, on a cluster that is founded at format level 2, and also demands that the table is gone.

@@ -28,4 +28,4 @@ mod process;
 mod revocations;
 mod serve;
 
-pub use process::{create, must_restart, revoke_vote, run};
+pub use process::{create, create_at, must_restart, revoke_vote, run};
