@@ -11,5 +11,8 @@ and crashed too, and all set their rows aside. The server goes through expressio
 
 The test is `an_expression_that_is_too_deep_is_refused_and_crashes_nobody`. It also defines long lists, chains of `OR`, `CASE`s and `UNION`s, which still work.
 
+An attack found that the estimate refused views with a few hundred `CASE`s or `INTERVAL`s side by side. It now takes a `CASE` for a pair of parentheses, and leaves what it misses to the counter.
+The estimate cannot go: without it, 6,000 nested rows or `SUM`s in a view crashed the primary.
+
 It costs one more hook into the server, which writes to the executable's method tables at the start, and a counter in each step of a walk, whose time was not measured. A stored program
 with such an expression is now refused when it is made, and not when it runs.

@@ -1,11 +1,12 @@
 //! Refuses a schema change whose expressions are nested too deeply.
 //!
 //! The server goes through a table's expressions by recursion, and only some of those passes look at the stack. A few
-//! thousand levels crash it. It cannot evaluate even 700, so nothing that works is refused.
+//! thousand levels crash it. It cannot evaluate even 700. The `wsrep` crate stops most of those passes, but not the one that
+//! resolves nested rows and aggregates. Those need parentheses, so where other words leave a doubt, this counts too little.
 
 use synod_mariadb_server::tokens;
 
-use crate::expressions::{UNITS, is_listed};
+use crate::expressions::is_listed;
 use crate::failure::Failure;
 
 const LIMIT: usize = 700;
@@ -14,13 +15,13 @@ const LIMIT: usize = 700;
 const STACK_OVERRUN: u32 = 1436;
 
 /// Words that put their operands one level further down.
-const OPERATORS: &str = "between binary case collate div in interval is like mod not regexp rlike xor";
+const OPERATORS: &str = "between binary collate div in interval is like mod not regexp rlike xor";
 
 /// Words whose operands stand side by side, however many they are.
 const JOINERS: &str = "and else elseif except intersect or select then union when";
 
-/// Words that can have joiners within an operand, as the `:` of an assignment and the unit of an `INTERVAL` can.
-const SPANNERS: &str = "case end interval xor :";
+/// Words that can have joiners within an operand, as the `:` of an assignment can.
+const SPANNERS: &str = "xor :";
 
 pub fn check(events: &[u8]) -> Result<(), Failure> {
     if synod_mariadb_record::statements(events).iter().all(|(_, text)| depth(text) <= LIMIT) {
@@ -32,9 +33,10 @@ pub fn check(events: &[u8]) -> Result<(), Failure> {
     Err(Failure::new(STACK_OVERRUN, why))
 }
 
-/// What has been read inside one pair of parentheses.
+/// What has been read inside one pair of parentheses, or one `CASE`.
 #[derive(Default)]
 struct Group {
+    is_case: bool,
     /// The operators since the last joiner, and the deepest group among their operands.
     operators: usize,
     inner: usize,
@@ -46,7 +48,6 @@ struct Group {
     is_joined: bool,
     /// How many of the next `AND`s belong to a `BETWEEN`.
     betweens: usize,
-    has_interval: bool,
     deepest_item: usize,
     deepest_group: usize,
 }
@@ -65,6 +66,7 @@ impl Group {
         *self = Self {
             deepest_item: self.deepest_item.max(depth),
             deepest_group: self.deepest_group,
+            is_case: self.is_case,
             ..Self::default()
         };
     }
@@ -75,11 +77,15 @@ fn depth(text: &[u8]) -> usize {
     let text = text.to_ascii_lowercase();
     let (mut open, mut group, mut previous) = (Vec::new(), Group::default(), &b""[..]);
     for token in tokens(&text) {
-        let is_name = matches!(std::mem::replace(&mut previous, token), b"@" | b".");
+        let before = std::mem::replace(&mut previous, token);
+        let is_name = matches!(before, b"@" | b".");
+        let is_case = token == b"case" && !is_name && before != b"end";
         match token {
-            b"(" if open.len() > LIMIT => return open.len(),
-            b"(" => open.push(std::mem::take(&mut group)),
-            b")" if !open.is_empty() => {
+            _ if open.len() > LIMIT => return open.len(),
+            _ if token == b"(" || is_case => {
+                open.push(std::mem::replace(&mut group, Group { is_case, ..Group::default() }))
+            }
+            _ if (token == b")" && !open.is_empty()) || (token == b"end" && group.is_case) => {
                 group.end_item();
                 let depth = group.deepest_item.max(group.deepest_group + 1);
                 group = open.pop().expect("one is open");
@@ -102,8 +108,7 @@ fn depth(text: &[u8]) -> usize {
                 };
                 group.operators += usize::from(is(OPERATORS) || b"+-*/%^&|~!<>=".contains(&token[0]));
                 group.betweens += usize::from(is("between"));
-                group.spans |= is(SPANNERS) || (group.has_interval && is(UNITS));
-                group.has_interval |= is("interval");
+                group.spans |= is(SPANNERS);
             }
         }
     }
@@ -127,12 +132,12 @@ mod tests {
             ("", " AND 1 XOR 1"),
             ("", " BETWEEN 1 AND 2"),
             ("", " + CASE WHEN 1 THEN 1 END"),
-            ("", " + INTERVAL 1 OR 1 DAY"),
+            ("", " + INTERVAL 1 DAY"),
             ("", " + f(1, 2)"),
             ("@v := 1 OR ", ""),
             ("ABS(", ")"),
             ("(1, ", ")"),
-            ("CASE WHEN end THEN ", " END"),
+            ("CASE WHEN 1 THEN ", " END"),
         ] {
             let text = format!(
                 "ALTER TABLE t ADD CHECK ({}id{})",
@@ -154,6 +159,9 @@ mod tests {
             "UNION ALL SELECT -1 ",
             "; IF a > 1 THEN SET a = a + 1; END IF ",
             "'+' /* + */ ",
+            "OR a > NOW() - INTERVAL 1 DAY ",
+            "WHEN 1 THEN CASE WHEN a = 1 THEN 1 ELSE 2 END ",
+            "; CASE a WHEN 1 THEN IF b THEN DO 1; END IF; END CASE ",
         ] {
             assert!(depth(format!("SELECT 1 {}", part.repeat(5000)).as_bytes()) < 10, "{part}");
         }

@@ -48,6 +48,18 @@ async fn an_expression_that_is_too_deep_is_refused_and_crashes_nobody() {
         }
     }
     assert_eq!(ask(&mut session, "SELECT synod_position()").await, before, "one was logged");
+    for (open, close) in
+        [("(1, ", ")"), ("SUM(", ")"), ("", " + INTERVAL 1 OR 1 DAY"), ("CASE WHEN end THEN ", " END")]
+    {
+        let deep = format!("{}id{}", open.repeat(6000), close.repeat(6000));
+        for statement in [
+            "CREATE VIEW w AS SELECT # AS v FROM (SELECT 1 id, 1 end) a",
+            "ALTER TABLE t ADD end INT, ADD CHECK (#)",
+        ] {
+            let error = error_of(&mut session, &statement.replace('#', &deep)).await;
+            assert!(matches!(error, Some(1436 | 1064)), "{error:?}: {statement} {open}{close}");
+        }
+    }
 
     let many = |part: &str| String::from_iter((0..1500).map(|number| part.replace('#', &number.to_string())));
     for sql in [
@@ -56,6 +68,12 @@ async fn an_expression_that_is_too_deep_is_refused_and_crashes_nobody() {
         format!("CREATE VIEW a AS SELECT id FROM t WHERE 0{}", many(" OR id BETWEEN # AND # + 1")),
         format!("CREATE VIEW b AS SELECT CASE{} END AS v FROM t", many(" WHEN id = # THEN -#")),
         format!("CREATE VIEW c AS SELECT 1{}", many(" UNION ALL SELECT -#")),
+        format!("CREATE VIEW d AS SELECT id FROM t WHERE 0{}", many(" OR id > NOW() - INTERVAL # DAY")),
+        format!(
+            "CREATE VIEW e AS SELECT CASE id{} END AS v FROM t",
+            many(" WHEN # THEN CASE WHEN id THEN 1 END")
+        ),
+        format!("CREATE VIEW f AS SELECT 1{}", many(" UNION ALL SELECT CASE WHEN # THEN 1 END")),
         format!("CREATE PROCEDURE p() BEGIN {} END", many("SET @v = @v + #;")),
     ] {
         session.query(&sql).await.unwrap_or_else(|error| panic!("{sql:.80}: {error}"));
