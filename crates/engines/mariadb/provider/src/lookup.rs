@@ -25,10 +25,10 @@ pub async fn outcome(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId, use
             sleep(USUAL_LAG).await;
         }
     };
-    match timeout(WAIT, settled).await.ok().and_then(|()| VoidChanges::read(".".as_ref()).ok()) {
-        Some(voids) if voids.0.contains(&id) => Outcome::Void,
-        Some(_) => Outcome::Committed,
-        None => Outcome::Pending,
+    match timeout(WAIT, settled).await {
+        Ok(()) if member.void_changes.lock().contains(&id) => Outcome::Void,
+        Ok(()) => Outcome::Committed,
+        Err(_) => Outcome::Pending,
     }
 }
 
@@ -52,12 +52,11 @@ async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId)
 
 /// The member is about to pass over the change with this ID, whose epoch has ended without its result.
 pub fn note_void(member: &Member, id: TxnId) {
-    let noted = VoidChanges::read(".".as_ref()).and_then(|mut voids| {
-        voids.0.retain(|it| *it != id);
-        voids.0.push(id);
-        voids.write(".".as_ref())
-    });
-    if let Err(error) = noted {
+    let mut voids = VoidChanges(member.void_changes.lock().clone());
+    voids.0.retain(|it| *it != id);
+    voids.0.push(id);
+    if let Err(error) = voids.write(".".as_ref()) {
         member.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
     }
+    *member.void_changes.lock() = voids.0;
 }

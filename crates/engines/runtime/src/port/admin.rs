@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use synod_net::{CertificateStatus, Connection, Credentials, Error, dial};
 use synod_types::codec::Added;
-use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
+use synod_types::{Build, DiskSpace, MemberId, Position, Tip, TxnId};
 
 use super::protocol::Call;
 use crate::{ComparisonStatus, Dispute, Holdup, KeptRows, Lineage, Mismatch, Progress, Role, Throttling};
@@ -81,6 +81,9 @@ pub struct StoreStatus {
     /// The tables on which reads fail, each with the error.
     #[serde(default, with = "Added::<75>")]
     pub unreadable: BTreeMap<String, String>,
+    /// See [`Engine::void_changes`](crate::Engine::void_changes).
+    #[serde(default, with = "Added::<225>")]
+    pub void_changes: Vec<TxnId>,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

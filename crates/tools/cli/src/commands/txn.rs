@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use synod_client::{Client, Error};
 use synod_config::units;
+use synod_mariadb_record::Record;
 use synod_types::{Outcome, TxnId};
 use tokio::time::Instant;
 
 use super::Target;
+use crate::remote::{ANSWER_WITHIN, Remote};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,7 +30,11 @@ pub async fn run(args: Args) -> Result<()> {
     // wait.
     let turn = args.wait.min(Duration::from_secs(1));
     let outcome = loop {
-        let outcome = remote.insist(args.wait, async |log| log.outcome(args.id, turn).await).await?;
+        let outcome = remote.insist(args.wait, async |log| ask_log(log, args.id, turn).await).await?;
+        let outcome = match outcome {
+            Some(outcome) => outcome,
+            None => ask_stores(&remote, args.id).await,
+        };
         if outcome != Outcome::Pending || began.elapsed() >= args.wait {
             break outcome;
         }
@@ -39,4 +46,42 @@ pub async fn run(args: Args) -> Result<()> {
         Outcome::Pending => bail!("it is not settled yet: ask again once `synod status` shows a primary"),
         Outcome::Forgotten => bail!("it is older than `log.outcome_retention`: look for its rows instead"),
     }
+}
+
+/// Gives `None` if `id` was chosen, and the log no longer shows whether it is a void schema change.
+async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Option<Outcome>, Error> {
+    match log.outcome(id, wait).await? {
+        Outcome::Committed => match outcome_of_chosen(log, id).await {
+            Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => Ok(None),
+            outcome => outcome.map(Some),
+        },
+        outcome => Ok(Some(outcome)),
+    }
+}
+
+/// A provisional schema change that is the last record of its epoch is void, unless the next primary has kept it.
+async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
+    let status = log.status().await?;
+    let end = if status.view.epoch > id.epoch { log.closed_at(id.epoch).await? } else { status.chosen };
+    let batch = log.subscribe(end.previous()).await?.next().await?;
+    let is_provisional =
+        |payload| matches!(Record::decode(payload), Ok(Record::SchemaChange { is_provisional: true, .. }));
+    if !batch.txns().next().is_some_and(|last| last.id == id && is_provisional(last.payload)) {
+        return Ok(Outcome::Committed);
+    }
+    if status.chosen <= end {
+        return Ok(Outcome::Pending);
+    }
+    let mut later = log.subscribe(end).await?;
+    let batch = later.next().await?;
+    let is_void = |payload| matches!(Record::decode(payload), Ok(Record::SchemaResult { is_void: true, .. }));
+    let is_void = batch.txns().next().is_some_and(|result| is_void(result.payload));
+    Ok(if is_void && !later.voids().contains_key(&end.next()) { Outcome::Void } else { Outcome::Committed })
+}
+
+/// Stores remember the void changes that they have passed.
+async fn ask_stores(remote: &Remote, id: TxnId) -> Outcome {
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let mut stores = poll.0.values().filter_map(|member| member.store.as_ref().ok());
+    if stores.any(|store| store.void_changes.contains(&id)) { Outcome::Void } else { Outcome::Committed }
 }

@@ -168,6 +168,7 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
         cluster.spawn(store(primary));
         assert_eq!(state(&cluster, cluster.primary().await).await, before, "{sql}");
         assert_eq!([status, status_of(&cluster, primary, &id).await], ["void"; 2], "{sql}");
+        assert_eq!(cluster.synod(&format!("txn {id}")).await.ok().trim(), "void", "{sql}");
     }
 
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
@@ -180,6 +181,36 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
     assert!(!["loot", "dba TO synod", "REVOKE dba"].iter().any(|it| stream.contains(it)), "{stream}");
     place.catch_up(&cluster).await;
     assert_eq!(state(&place.restore(1, "").await, 1).await, before, "the restore");
+}
+
+#[tokio::test]
+async fn the_command_knows_a_void_change_before_and_after_the_log_is_trimmed() {
+    let cluster = mariadb(3).trimming().start().await;
+    cluster.write("CREATE TABLE filling (id INT AUTO_INCREMENT PRIMARY KEY, memo LONGBLOB)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(primary).await;
+    let kept = ask(&mut session, "SELECT synod_txn_id()").await;
+    session.query("CREATE TABLE kept (id INT PRIMARY KEY)").await.unwrap();
+    let (lost, change) = (ask(&mut session, "SELECT synod_txn_id()").await, position(&mut session).await + 1);
+    let _held = hold(&cluster, primary, session, "CREATE TABLE lost (id INT PRIMARY KEY)").await;
+    let outcome = async |id: &str, wait: &str| cluster.synod(&format!("txn {id} --wait {wait}")).await.stdout;
+    assert_eq!(outcome(&lost, "1s").await, "pending\n");
+    cluster.kill(store(primary));
+    std::fs::remove_file(pipe(&cluster, primary)).unwrap();
+    cluster.spawn(store(primary));
+    cluster.write("INSERT filling VALUES ()").await;
+    assert_eq!([outcome(&kept, "60s").await, outcome(&lost, "60s").await], ["committed\n", "void\n"]);
+
+    for member in cluster.members() {
+        wait_until("the log to be trimmed", async || {
+            cluster.write("INSERT filling (memo) VALUES (REPEAT('x', 200000))").await;
+            let mut log = cluster.admin(member).subscribe(Position(change)).await.unwrap();
+            matches!(log.next().await, Err(synod_client::Error::Trimmed { .. }))
+        })
+        .await;
+    }
+    cluster.wait_until_settled().await;
+    assert_eq!([outcome(&kept, "60s").await, outcome(&lost, "60s").await], ["committed\n", "void\n"]);
 }
 
 /// The primary cannot read a table of the server's, so it cannot tell that the statement has changed none.
@@ -262,7 +293,7 @@ async fn a_member_that_lags_copies_a_change_whose_void_result_is_overruled_and_d
     place.back_up(&cluster).await;
     let [heir, lagging] = cluster.others(holder)[..] else { unreachable!() };
     cluster.stop(store(lagging)).await;
-    let (_, change) = finish_too_late(&cluster, holder).await;
+    let (id, change) = finish_too_late(&cluster, holder).await;
     cluster.primary_other_than(holder).await;
     cluster.write("REPLACE gate VALUES (1)").await;
     let result = change.next();
@@ -281,6 +312,8 @@ async fn a_member_that_lags_copies_a_change_whose_void_result_is_overruled_and_d
     assert!(cluster.output(store(lagging)).contains("may not be run"));
     assert_eq!(ask(&mut cluster.connect(lagging).await, "SELECT COUNT(*) FROM moved").await, "2");
     cluster.synod("verify").await.ok();
+    assert_eq!(cluster.synod(&format!("txn {id}")).await.ok(), "committed\n");
+    assert_eq!(status_of(&cluster, heir, &id).await, "committed");
 
     // These have no rows to copy, so they stop.
     let stream = binlog(&cluster).await;
