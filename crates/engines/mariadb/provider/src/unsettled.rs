@@ -28,21 +28,40 @@ pub struct Unsettled {
 /// A session's change, whose result is not known to be chosen.
 struct Change {
     position: Position,
-    connection: u64,
+    /// That session, until it has been answered.
+    connection: Option<u64>,
     /// Its statement, for as long as that runs.
     statement: Option<Progress>,
 }
 
 impl Unsettled {
+    /// For a server that starts on rows which end with the change at `position`, if they do.
+    pub fn of(position: Option<Position>) -> Self {
+        let change = position.map(|position| Change { position, connection: None, statement: None });
+        Self { is_set: change.is_some().into(), change: change.into() }
+    }
+
     pub fn begin(&self, thread: &Thread, position: Position) {
         let mut change = self.change.lock();
-        *change =
-            Some(Change { position, connection: thread.connection(), statement: Some(thread.progress()) });
+        *change = Some(Change {
+            position,
+            connection: Some(thread.connection()),
+            statement: Some(thread.progress()),
+        });
         self.is_set.store(true, SeqCst);
     }
 
     pub fn end_statement(&self) {
         self.change.lock().iter_mut().for_each(|change| change.statement = None);
+    }
+
+    /// From now on the thread's session is like any other.
+    pub fn end_request(&self, thread: &Thread) {
+        if self.is_set.load(SeqCst)
+            && let Some(change) = self.change.lock().as_mut()
+        {
+            change.connection.take_if(|it| *it == thread.connection());
+        }
     }
 
     /// The change has left no trace, or its result is chosen and keeps it. No other can have begun, since the order is still before it.
@@ -67,12 +86,16 @@ impl Unsettled {
         is_clear()
     }
 
-    /// Whether another session's unsettled change has ended, if there is one.
+    /// Whether an unsettled change has ended, if there is one. Its own session may send its statement's rows, and its error.
     fn has_ended(&self, member: &Member, thread: &Thread) -> Option<bool> {
-        let change = self.change.lock();
-        let change = change.as_ref().filter(|it| it.connection != thread.connection())?;
-        (member.order.position() <= change.position)
-            .then(|| change.statement.as_ref().is_none_or(Progress::has_ended))
+        let mut change = self.change.lock();
+        if change.take_if(|it| member.order.position() > it.position).is_some() {
+            self.is_set.store(false, SeqCst);
+        }
+        let change = change.as_ref()?;
+        let is_own = change.connection == Some(thread.connection())
+            && (change.statement.is_some() || thread.error() != 0);
+        (!is_own).then(|| change.statement.as_ref().is_none_or(Progress::has_ended))
     }
 }
 

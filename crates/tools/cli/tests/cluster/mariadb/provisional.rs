@@ -257,6 +257,8 @@ async fn finish_too_late(cluster: &Cluster, primary: u8) -> (String, Position) {
     assert_ne!(answer, Some(None), "a strong read has seen the change");
     let answer = session.receive().await.ok().map(|it| it.error.map(|error| error.code));
     assert!(matches!(answer, None | Some(Some(1180))), "{answer:?}");
+    let weak = session.query("SET STATEMENT wsrep_sync_wait = 0 FOR SELECT COUNT(*) FROM moved").await;
+    assert!(weak.is_err(), "the sender has seen its change");
     (id, change)
 }
 
