@@ -20,5 +20,11 @@ It costs a format level, and a rebuild of the former primary if that fails over 
 A switchover and a `SIGTERM` wait for a running change. After a restart a store waits up to eight seconds for the change's own primary. Lists of objects wait up to a second on
 the primary while a change runs. A lookup of an ID in the current epoch asks the log node one more question. Speed was not measured.
 
+An attack found that the sender itself could read its void change with a weak read, after its 1180. Its later answers now wait like all others. By reading, so could any client of a
+former primary that had just restarted, and a change could be marked provisional below level 3 while the log node's view was late. Both are mended, and have no test, since neither moment can be held.
+Six power cuts in a stream of changes, a frozen primary, `member force` during a change, and switchovers and preferences lost nothing that was acknowledged. With all members killed in a change and
+the primary left dead, writes resumed 8.8 s after the others' start. Stopping the primary's *log node* does not wait for a long change, which is then void and costs a rebuild.
+
 Two ways to make the log itself say `void` were given up. A second ID with a high bit set would make all lower ones read `forgotten` when it expires. Giving the session's
-ID to the result would read `aborted` for a change that its primary keeps after a restart. So `synod txn` still says `committed`, as both do for a change that has failed.
+ID to the result would read `aborted` for a change that its primary keeps after a restart. So `synod txn` reads the end of the ID's epoch from the log, or, if that is trimmed, the
+lists that stores give with their status. A change that has failed still reads `committed`.
