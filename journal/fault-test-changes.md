@@ -1275,3 +1275,6 @@ former primary is rebuilt, once. It then runs the statement without a fault, so 
 *Check:* The three tests have the same faults, and assert the opposite outcome on the same members. The fuzzer's warning is that of the new rule, and needs the end of a term.
 The fourth test was weaker, since nothing showed which of its errors an applier logs, and that matters until an upgrade is finished. So `a_session_and_an_applier_name_the_same_error`
 has its former fault and assertions again, on a cluster that is founded at format level 2, and also demands that the table is gone.
+*Check:* As strict. Each old assertion that is gone demanded the short or refused restore, and an exact end stands in its place. The first test still demands that the segment is passed over once
+the log has gone on, and the second still makes its four old demands. That a given-up segment is passed over *before* the log has gone on was no longer demanded. It has a test again, for the case
+in which a backup shows it. Where nothing in the place does, the segment is restored: it holds commits that were chosen.

@@ -13,3 +13,6 @@ or finds files of a later backup than the catalog has.
 `segments_beyond_the_catalog_bring_their_voids_and_must_be_sound_and_of_one_history`.
 
 **Cost.** Format: one more field in a segment's header, which earlier builds pass over. A restore of the end lists the backups' files. Speed: not measured.
+
+**Attack.** The fix could restore a history that was given up: an archiver is killed before it counts a segment, `force` gives that up, and only a backup is taken afterwards. The end was
+then the old segment's, and not the backup's. Such segments are now passed over if a backup's witness contradicts them (`a_segment_beyond_the_catalog_is_passed_over_if_a_backup_is_of_another_history`).

@@ -421,6 +421,19 @@ async fn segments_beyond_the_catalog_bring_their_voids_and_must_be_sound_and_of_
     assert_eq!(fixture.reached(at(40)).await, 40);
 }
 
+/// An archiver was killed before it counted a segment, a forced recovery gave that up, and only a backup was taken since.
+#[tokio::test]
+async fn a_segment_beyond_the_catalog_is_passed_over_if_a_backup_is_of_another_history() {
+    let forced = fork(history(1..=40).through(), Epoch(2_000_011), 45);
+    for (witness, end) in [(history(1..=45).through(), 50), (forced.through(), 45)] {
+        let fixture = Fixture::new().await;
+        Segment::write(&fixture.archive, vec![history(41..=50)], &[]).await.unwrap();
+        fixture.back_up(45).await;
+        fixture.archive.update(|catalog| catalog.backups[2].witness = witness).await.unwrap();
+        assert_eq!(fixture.reached(Point::Latest).await, end);
+    }
+}
+
 #[tokio::test]
 async fn an_archive_from_before_the_catalog_had_a_copy_is_read_and_gets_one() {
     let fixture = Fixture::new().await;

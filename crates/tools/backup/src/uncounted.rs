@@ -28,14 +28,20 @@ pub(crate) async fn count_in(
     let Some((_, &last)) = reached.last_key_value() else { return Ok(()) };
     let chain = Vec::from_iter(std::iter::successors(Some(last), |it| reached.get(&it.after).copied()));
     chain.iter().for_each(|segment| _ = reached.remove(&segment.through));
+    // A forced recovery may have given them up, and a backup of what was committed since has the last word.
+    let backups = catalog.backups.iter().map(|backup| backup.witness);
+    for witness in backups.filter(|it| stretch.through() < it.position && it.position <= last.through.0) {
+        if tip_at(archive, &chain, witness.position).await?.id != witness.id {
+            return Ok(());
+        }
+    }
     // Two archivers, or one that has started again, cut the same log in different places.
     for &(position, checksum) in reached.keys() {
-        let holder = chain.iter().find(|it| it.after.0 < position).expect("the chain starts before it");
-        if tip_at(archive, holder, position).await?.checksum != checksum {
+        if tip_at(archive, &chain, position).await?.checksum != checksum {
             return Err(Error::TwoHistories(stretch.through()));
         }
     }
-    let tip = tip_at(archive, last, last.through.0).await?;
+    let tip = tip_at(archive, &chain, last.through.0).await?;
     match archive.read_voids(&last.file()).await? {
         Some(voids) => catalog.voids.extend(voids),
         None => tracing::warn!(
@@ -47,7 +53,9 @@ pub(crate) async fn count_in(
     Ok(())
 }
 
-async fn tip_at(archive: &Archive, segment: &Segment, position: Position) -> Result<Tip> {
+/// The last segment of `chain` comes first.
+async fn tip_at(archive: &Archive, chain: &[&Segment], position: Position) -> Result<Tip> {
+    let segment = chain.iter().find(|it| it.after.0 < position).expect("the chain starts before it");
     let batches = segment.read(archive).await?;
     let before = batches.into_iter().rev().find_map(|batch| batch.split(position).0);
     Ok(before.as_ref().map(Batch::through).expect("the segment holds the position"))
