@@ -16,6 +16,13 @@ A restore does not compare by itself, which would take a second restore. So if n
 
 **Tests.** `backup::witnesses::a_backup_needs_a_second_witness_on_*`, on both engines, and `a_backup_that_nothing_vouches_for_does_not_replace_a_better_one` in the crate `synod-backup`.
 
-**Cost.** `verify` sums all rows up to twice for each backup. `prune` restores two backups instead of one, unless the one that stays is confirmed. Neither was measured.
+**Cost.** `verify` sums all rows up to twice for each backup. `prune` restores two backups instead of one. Neither was measured.
 A member that is rebuilt for any reason makes its unconfirmed backups suspect, and a restore then replays more log. Without an archiver, `prune` may keep more than it was asked to.
 Format: two fields of a backup in the catalog, which earlier builds keep.
+
+**Attack.** It found another way for `prune` to drop the right backup. If the wrong row's table was dropped before the pass, the members confirmed the wrong backup, and it was
+compared with none. Now it is compared with the last confirmed one (`a_backup_is_compared_even_if_it_is_confirmed`). The fix had also made one damaged segment after the oldest backup
+end all pruning, unless a backup was confirmed. Now the next older backup is asked. If none can be compared and a sound one stands better, nothing is dropped
+(`damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning`). That also holds if the rows cannot be summed, which has no test. The restore that compares nothing is a known issue, with a test
+that is expected to fail. Under load, `verify` raised no false alarm on partitions, history, cascades, a sequence or a schema change. Archives that da5c29de had written or was writing were
+verified, pruned, continued and restored by this build on both engines, and the other way round.

@@ -227,21 +227,36 @@ impl<'a> Replayer<'a> {
     }
 
     /// Fails unless `backup` can stand in for those before it: it must restore `position`, and must not contradict them.
-    /// If the members have confirmed it, they know better than any older backup.
+    /// If the members have confirmed it, only the last that they confirmed before it has a say. They cannot have seen a
+    /// table that was dropped or emptied before their pass got there.
     pub async fn prove(&self, backup: &Backup, position: Position) -> Result<()> {
         let mut witnesses = self.inventory.witnesses_of(backup);
-        witnesses.retain(|_| backup.standing != Standing::Confirmed);
+        if backup.standing == Standing::Confirmed {
+            witnesses.retain(|it| it.standing == Standing::Confirmed);
+            witnesses.reverse();
+        }
         let summed = if witnesses.is_empty() { &[][..] } else { &[Moment::Start] };
         let trial = self.try_out(backup, position, summed).await?;
+        let is_in_the_log =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(synod_backup::Error::Damaged { .. }));
+        let mut better = None;
         for older in witnesses {
             match self.try_out(older, backup.position, &[Moment::End]).await {
                 Ok(replayed) if replayed.bears_out(older, backup, &trial)? => return Ok(()),
-                Ok(_) => break,
-                Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}"),
+                Ok(_) => {}
+                Err(error) if error.is::<Unusable>() => {
+                    tracing::warn!("{error:#}");
+                    continue;
+                }
+                Err(error) if is_in_the_log(&error) => tracing::warn!("{error:#}"),
                 Err(error) => return Err(error),
             }
+            better = better.or((older.standing > backup.standing).then(|| older.name()));
         }
         ensure!(backup.standing != Standing::Suspect, "{}", Backup::SUSPECT);
+        if let Some(better) = better {
+            bail!("no other member has confirmed it yet, and it could not be compared with backup {better}");
+        }
         Ok(())
     }
 

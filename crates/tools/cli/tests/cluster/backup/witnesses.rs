@@ -1,7 +1,9 @@
 //! A backup has one member's rows, which may be wrong.
 
-use super::Place;
-use crate::runbook::disputes::{assert_balances, kept};
+use std::path::Path;
+
+use super::{Background, Place, scalar};
+use crate::runbook::disputes::{ACCOUNTS, assert_balances, kept};
 use crate::support::*;
 use crate::witnesses::{begin_comparing, ledger, spoil};
 
@@ -12,7 +14,8 @@ async fn wait_for_standing(place: &Place, index: usize, standing: &str) {
     wait_until(&what, async || place.list().await["backups"][index]["standing"] == standing).await;
 }
 
-async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: &str) {
+/// A cluster that does not compare, with a right backup and a later one of a wrong member, and that member.
+async fn with_a_wrong_backup(engine: &str) -> (Cluster, Place, Background, u8) {
     let ((cluster, _, [wrong, _]), place) = (ledger(engine, "0s").await, Place::folder());
     let archiver = place.follow(&cluster).await;
     place.back_up(&cluster).await;
@@ -22,6 +25,11 @@ async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: &str) {
     cluster.wait_until_settled().await;
     assert!(place.back_up(&cluster).await.contains(&format!("from member {wrong},")));
     place.catch_up(&cluster).await;
+    (cluster, place, archiver, wrong)
+}
+
+async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: &str) {
+    let (cluster, place, archiver, wrong) = with_a_wrong_backup(engine).await;
 
     // No member knows yet, but the two backups contradict each other.
     let contradiction = "has other rows in synod.account";
@@ -55,4 +63,58 @@ async fn a_backup_needs_a_second_witness_on_the_row_store() {
 #[tokio::test]
 async fn a_backup_needs_a_second_witness_on_mariadb() {
     a_backup_of_a_wrong_member_replaces_no_right_one("mariadb").await;
+}
+
+/// The members confirm the wrong backup, since the table is gone before they compare it.
+#[tokio::test]
+async fn a_backup_is_compared_even_if_it_is_confirmed() {
+    let (cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
+    cluster.write("DROP TABLE account").await;
+    cluster.wait_until_settled().await;
+    begin_comparing(&cluster).await;
+    wait_for_standing(&place, 0, "confirmed").await;
+    wait_for_standing(&place, 1, "confirmed").await;
+    let prune = format!("backup prune --keep 1 {MODEST}");
+    place.synod(&prune).await.fails(1, "has other rows in synod.account");
+
+    cluster.write(ACCOUNTS).await;
+    place.back_up(&cluster).await;
+    wait_for_standing(&place, 2, "confirmed").await;
+    place.catch_up(&cluster).await;
+    assert!(place.synod(&prune).await.ok().contains("dropped: 2"));
+}
+
+#[tokio::test]
+async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() {
+    let ((cluster, _, [_, replica]), place) = (ledger("rowstore", "1s").await, Place::folder());
+    let archiver = place.follow(&cluster).await;
+    place.back_up(&cluster).await;
+    wait_for_standing(&place, 0, "confirmed").await;
+    // No pass ends without this store, so the next backup stays unconfirmed.
+    assert!(cluster.stop(store(replica)).await.success());
+    cluster.write("UPDATE account SET balance = 99 WHERE id = 2").await;
+    place.back_up(&cluster).await;
+    place.catch_up(&cluster).await;
+    archiver.stop().await;
+    for segment in files_in(&Path::new(&place.name).join("log")) {
+        std::fs::write(segment, "damaged").unwrap();
+    }
+    let prune = format!("backup prune --keep 1 {MODEST}");
+    let refused = place.synod(&prune).await;
+
+    // The damage does not hold up a backup that the second bears out.
+    cluster.write("UPDATE account SET balance = 98 WHERE id = 2").await;
+    place.back_up(&cluster).await;
+    place.follow(&cluster).await.stop().await;
+    assert!(place.synod(&prune).await.ok().contains("dropped: 2"));
+    refused.fails(1, "could not be compared");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the restore has the wrong row")]
+async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
+    let (_cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
+    let balance = scalar(&place.restore(1, "").await, "SELECT balance FROM account WHERE id = 1").await;
+    assert_eq!(balance, "100", "the restore has the wrong row");
 }
