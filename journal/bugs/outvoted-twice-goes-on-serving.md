@@ -11,3 +11,5 @@ the rebuild waits, until the operator has removed the rows from the first time.
 **Test.** `witnesses::a_member_that_is_outvoted_again_serves_nothing_on_*`, on both engines.
 
 **Cost.** Availability: that member is out until an operator acts, also if the difference is a false alarm that a rebuild does not end.
+
+**Attack.** On MariaDB the member was made the primary before its second fault. Its open sessions were ended and another member took over. With both other stores killed it still served nothing.

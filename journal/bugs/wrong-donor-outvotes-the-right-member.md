@@ -20,3 +20,6 @@ no pass would ever clear the copy while that difference lasted.
 **Cost.** Availability: from a rebuild to the end of the next whole pass, which is one pass and what is left of the one under way, the third of three members is not
 outvoted by itself, and an operator decides. With the comparison off that lasts. In a comparison a store of an earlier build is no second witness to anybody,
 and one of those still counts in its old way. Format: five added fields, and no level. Speed: a rebuild brings up to three passes forward; not measured.
+
+**Attack.** A MariaDB cluster was upgraded from da5c29de one member at a time, with a wrong row at each stage. A wrong member of the old build was rebuilt. A wrong one of this build was not while one
+of the other two was old, as the cost says, and was once all were upgraded. Copies that the old build had made were cleared.
