@@ -12,3 +12,6 @@ The test is `access::strays::nobody_is_led_back_to_members_that_were_given_up`.
 **Cost.** There is one more file to deploy. To go back to the given-up members on purpose, it must be deleted and the routers restarted. Speed was not measured.
 
 **What is left.** A router that starts without that file, and hears only the given-up members, cannot know. Without TLS there is no such file.
+
+**The attack** found [the same in `tail --follow`](txn-believes-a-removed-member.md). On five members, a write through the router followed a killed primary within 0.1 s and a frozen one
+in 0.5 s, as at `da5c29de`: with all up, with one down, after a replacement and after a recovery. Each was timed once.

@@ -13,4 +13,9 @@ The test is `access::strays::a_command_believes_the_members_that_tell_of_a_remov
 **Cost.** After a recovery to one member, another operator needs `forced-epoch` to give orders until a second member is back. `member remove --config` fails at its
 end if it cannot write beside the CA file. Speed was not measured.
 
-**What is left.** Status and backups still take a removed member's word if their folder lacks the revocation and no member that knows of it answers.
+**The attack** found that readers of the log forgot what they had heard. While the informed members were away, a running archiver asked the removed member, and exited. `tail --follow`
+went back to given-up members and printed their commits, and it tried its last log node again without judging it. A `Remote` now remembers each member's answer, as a router does, and
+backups and `tail` do not take a lone member's word that it was forced. So an archiver or a backup that starts after a recovery to one member needs `forced-epoch` too. The tests are
+`readers_of_the_log_stay_off_a_removed_member_while_the_others_are_away` and `a_reader_that_has_followed_a_recovery_does_not_go_back`.
+
+**What is left.** Status still takes a removed member's word if its folder lacks the revocation and no member that knows of it answers.

@@ -41,6 +41,10 @@ pub(crate) async fn open_archive(remote: &Remote, place: Place) -> Result<Archiv
     Archive::open_or_begin(place, remote.credentials.cluster(), first).await
 }
 
+pub(crate) async fn poll(remote: &Remote) -> Result<ClusterPoll> {
+    remote.poll_to_read().await.map_err(Error::unreachable)
+}
+
 pub(crate) fn best_log_node(poll: &ClusterPoll) -> Result<(&Client, &Status)> {
     poll.best_log_node().map_err(Error::unreachable)
 }

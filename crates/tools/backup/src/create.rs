@@ -64,7 +64,7 @@ struct Job<'a> {
 impl Job<'_> {
     async fn attempt(&mut self) -> Result<Backup> {
         let catalog = self.archive.catalog().await?;
-        let poll = self.remote.poll(ANSWER_WITHIN).await;
+        let poll = cluster::poll(self.remote).await?;
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         let catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
@@ -139,11 +139,11 @@ impl Job<'_> {
 
     /// Has a replica make a checkpoint, and enters it in the catalog in place of any unfinished backup.
     async fn begin(&mut self) -> Result<(Backup, Download)> {
-        let mut poll = self.remote.poll(ANSWER_WITHIN).await;
+        let mut poll = cluster::poll(self.remote).await?;
         if self.due.is_none() {
             self.due = Some(cluster::confirm(&poll).await?);
             sleep(RETRY_AFTER).await;
-            poll = self.remote.poll(ANSWER_WITHIN).await;
+            poll = cluster::poll(self.remote).await?;
         }
         let (member, seen) = self.choose_member(&poll)?;
         tracing::info!("member {member} is making a checkpoint");

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use synod_client::{Client, Subscription};
-use synod_remote::{ANSWER_WITHIN, ClusterPoll, Remote};
+use synod_remote::{ClusterPoll, Remote};
 use synod_types::{ArchiveState, Batch, Position, Timestamp, Tip};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -80,7 +80,7 @@ impl Archiver<'_> {
         let _ = self.remote.credentials.reload();
         let mut catalog = self.archive.settled_catalog().await?;
         let polled_at = Timestamp::now();
-        let poll = self.remote.poll(ANSWER_WITHIN).await;
+        let poll = cluster::poll(self.remote).await?;
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
@@ -246,7 +246,7 @@ impl Archiver<'_> {
         let (log, epoch) = match leader.take() {
             Some(known) => known,
             None => {
-                let poll = self.remote.poll(ANSWER_WITHIN).await;
+                let poll = cluster::poll(self.remote).await?;
                 (cluster::best_log_node(&poll)?.0.clone(), poll.epoch())
             }
         };
@@ -259,7 +259,7 @@ impl Archiver<'_> {
         stop.await;
         let _ = self.is_stopping.set(());
         let catch_up = async {
-            let poll = self.remote.poll(ANSWER_WITHIN).await;
+            let poll = cluster::poll(self.remote).await.ok()?;
             let end = cluster::confirm(&poll).await.ok()?;
             self.reported.subscribe().wait_for(|reported| *reported >= Some(end)).await.ok()?;
             standing::note(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok()?;

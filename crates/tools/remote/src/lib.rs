@@ -9,6 +9,7 @@ mod disks;
 mod disputes;
 mod expiry;
 mod margin;
+mod memory;
 mod monitor;
 mod obstacle;
 mod poll;
@@ -20,9 +21,11 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
 use synod_client::{Client, Credentials, Error, Identity, Status};
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
 use synod_types::{Addresses, ClusterId, MemberId};
@@ -32,6 +35,7 @@ pub use self::archives::ArchiveReport;
 pub use self::differences::Difference;
 pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
+use self::memory::Memory;
 pub use self::monitor::Monitor;
 pub use self::obstacle::Obstacle;
 pub use self::poll::{ClusterPoll, PolledMember};
@@ -56,6 +60,7 @@ pub struct Remote {
     peers: BTreeMap<MemberId, Addresses>,
     /// Each host's zone, as far as the file says.
     zones: BTreeMap<String, String>,
+    memory: Arc<Mutex<Memory>>,
 }
 
 impl Remote {
@@ -96,7 +101,7 @@ impl Remote {
     ) -> Result<Self> {
         let credentials = Credentials::load(cluster, identity, tls.as_ref().map(TlsFiles::paths))?;
         let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
-        Ok(Self { credentials, login, binlog: None, peers, zones: BTreeMap::new() })
+        Ok(Self { credentials, login, binlog: None, peers, zones: BTreeMap::new(), memory: Arc::default() })
     }
 
     /// The zone of the member at these addresses, if the file says.
@@ -135,6 +140,18 @@ impl Remote {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// A [poll](Self::poll) for whoever goes on to read the log or the rows. It fails if one member alone says that it was
+    /// forced, unless the files record that or an earlier poll saw it coming, as a router does.
+    pub async fn poll_to_read(&self) -> Result<ClusterPoll> {
+        let poll = self.poll(ANSWER_WITHIN).await;
+        if let Ok((_, best)) = poll.best_log_node()
+            && !self.memory.lock().has_seen_forced(best.node.member, best.view.epoch)
+        {
+            self.check_seconded(&poll, best)?;
+        }
+        Ok(poll)
     }
 
     /// Those who know that `best` was removed may all be silent just now.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{StatusConnection, StoreStatus};
-use synod_types::{Addresses, Epoch, Hearsay, Member, MemberId, Membership, Position, Revocations};
+use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,7 +42,7 @@ enum PollAnswer {
 
 impl Remote {
     /// Asks the members in the file, and any others that they name. Takes at most `limit`. One that
-    /// [has been removed](Hearsay) counts as giving no answer.
+    /// [has been removed](synod_types::Hearsay) counts as giving no answer.
     pub async fn poll(&self, limit: Duration) -> ClusterPoll {
         self.poll_over(&mut Connections::default(), limit).await
     }
@@ -74,7 +74,7 @@ impl Remote {
                 PollAnswer::Store(answer) => polled.store = answer,
             }
         }
-        disbelieve_removed(&mut asked);
+        self.memory.lock().weigh(&mut asked);
         // Of several answers for one member the last is kept, so the newest goes there.
         asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));
         ClusterPoll(asked.into_iter().collect())
@@ -104,19 +104,6 @@ impl Remote {
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
         PolledMember { addresses: addresses.clone(), client, log, store, is_contradicted: false }
-    }
-}
-
-fn disbelieve_removed(asked: &mut [(MemberId, PolledMember)]) {
-    let mut answered = Vec::from_iter(asked.iter_mut().filter(|(_, polled)| polled.log.is_ok()));
-    let hearsay = answered.iter().filter_map(|(member, polled)| {
-        let revoked = polled.log.as_ref().ok()?.view.membership.revoked();
-        Some(Hearsay { member: *member, shown: polled.client.shown(), revoked })
-    });
-    let believed = Hearsay::believed(&Vec::from_iter(hearsay));
-    for ((id, polled), _) in answered.iter_mut().zip(believed).filter(|(_, is_believed)| !is_believed) {
-        let why = format!("another member says that member {id} was removed");
-        (polled.log, polled.store) = (Err(why.clone()), Err(why));
     }
 }
 

@@ -75,20 +75,26 @@ pub async fn run(args: Args) -> Result<()> {
             _ if error.is::<tokio::time::error::Elapsed>() => {}
             _ => return Err(error),
         }
-        match source(&remote, args.member).await {
-            Ok((better, _)) => log = better,
-            Err(error) if !args.follow => return Err(error),
-            Err(_) => {}
-        }
+        // The last log node is not simply tried again: it may have been removed since.
+        log = loop {
+            match source(&remote, args.member).await {
+                Ok((better, _)) => break better,
+                Err(error) if !args.follow => return Err(error),
+                Err(_) => sleep(RETRY_AFTER).await,
+            }
+        };
     }
 }
 
 async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, Status)> {
-    let poll = remote.poll(ANSWER_WITHIN).await;
     let Some(member) = member else {
-        return poll.best_log_node().map(|(log, status)| (log.clone(), status.clone()));
+        return remote
+            .poll_to_read()
+            .await?
+            .best_log_node()
+            .map(|(log, status)| (log.clone(), status.clone()));
     };
-    let seen = poll.member(member)?.clone();
+    let seen = remote.poll(ANSWER_WITHIN).await.member(member)?.clone();
     Ok((
         seen.client,
         seen.log.map_err(|error| anyhow!("member {member}'s log node does not answer: {error}"))?,

@@ -1,10 +1,15 @@
 //! A member that was removed or given up may go on by itself. Routers and commands do not go with it, whatever its epoch.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
 
 use synod_client::Client;
 use synod_mysql_protocol::client::Connection;
 use synod_types::MemberId;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
 
 use super::removal::THREE;
 use super::*;
@@ -37,21 +42,60 @@ async fn pay(cluster: &Cluster, row: u32) -> String {
     .await
 }
 
-/// Whoever keeps member 3's disk turns TLS off, forces it to lead alone, and has it remove the others.
-async fn take_over_member_three(cluster: &Cluster) {
-    let as_written = fs::read(cluster.folder.member_file(MemberId::new(3))).unwrap();
-    cluster.edit(3, |config| config.tls = None);
-    cluster.restart_member(3).await;
-    let config = cluster.config(3);
+/// Whoever keeps that member's disk turns TLS off, forces it to lead alone, and has it remove `others`.
+pub async fn take_over(cluster: &Cluster, member: u8, others: &[u8]) {
+    let as_written = fs::read(cluster.folder.member_file(MemberId::new(member))).unwrap();
+    cluster.edit(member, |config| config.tls = None);
+    cluster.restart_member(member).await;
+    let config = cluster.config(member);
     let keeper = Client::new(Credentials::plaintext(config.cluster, Identity::Admin), config.store.log);
     eventually("its recovery", async || keeper.force(vec![config.member]).await.ok()).await;
-    for other in [1, 2].map(MemberId::new) {
+    for other in others.iter().copied().map(MemberId::new) {
         eventually("a removal", async || keeper.remove_member(other).await.ok()).await;
     }
-    cluster.kill_member(3);
+    cluster.kill_member(member);
     fs::write(cluster.folder.member_file(config.member), as_written).unwrap();
-    cluster.restart_member(3).await;
-    wait_until("it to take writes", async || is_primary(cluster, 3).await).await;
+    cluster.restart_member(member).await;
+    wait_until("it to take writes", async || is_primary(cluster, member).await).await;
+}
+
+/// Another operator's copy of the administrator's files, in a fleet of its own. Nothing is deployed to it.
+fn copy_of_admin_files(cluster: &Cluster) -> (TempDir, PathBuf) {
+    let fleet = TempDir::with_prefix("synod-test-operator-").unwrap();
+    let copy = fleet.path().join("c001");
+    fs::create_dir_all(copy.join("tls")).unwrap();
+    fs::copy(cluster.folder.admin_file(), copy.join("admin.toml")).unwrap();
+    copy_folder(&cluster.folder.tls_folder(Identity::Admin), &copy.join("tls/admin"));
+    (fleet, copy.join("admin.toml"))
+}
+
+/// A command that goes on, and the file that it prints to.
+fn in_background(line: &str, admin_file: &Path) -> (Child, PathBuf) {
+    let output = admin_file.with_file_name(format!("{}.out", rand::random::<u64>()));
+    let mut command = Command::new(BINARY);
+    command.args(line.split(' ')).arg("--config").arg(admin_file).stdout(fs::File::create(&output).unwrap());
+    (command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap(), output)
+}
+
+async fn wait_until_printed(output: &Path, id: &str) {
+    wait_until("a tail to print it", async || {
+        fs::read_to_string(output).unwrap().contains(&format!("\"{id}\""))
+    })
+    .await;
+}
+
+/// Has `member`, which goes its own way, commit beyond the cluster's position, and leaves readers time to fall for that.
+async fn tempt_readers(cluster: &Cluster, member: u8) {
+    let mut session = cluster.connect(member).await;
+    for row in 0..20 {
+        let _ = session.query(&format!("INSERT INTO t VALUES ({})", 987_654_300 + row)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+}
+
+fn assert_not_tempted(output: &Path) {
+    let printed = fs::read_to_string(output).unwrap();
+    assert!(!printed.contains("9876543"), "{printed}");
 }
 
 /// The files of the router and of the operator have no revocation, and of the others they list only those that it removes.
@@ -75,7 +119,7 @@ async fn a_removed_member_that_is_forced_and_removes_the_others_wins_no_router_a
     cluster.restart(log(3)).await;
     cluster.restart(Process::Router).await;
     assert_no_route(&cluster).await;
-    take_over_member_three(&cluster).await;
+    take_over(&cluster, 3, &[1, 2]).await;
     let mut session = cluster.connect_primary().await;
 
     // One member's word against its own is enough to end that.
@@ -113,7 +157,7 @@ async fn a_command_believes_the_members_that_tell_of_a_removal() {
     operator(&cluster, "member remove 3").await.ok();
     let _ = fs::remove_file(cluster.folder.tls_folder(Identity::Admin).join("revocations"));
     let id = pay(&cluster, 1).await;
-    take_over_member_three(&cluster).await;
+    take_over(&cluster, 3, &[1, 2]).await;
 
     let outcome =
         async || Some(operator(&cluster, &format!("txn {id}")).await).filter(|it| it.code == Some(0));
@@ -166,4 +210,68 @@ async fn a_force_from_a_log_that_missed_a_removal_keeps_that_member_out() {
     assert_eq!(revoked.oldest_valid(THREE).generation, 1);
     cluster.restart_member(4).await;
     wait_until_shut_out(&cluster, &former, &[4]).await;
+}
+
+#[tokio::test]
+async fn readers_of_the_log_stay_off_a_removed_member_while_the_others_are_away() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    let (fleet, stale) = copy_of_admin_files(&cluster);
+    let id = pay(&cluster, 1).await;
+    cluster.wait_until_settled().await;
+    let (mut pinned, of_member_three) = in_background("tail --follow --member 3", &stale);
+    wait_until_printed(&of_member_three, &id).await;
+    cluster.kill_member(3);
+    operator(&cluster, "member remove 3").await.ok();
+    let id = pay(&cluster, 2).await;
+    let (_tail, of_cluster) = in_background("tail --follow", &stale);
+    wait_until_printed(&of_cluster, &id).await;
+    let archive = format!("backup follow --interval 50ms --to {}/archive", fleet.path().display());
+    let (mut archiver, _) = in_background(&archive, &stale);
+    let head = cluster.admin(1).confirm().await.unwrap();
+    cluster
+        .wait_for("the archive", |report| report.archives.iter().any(|it| it.archived >= Some(head)))
+        .await;
+
+    take_over(&cluster, 3, &[1, 2]).await;
+    [1, 2].into_iter().for_each(|member| cluster.kill(log(member)));
+    tempt_readers(&cluster, 3).await;
+    assert_eq!(archiver.try_wait().unwrap(), None, "the archiver has stopped");
+    assert_eq!(pinned.try_wait().unwrap(), None);
+    [&of_member_three, &of_cluster].into_iter().for_each(|output| assert_not_tempted(output));
+    let anew = synod(&format!("tail --config {}", stale.display())).await;
+    assert_eq!((anew.code, anew.stdout.as_str()), (Some(1), ""));
+
+    for member in [1, 2] {
+        cluster.restart(log(member)).await;
+    }
+    wait_until_printed(&of_cluster, &pay(&cluster, 3).await).await;
+}
+
+#[tokio::test]
+async fn a_reader_that_has_followed_a_recovery_does_not_go_back() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    let (_fleet, stale) = copy_of_admin_files(&cluster);
+    let id = pay(&cluster, 1).await;
+    cluster.wait_until_settled().await;
+    [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
+    let (_tail, output) = in_background("tail --follow", &stale);
+    wait_until_printed(&output, &id).await;
+    operator(&cluster, "member force --yes").await.ok();
+    // Only a poll tells it of the recovery, and this makes it poll.
+    cluster.kill(log(1));
+    cluster.restart(log(1)).await;
+    wait_until_printed(&output, &pay(&cluster, 2).await).await;
+
+    cluster.kill(log(1));
+    for member in [2, 3] {
+        cluster.restart_member(member).await;
+    }
+    let primary = async || {
+        let is_two = is_primary(&cluster, 2).await;
+        (is_two || is_primary(&cluster, 3).await).then_some(if is_two { 2 } else { 3 })
+    };
+    tempt_readers(&cluster, eventually("a second cluster", primary).await).await;
+    assert_not_tempted(&output);
 }

@@ -1,0 +1,81 @@
+//! What earlier polls have heard. An archiver runs for months, and those who told it of a removal or of a forced recovery
+//! may be silent just when it asks again.
+
+use std::collections::BTreeMap;
+
+use synod_types::{Epoch, Hearsay, MemberId, Revocations, Serial};
+
+use crate::PolledMember;
+
+/// By member and by the address of its log node.
+#[derive(Default)]
+pub(crate) struct Memory(BTreeMap<(MemberId, String), Heard>);
+
+struct Heard {
+    /// The epoch of its first answer. The rest is from the answer with the highest.
+    first: Epoch,
+    epoch: Epoch,
+    shown: Option<Serial>,
+    revoked: Revocations,
+}
+
+impl Memory {
+    /// Notes the answers, and strikes out those of removed members. Those from before a forced recovery are struck out too,
+    /// if no later one is left to outrank them.
+    pub fn weigh(&mut self, asked: &mut [(MemberId, PolledMember)]) {
+        asked.iter().for_each(|(member, polled)| self.note(*member, polled));
+        let hearsay = self.0.iter().map(|(&(member, _), Heard { shown, revoked, .. })| Hearsay {
+            member,
+            shown: *shown,
+            revoked,
+        });
+        let mut latest = Epoch(0);
+        for (((id, log), heard), is_believed) in
+            self.0.iter().zip(Hearsay::believed(&Vec::from_iter(hearsay)))
+        {
+            if is_believed {
+                latest = latest.max(heard.epoch);
+                continue;
+            }
+            let answers = asked.iter_mut().filter(|(_, polled)| polled.log.is_ok());
+            for (_, polled) in answers.filter(|(member, polled)| member == id && polled.addresses.log == *log)
+            {
+                strike_out(polled, format!("another member says that member {id} was removed"));
+            }
+        }
+        let mut answers = asked.iter().filter_map(|(_, polled)| polled.log.as_ref().ok());
+        if answers.all(|status| latest.is_forced_since(status.view.epoch)) {
+            for (id, polled) in asked.iter_mut().filter(|(_, polled)| polled.log.is_ok()) {
+                strike_out(
+                    polled,
+                    format!("member {id} knows nothing of the recovery that led to epoch {latest}"),
+                );
+            }
+        }
+    }
+
+    /// Whether `member` was heard before the recovery that led to `epoch`.
+    pub fn has_seen_forced(&self, member: MemberId, epoch: Epoch) -> bool {
+        self.0.iter().any(|((other, _), heard)| *other == member && epoch.is_forced_since(heard.first))
+    }
+
+    fn note(&mut self, member: MemberId, polled: &PolledMember) {
+        let Ok(status) = &polled.log else { return };
+        let (place, epoch, shown) =
+            ((member, polled.addresses.log.clone()), status.view.epoch, polled.client.shown());
+        // A successor may have the number and the address of a removed member.
+        let generation = |shown: Option<Serial>| shown.map(|it| it.generation);
+        let before = self.0.get(&place).filter(|it| generation(it.shown) == generation(shown));
+        if before.is_none_or(|before| before.epoch <= epoch) {
+            let first = before.map_or(epoch, |before| before.first);
+            self.0.insert(
+                place,
+                Heard { first, epoch, shown, revoked: status.view.membership.revoked().clone() },
+            );
+        }
+    }
+}
+
+fn strike_out(polled: &mut PolledMember, why: String) {
+    (polled.log, polled.store) = (Err(why.clone()), Err(why));
+}
