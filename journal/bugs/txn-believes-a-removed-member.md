@@ -18,4 +18,7 @@ went back to given-up members and printed their commits, and it tried its last l
 backups and `tail` do not take a lone member's word that it was forced. So an archiver or a backup that starts after a recovery to one member needs `forced-epoch` too. The tests are
 `readers_of_the_log_stay_off_a_removed_member_while_the_others_are_away` and `a_reader_that_has_followed_a_recovery_does_not_go_back`.
 
+`fleet status` asked only the first member in its file, and so named a removed one as the primary though all members were up. It now polls everybody if that member's
+membership lacks one of the file's. The test is `a_removed_member_does_not_speak_for_its_cluster_in_a_fleet`.
+
 **What is left.** Status still takes a removed member's word if its folder lacks the revocation and no member that knows of it answers.

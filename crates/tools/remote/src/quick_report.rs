@@ -21,6 +21,10 @@ impl Remote {
         let began = Instant::now();
         let ask = async {
             let leader = self.ask_leader().await?;
+            // It may have been removed or given up itself, and have removed the others since. Only they can tell.
+            if self.peers.keys().any(|&id| leader.view.membership.get(id).is_none()) {
+                return None;
+            }
             let id = leader.node.member;
             let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
             if store.comparison.is_some_and(|comparison| !comparison.findings.is_empty()) {

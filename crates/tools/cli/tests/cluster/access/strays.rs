@@ -275,3 +275,23 @@ async fn a_reader_that_has_followed_a_recovery_does_not_go_back() {
     tempt_readers(&cluster, eventually("a second cluster", primary).await).await;
     assert_not_tempted(&output);
 }
+
+/// The status of a fleet asks the first member of each cluster, and the others only if that has a complaint.
+#[tokio::test]
+async fn a_removed_member_does_not_speak_for_its_cluster_in_a_fleet() {
+    let cluster = Cluster::start().await;
+    cluster.wait_until_settled().await;
+    let (_fleet, stale) = copy_of_admin_files(&cluster);
+    cluster.kill_member(1);
+    operator(&cluster, "member remove 1").await.ok();
+    take_over(&cluster, 1, &[2, 3]).await;
+
+    let line = format!("fleet status --dir {}", stale.parent().unwrap().parent().unwrap().display());
+    let names_a_member = async || {
+        let printed = synod(&line).await.stdout;
+        let primary =
+            printed.lines().find(|it| it.starts_with("c001"))?.split_whitespace().nth(3)?.to_owned();
+        ["2", "3"].contains(&primary.as_str()).then_some(())
+    };
+    eventually("the cluster's own primary", names_a_member).await;
+}
