@@ -87,10 +87,11 @@ async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
         survivors.push(Survivor { store, ..survivor });
     }
     let mut recovery = Recovery::plan(&survivors)?;
-    // A store may well outlive its log node.
+    // A store may well outlive its log node, and its member may have joined after the best log ends.
     let source = survivors.iter().find(|it| it.node.member == recovery.source).expect("it is a survivor");
-    for member in recovery.give_up.clone() {
-        let tip = poll.0.get(&member).and_then(|polled| polled.store.as_ref().ok()).map(|store| store.tip);
+    let keep = kept(&recovery);
+    for (&member, polled) in poll.0.iter().filter(|(member, _)| !keep.contains(member)) {
+        let tip = polled.store.as_ref().ok().map(|store| store.tip);
         recovery
             .stores_ahead
             .extend(tip.filter(|&tip| !source.log.includes(tip)).map(|tip| (member, tip.position)));

@@ -119,3 +119,18 @@ async fn rows_that_outlive_every_log_found_a_cluster_on_the_row_store() {
 async fn rows_that_outlive_every_log_found_a_cluster_on_mariadb() {
     rows_that_outlive_every_log_found_a_cluster(mariadb(3), "mariadb").await;
 }
+
+#[tokio::test]
+async fn a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    cluster.synod("member add 4").await.ok();
+    cluster.write("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 7); COMMIT").await;
+    wait_until_it_shows(&cluster, 4, "7").await;
+    cluster.kill(log(4));
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart_member(3).await;
+    force(&cluster, "--yes").await.fails(1, "member 4's store holds commits");
+}
