@@ -9,3 +9,6 @@ knows to be revoked, and the forced membership has it in the same record. The me
 The test is `access::strays::a_force_from_a_log_that_missed_a_removal_keeps_that_member_out`.
 
 **Cost.** The order has an added field, which a log node of an earlier build drops.
+
+**The attack** found that the binlog server asked every listed member, and served that member's own commits once its keeper had forced it. It now asks no member that has no vote
+and whose number has been removed: `mariadb::binlog::refusals::no_record_is_taken_from_a_removed_member_that_a_forced_membership_still_lists`.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use synod_client::{Credentials, View};
 use synod_config::Peer;
 use synod_telemetry::Health;
-use synod_types::{Addresses, Epoch, MemberId, Revocations};
+use synod_types::{Addresses, Epoch, Identity, Member, MemberId, Revocations};
 use tokio::sync::watch;
 
 use crate::views::Views;
@@ -20,7 +20,7 @@ pub struct Route {
     pub epoch: Epoch,
     /// Its primary, and that member's SQL address.
     pub primary: Option<(MemberId, String)>,
-    /// The address of the log node of each member in that epoch.
+    /// The address of the log node of each member in that epoch, but for any that may have been removed.
     pub logs: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
@@ -113,8 +113,13 @@ impl Directory {
             }
         }
         let primary = best.primary.and_then(|member| Some((member, self.dialled.get(&member)?.sql.clone())));
-        let logs =
-            best.membership.members().iter().map(|member| (member.id, self.dialled[&member.id].log.clone()));
+        // A recovery from a log that had missed a removal still lists that member, though without a vote.
+        let may_be_removed = |member: &Member| {
+            member.vote.is_none()
+                && best.membership.revoked().oldest_valid(Identity::Member(member.id)).generation > 0
+        };
+        let logs = best.membership.members().iter().filter(|member| !may_be_removed(member));
+        let logs = logs.map(|member| (member.id, self.dialled[&member.id].log.clone()));
         Route { epoch: best.epoch, primary, logs: logs.collect(), highest: None }
     }
 }

@@ -5,7 +5,7 @@ mod crowds;
 mod messages;
 mod removal;
 mod stale_member;
-mod strays;
+pub mod strays;
 
 use std::path::Path;
 

@@ -2,7 +2,7 @@
 
 use synod_config::{RouterConfig, User};
 use synod_mysql_protocol::client::{Connection, Options, Tls};
-use synod_types::Position;
+use synod_types::{Identity, MemberId, Position, Serial};
 
 use super::{authority, connect};
 use crate::mariadb::{ask, mariadb};
@@ -173,4 +173,26 @@ async fn a_raw_copy_has_the_transactions_and_none_of_the_padding() {
     assert!(copy.metadata().unwrap().len() < 100_000);
     let printed = run("mariadb-binlog", &["--no-defaults", "-v", copy.to_str().unwrap()]).await.ok();
     assert!(printed.contains("@1=101"), "{printed}");
+}
+
+#[tokio::test]
+async fn no_record_is_taken_from_a_removed_member_that_a_forced_membership_still_lists() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    cluster.wait_until_settled().await;
+    let [start, ..] = end_of(&cluster, 0).await;
+    [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
+
+    // The operator's files have the removal of member 3, which member 1's log has missed.
+    let removal = [(Identity::Member(MemberId::new(3)), Serial::default().next_generation())];
+    let ca = cluster.folder.tls_folder(Identity::Admin).join("ca.pem");
+    synod::layout::record_revocations_beside(&ca, &removal.into_iter().collect()).unwrap();
+    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
+    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    cluster.write("REPLACE INTO t VALUES (800)").await;
+    crate::access::strays::take_over(&cluster, 3, &[]).await;
+    cluster.connect(3).await.query("REPLACE INTO t VALUES (700)").await.unwrap();
+
+    let printed = read(&cluster, &start).await.ok();
+    assert!(printed.contains("@1=800") && !printed.contains("@1=700"), "{printed}");
 }
