@@ -148,7 +148,10 @@ impl Remote {
         let poll = self.poll(ANSWER_WITHIN).await;
         if let Ok((_, best)) = poll.best_log_node()
             && !self.memory.lock().has_seen_forced(best.node.member, best.view.epoch)
+            && self.check_seconded(&poll, best).is_err()
         {
+            // The recovery may have been recorded since this process began.
+            let _ = self.credentials.reload();
             self.check_seconded(&poll, best)?;
         }
         Ok(poll)
