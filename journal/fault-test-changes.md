@@ -1249,7 +1249,7 @@ an OK and get 1213 after an error. The kills, their timing and the check of the 
 forced with `--yes`. Each now demands that this is refused, and then adds `--give-up-rows`. Their faults and their other assertions are the same.
 `backup::interruptions::a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over` only adds that word.
 
-*Check: pending*
+*Check:* As strict. The first two assert the new refusal as well, and then reach the same recovery with the same checks. The third needs rows to be given up, which is what the added word allows.
 
 ### A majority is lost with the primary last
 
@@ -1278,3 +1278,6 @@ has its former fault and assertions again, on a cluster that is founded at forma
 *Check:* As strict. Each old assertion that is gone demanded the short or refused restore, and an exact end stands in its place. The first test still demands that the segment is passed over once
 the log has gone on, and the second still makes its four old demands. That a given-up segment is passed over *before* the log has gone on was no longer demanded. It has a test again, for the case
 in which a backup shows it. Where nothing in the place does, the segment is restored: it holds commits that were chosen.
+*Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease. But the new order
+no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
+the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.

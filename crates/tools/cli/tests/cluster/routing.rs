@@ -113,3 +113,29 @@ async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap() {
         assert!((500.0..30_000.0).contains(&gap) && report["check"]["unknown"] == 0, "{report}");
     }
 }
+
+/// The two that are left may elect a successor before the second of them dies. That one leads until its lease ends.
+#[tokio::test]
+async fn the_router_says_so_too_when_the_majority_is_lost_during_a_failover() {
+    let cluster = Cluster::start().await;
+    cluster.write("CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY)").await;
+    let primary = cluster.primary().await;
+    let (others, before) = (cluster.others(primary), cluster.status().await.epoch);
+    cluster.kill_member(primary);
+    cluster.kill_member(others[0]);
+
+    let refusal = eventually("a refusal", async || match Connection::open(&cluster.router_options()).await {
+        Err(refusal) => {
+            Some(refusal).filter(|it| it.code() == Some(1040) && it.to_string().contains("no primary"))
+        }
+        Ok(mut session) => {
+            assert!(cluster.admin(others[1]).status().await.unwrap().view.epoch > before);
+            let write = timeout(PATIENCE / 10, session.query("INSERT INTO t VALUES (1)")).await;
+            assert!(!matches!(write, Ok(Ok(_))), "one member of three has acknowledged a commit");
+            None
+        }
+    });
+    refusal.await;
+    wait_until("the router to look ill", async || cluster.get(Process::Router, "/health").await.0 == 503)
+        .await;
+}
