@@ -295,3 +295,21 @@ async fn a_removed_member_does_not_speak_for_its_cluster_in_a_fleet() {
     };
     eventually("the cluster's own primary", names_a_member).await;
 }
+
+/// A known issue: nobody who could contradict it answers.
+#[tokio::test]
+#[should_panic(expected = "status names the removed member")]
+async fn status_does_not_take_a_removed_members_word_while_the_others_are_away() {
+    let cluster = Cluster::start().await;
+    cluster.wait_until_settled().await;
+    let (_fleet, stale) = copy_of_admin_files(&cluster);
+    cluster.kill_member(3);
+    operator(&cluster, "member remove 3").await.ok();
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    take_over(&cluster, 3, &[]).await;
+
+    for _ in 0..10 {
+        let status = synod(&format!("status --config {}", stale.display())).await.stdout;
+        assert!(!status.contains("member 3 is primary"), "status names the removed member: {status}");
+    }
+}
