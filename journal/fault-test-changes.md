@@ -1279,5 +1279,6 @@ has its former fault and assertions again, on a cluster that is founded at forma
 the log has gone on, and the second still makes its four old demands. That a given-up segment is passed over *before* the log has gone on was no longer demanded. It has a test again, for the case
 in which a backup shows it. Where nothing in the place does, the segment is restored: it holds commits that were chosen.
 *Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease. But the new order
+*Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease; with a pause there, `da5c29de` opens the session too. But the new order
 no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
 the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
