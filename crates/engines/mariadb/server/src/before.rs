@@ -13,7 +13,7 @@ use synod_types::Position;
 
 use crate::footprint::{is_about_tables, sum};
 use crate::founding::replace_file;
-use crate::{Footprint, Marker, SUM_FOREIGN_KEYS, Stamp, definitions, tokens};
+use crate::{Footprint, Marker, Stamp, definitions, tokens};
 
 const FILE: &str = "synod-before-change";
 
@@ -50,12 +50,8 @@ impl Before {
         let Some(dictionary) = is_about_tables(statement).then(|| ask(SUM_DICTIONARY)).flatten() else {
             return Self::forget(dir);
         };
-        let footprint = Footprint::take(dir, stamp, statement)?.and_then(|mut it| {
-            if Footprint::alters_table(statement) {
-                it.foreign_keys = Some(ask(SUM_FOREIGN_KEYS)?);
-            }
-            Some(it)
-        });
+        let footprint =
+            Footprint::take(dir, stamp, statement)?.and_then(|it| it.with_dictionary(statement, ask));
         let footprint = footprint.map(|it| it.to_string()).unwrap_or_default();
         replace_file(
             dir,

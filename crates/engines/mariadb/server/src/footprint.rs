@@ -6,6 +6,8 @@
 //!
 //! Foreign keys are not in those files, but in InnoDB's dictionary. The recovery of an `ALTER TABLE` can lose a table's foreign
 //! keys, or keep a change of them beside the old definition. So they are summed too, and must be as they were.
+//!
+//! A `TRUNCATE` changes no definition, but InnoDB gives the table a new ID. So the highest is noted for that.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -15,7 +17,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Stamp, definitions, tokens};
 
-/// How the statements begin that the server makes atomic. Each changes a definition, or else can safely run twice.
+/// How the statements begin that the server makes atomic. Each changes a definition or a table's ID, or else no row.
 const ALTERATIONS: [&str; 4] = ["alter table ", "create index ", "create unique index ", "drop index "];
 const OTHER_ATOMIC: [&str; 5] =
     ["create table ", "drop table ", "rename table ", "rename tables ", "truncate "];
@@ -31,6 +33,10 @@ const FOREIGN_KEYS_LABEL: &str = "foreign-keys=";
 pub const SUM_FOREIGN_KEYS: &str = "SELECT COALESCE(SUM(CRC32(CONCAT_WS(' ', id, for_name, ref_name, n_cols, type))), 0) \
     FROM information_schema.INNODB_SYS_FOREIGN";
 
+/// Gives the ID of the table that InnoDB has made last.
+const NEWEST_TABLE: &str = "SELECT COALESCE(MAX(table_id), 0) FROM information_schema.INNODB_SYS_TABLES";
+const NEWEST_TABLE_LABEL: &str = "newest-table=";
+
 /// The definitions that a schema change may touch, as they were before it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Footprint {
@@ -41,6 +47,8 @@ pub struct Footprint {
     sum: u64,
     /// What [`SUM_FOREIGN_KEYS`] gave, if the change [alters a table](Self::alters_table).
     pub foreign_keys: Option<u64>,
+    /// What [`NEWEST_TABLE`] gave, if the change is a `TRUNCATE`.
+    newest_table: Option<u64>,
 }
 
 impl Footprint {
@@ -60,7 +68,26 @@ impl Footprint {
         if tables.iter().any(|table| table.with_extension("par").exists()) {
             return Ok(None);
         }
-        Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words, foreign_keys: None }))
+        Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words, foreign_keys: None, newest_table: None }))
+    }
+
+    /// Adds what only InnoDB's dictionary shows of `statement`. `ask` gives the number that a query selects.
+    pub fn with_dictionary(
+        mut self,
+        statement: &[u8],
+        ask: impl Fn(&'static str) -> Option<u64>,
+    ) -> Option<Self> {
+        if Self::alters_table(statement) {
+            self.foreign_keys = Some(ask(SUM_FOREIGN_KEYS)?);
+        } else if start_of(statement).starts_with(b"truncate ") {
+            self.newest_table = Some(ask(NEWEST_TABLE)?);
+        }
+        Some(self)
+    }
+
+    /// For a `TRUNCATE`, a condition in SQL that holds if it has taken effect.
+    pub(crate) fn sign_of_truncation(&self) -> Option<String> {
+        self.newest_table.map(|id| format!("({NEWEST_TABLE}) > {id}"))
     }
 
     /// Whether the server runs `statement` as an `ALTER TABLE`, which may copy the table.
@@ -93,18 +120,25 @@ impl Footprint {
         let (checksum, body) = line.split_once(' ')?;
         let mut parts = body.split(' ').peekable();
         let (stamp, sum) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-        let foreign_keys = parts.next_if(|part| part.starts_with(FOREIGN_KEYS_LABEL));
-        let foreign_keys = foreign_keys.and_then(|part| part[FOREIGN_KEYS_LABEL.len()..].parse().ok());
+        let [foreign_keys, newest_table] = [FOREIGN_KEYS_LABEL, NEWEST_TABLE_LABEL]
+            .map(|label| parts.next_if(|part| part.starts_with(label))?[label.len()..].parse().ok());
         let is_whole = checksum.parse() == Ok(xxh3_64(body.as_bytes()));
-        is_whole.then(|| Self { stamp, sum, foreign_keys, words: parts.map(String::from).collect() })
+        is_whole.then(|| Self {
+            stamp,
+            sum,
+            foreign_keys,
+            newest_table,
+            words: parts.map(String::from).collect(),
+        })
     }
 }
 
 impl fmt::Display for Footprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let foreign_keys =
-            self.foreign_keys.map(|sum| format!(" {FOREIGN_KEYS_LABEL}{sum}")).unwrap_or_default();
-        let start = format!("{} {}{foreign_keys}", self.stamp, self.sum);
+        let [foreign_keys, newest_table] =
+            [(FOREIGN_KEYS_LABEL, self.foreign_keys), (NEWEST_TABLE_LABEL, self.newest_table)]
+                .map(|(label, number)| number.map(|it| format!(" {label}{it}")).unwrap_or_default());
+        let start = format!("{} {}{foreign_keys}{newest_table}", self.stamp, self.sum);
         let body = self.words.iter().fold(start, |text, it| text + " " + it);
         write!(f, "{} {body}", xxh3_64(body.as_bytes()))
     }
@@ -195,7 +229,7 @@ mod tests {
             .for_each(|(it, text)| define(it, text));
         let swap = b"/* swap */ RENAME\n TABLE bank.`A` TO c, b TO A, c TO b";
         let mut before = Footprint::take(dir.path(), Stamp::default(), swap).unwrap().unwrap();
-        before.foreign_keys = Some(7);
+        (before.foreign_keys, before.newest_table) = (Some(7), Some(9));
         assert_eq!(Footprint::parse(&before.to_string()).as_ref(), Some(&before));
         assert_eq!(Footprint::parse(&before.to_string().replace("bank", "bunk")), None);
 

@@ -96,8 +96,12 @@ impl Marker {
     }
 
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
-    /// schema change was cut short, and nobody can tell how far it got.
-    pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {
+    /// schema change was cut short, and nobody can tell how far it got. `holds` says whether a condition in SQL holds for them.
+    pub fn settle(
+        dir: &Path,
+        recovered: Stamp,
+        holds: impl Fn(&str) -> io::Result<bool>,
+    ) -> io::Result<Option<Stamp>> {
         let (marker, footprint) = match Self::read_with_footprint(&dir.join(FILE))? {
             Some((marker, _)) if marker.vouches_for(recovered.position) => return Ok(Some(recovered)),
             Some((marker, Some(footprint))) => (marker, footprint),
@@ -105,7 +109,8 @@ impl Marker {
             None => return Ok(Some(recovered)),
         };
         let change = footprint.stamp.position;
-        match footprint.has_changed(dir)? {
+        let is_truncated = footprint.sign_of_truncation().map_or(Ok(false), |sign| holds(&sign))?;
+        match is_truncated || footprint.has_changed(dir)? {
             // It is still to be run.
             false if recovered.position < change => Self::remove(dir).map(|()| Some(recovered)),
             // The server's recovery cannot drop a table that a foreign key refers to, but gives it its copy's definition.

@@ -197,3 +197,31 @@ async fn rows_are_taken_back_only_if_they_hold_no_part_of_the_change() {
     let said = |words| cluster.output(store(1)).matches(words).count();
     assert_eq!((said("in the middle of a schema change"), said("are tried again")), (2, 1));
 }
+
+/// A named pipe holds the statement up. It is then done behind the member's back, as if the kill had come a moment later.
+#[tokio::test]
+async fn a_recovery_tells_that_a_truncation_has_taken_effect() {
+    let cluster = mariadb(1).trimming().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
+    outgrow_the_log(&cluster).await;
+    let rows = cluster.data(store(1)).join("engine");
+    let marker = || std::fs::read_to_string(rows.join("synod-schema-change")).unwrap_or_default();
+    for disguise in ["", DISGUISE] {
+        let (mut session, pipe) = (cluster.connect(1).await, rows.join("synod/t.TRG"));
+        session.query("SELECT * FROM t").await.unwrap();
+        run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+        session.send(format!("{disguise} TRUNCATE t"));
+        session.flush().await.unwrap();
+        wait_until("the change to begin", async || marker().starts_with("started")).await;
+        cluster.kill(store(1));
+        std::fs::remove_file(pipe).unwrap();
+        let finished = marker().lines().next().unwrap().replace("started", "finished");
+        let script = r#"echo "$1" | PATH=$PATH:/usr/sbin mariadbd --defaults-file="$0"/my.cnf --bootstrap --wsrep-on=OFF --wsrep-provider=none"#;
+        let rest = "TRUNCATE synod.t;\nINSERT synod.t VALUES (42);";
+        run("sh", &["-c", script, cluster.config(1).store.dir.to_str().unwrap(), rest]).await.ok();
+        cluster.restart(store(1)).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.write("SELECT id FROM t FOR UPDATE").await.text(), [["42"]], "it has run again");
+        assert_eq!(marker().lines().next(), Some(&*finished), "it counts as not run");
+    }
+}
