@@ -9,3 +9,5 @@ No other statement that was tried makes a folder: a rename into a missing databa
 The tests are in `mariadb::database_names`. One also tries the name of each file that a running member has, so a new file with a plain name fails it.
 
 It costs the names in `audit/src/names.rs`. A database that an earlier build has let in must be dropped before its members restart. Files that an operator's options name are not known to the list.
+
+An attack traced the paths that a start and a backup look at. The list lacked `maria_log_control`, which also made a member set its rows aside, and now has it.

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use crate::is_reserved_database;
+use crate::objection_to_database;
 use crate::session::{CASCADES, Session, is_users_table, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
@@ -107,8 +107,10 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             );
         }
     }
-    for [database] in texts(sql, "SHOW DATABASES")?.into_iter().filter(|[name]| is_reserved_database(name)) {
-        note(database, "a file of the server's or of a backup's has that name; move its tables, and drop it");
+    for [database] in texts(sql, "SHOW DATABASES")? {
+        if let Some(why) = objection_to_database(&database) {
+            note(database, &format!("{why}; move its tables, and drop it"));
+        }
     }
     for (setting, wanted) in FIXED_SETTINGS {
         if texts(sql, &format!("SELECT @@{setting}"))? != [[wanted]] {

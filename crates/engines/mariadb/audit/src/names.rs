@@ -7,11 +7,31 @@
 /// How the names begin. Some are numbered, and some have another form in later releases.
 const STARTS: [&str; 7] =
     ["aria_log", "ib_buffer_pool", "ib_logfile", "ibdata", "ibtmp", "mariadb_backup_", "xtrabackup_"];
-const WHOLE: [&str; 5] =
-    ["donor_galera_info", "ib_lru_dump", "mariadb_upgrade_info", "mysql_upgrade_info", "outvoted"];
+const WHOLE: [&str; 7] = [
+    "donor_galera_info",
+    "ib_lru_dump",
+    "innodb_corrupted_pages",
+    "maria_log_control",
+    "mariadb_upgrade_info",
+    "mysql_upgrade_info",
+    "outvoted",
+];
+
+/// `mariadb-backup` cannot write a path of over 511 bytes. A table's file may take 255, and this leaves 142 for the copy's folder.
+const LONGEST_FOLDER: usize = 112;
+
+/// Says why no database may have this name, if none may.
+pub fn objection_to_database(name: &str) -> Option<&'static str> {
+    // The server writes any other character as a code of up to five bytes.
+    let bytes = |c: char| if c.is_ascii_alphanumeric() || c == '_' { 1 } else { 5 };
+    if name.chars().map(bytes).sum::<usize>() > LONGEST_FOLDER {
+        return Some("that name has too many special characters for the paths in a backup");
+    }
+    is_reserved(name).then_some("a file of the server's or of a backup's has that name")
+}
 
 /// Whether a database's folder would take the place of one of those files. The server may be set to ignore case.
-pub fn is_reserved_database(name: &str) -> bool {
+fn is_reserved(name: &str) -> bool {
     // The server makes a plain `i` of the dotted capital.
     let name = name.replace('İ', "i").to_lowercase();
     let is_undo_file =

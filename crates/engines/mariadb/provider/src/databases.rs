@@ -1,17 +1,17 @@
-//! Refuses a database whose folder would take the place of a file in the data directory. No other statement makes a folder there.
+//! Refuses a database whose folder would take the place of a file in the data directory, or could not be copied.
+//! No other statement makes a folder there.
 
-use synod_mariadb_audit::is_reserved_database;
+use synod_mariadb_audit::objection_to_database;
 use wsrep::Thread;
 
 use crate::failure::Failure;
 
 /// `names` are as the server has parsed them, so the spelling makes no difference.
 pub fn check(thread: &Thread, names: &[&[u8]]) -> Result<(), Failure> {
-    let is_reserved = |name: &&[u8]| is_reserved_database(&String::from_utf8_lossy(name));
-    if thread.is_creating_database() && names.first().is_none_or(is_reserved) {
-        return Err(Failure::unrepeatable(
-            "a file of the server's or of a backup's has that name; choose another",
-        ));
-    }
-    Ok(())
+    let objection = match names.first() {
+        _ if !thread.is_creating_database() => None,
+        Some(name) => objection_to_database(&String::from_utf8_lossy(name)),
+        None => Some("Synod cannot find the database's name"),
+    };
+    objection.map_or(Ok(()), |why| Err(Failure::unrepeatable(&format!("{why}; choose another"))))
 }

@@ -17,6 +17,8 @@ async fn a_database_cannot_have_the_name_of_a_file_however_it_is_spelled() {
         "CREATE DATABASE xtrabackup_checkpoints",
         "CREATE DATABASE donor_galera_info",
         "CREATE DATABASE outvoted",
+        "CREATE DATABASE maria_log_control",
+        "CREATE DATABASE innodb_corrupted_pages",
         "CREATE SCHEMA IF NOT EXISTS `undo001`",
         "CREATE OR REPLACE DATABASE IB_BUFFER_POOL",
         "CREATE DATABASE /*!999999 plain */ /*!ib_logfile101 */",
@@ -69,4 +71,21 @@ async fn check_and_adoption_name_a_database_that_has_the_name_of_a_file() {
     let (dir, backup) = (dir.display(), backup.display());
     let init = format!("init --dir {dir} --hosts a --engine mariadb --adopt {backup}");
     synod(&init).await.fails(1, "outvoted: a file");
+}
+
+#[tokio::test]
+async fn the_longest_names_that_are_let_in_can_be_backed_up() {
+    let (cluster, home) = (mariadb(1).start().await, Home::new(1));
+    let mut session = cluster.connect(1).await;
+    let marks = |count| "#".repeat(count);
+    let mut longest = 50;
+    while let Err(error) = session.query(format!("CREATE DATABASE `{}`", marks(longest))).await {
+        assert_eq!(error.code(), Some(1235));
+        longest -= 1;
+    }
+    assert_eq!(longest, 22, "with a longer name, no copy of the table below could be made");
+    let table = format!("`{}`.`{}a`", marks(longest), marks(50));
+    session.query(format!("CREATE TABLE {table} (id INT PRIMARY KEY)")).await.unwrap();
+    session.query(format!("CREATE DATABASE `{}`", "tenant-1".repeat(8))).await.unwrap();
+    cluster.synod(&format!("backup create --to {}", home.path().join("backups").display())).await.ok();
 }
