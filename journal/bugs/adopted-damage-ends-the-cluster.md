@@ -8,3 +8,6 @@ a virtual column is indexed. Any error refuses the backup. So an index that was 
 The tests are `a_damaged_page_is_not_adopted` and `tables_are_tried_under_the_members_own_settings`, in `mariadb::adoption`.
 
 Adoption takes one more reading of all rows, while the old server's writes are stopped. That was not measured. It needs the library, and any `mariadb.options_file`, on its own machine.
+
+An attack damaged rows and indexes of compressed tables, and of tables in the format from before 10.5. All were refused, and a sound backup with indexed virtual columns and an open transaction
+was adopted. `synod check` said nothing of the time zone, and now warns of any but UTC.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use synod_mariadb_audit::{Client, check_tables};
+use synod_mariadb_audit::{Client, Session, check_tables};
 use synod_mysql_protocol::client::{Options, Tls};
 
 #[derive(clap::Args)]
@@ -22,6 +22,11 @@ pub struct Args {
     ca: Option<PathBuf>,
 }
 
+/// Gives the server's time zone, unless it is UTC all year.
+const OTHER_ZONE: &str = "SELECT IF(@@GLOBAL.time_zone = 'SYSTEM', @@system_time_zone, @@GLOBAL.time_zone) FROM \
+    (SELECT UTC_TIMESTAMP() AS moment UNION SELECT UTC_TIMESTAMP() + INTERVAL 6 MONTH) AS seasons \
+    WHERE CONVERT_TZ(moment, '+00:00', @@GLOBAL.time_zone) <> moment LIMIT 1";
+
 pub fn run(args: Args) -> Result<()> {
     let mut options = Options::new(&args.server, &args.user, &args.password);
     if let Some(ca) = &args.ca {
@@ -32,6 +37,13 @@ pub fn run(args: Args) -> Result<()> {
     let found = check_tables(&mut client)?;
     for finding in &found.findings {
         say!("{finding}");
+    }
+    for zone in client.query(OTHER_ZONE)?.into_iter().flatten().flatten() {
+        eprintln!(
+            "warning: the server's time zone is {}, and a member's is UTC. Unless `mariadb.options_file` sets `default_time_zone`, \
+             NOW() and every TIMESTAMP will read otherwise, and adoption refuses an index that was computed from one.",
+            String::from_utf8_lossy(&zone)
+        );
     }
     ensure!(found.findings.is_empty(), "the database cannot be adopted until these are mended");
     say!("All {} tables that {} can see can be replicated.", found.tables, args.user);

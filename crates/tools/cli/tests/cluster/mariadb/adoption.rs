@@ -55,6 +55,13 @@ async fn tables_are_tried_under_the_members_own_settings() {
         INSERT days (id, paid) VALUES (1, '2026-01-02 01:00:00')";
     let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
     let backup = server.back_up("backup").await;
+    let check = format!("check --server {} --user root", server.options().address);
+    for (zone, is_named) in [("+00:00", false), ("+05:00", true)] {
+        server.connect().await.query(format!("SET GLOBAL time_zone = '{zone}'")).await.unwrap();
+        let said = synod(&check).await;
+        assert_eq!(said.stderr.contains(&format!("time zone is {zone}")), is_named, "{said:?}");
+        said.ok();
+    }
     adopt(&home, &backup, "").await.fails(1, "d.days: members would compute its virtual columns otherwise");
     let options = home.path().join("my.cnf");
     std::fs::write(&options, "[mariadbd]\ndefault_time_zone = '+05:00'\n").unwrap();
