@@ -1282,3 +1282,4 @@ in which a backup shows it. Where nothing in the place does, the segment is rest
 *Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease; with a pause there, `da5c29de` opens the session too. But the new order
 no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
 the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
+*Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::last_copy`.

@@ -11,3 +11,6 @@ They take every few syncs, and each of them with `SYNOD_TEST_EVERY_SYNC=1`. The 
 
 It costs availability. While no replica runs there is no `GRANT`, view, `DROP DATABASE`, or `ALTER TABLE` beside foreign keys, and each attempt holds other schema changes up for five seconds.
 Under `LOCK TABLES` such an `ALTER TABLE` gets 1205 if the replicas are over two seconds behind. Each schema change asks its log node one more question; that was not measured.
+
+An attack loaded a dump with foreign keys, partitions, views and triggers into an adopted cluster of three, and altered it: with all members, with one down, and after a failover. Nothing was refused.
+A `DISABLE KEYS` in a session that would make it copy the table gets 1235.

@@ -225,3 +225,24 @@ async fn a_recovery_tells_that_a_truncation_has_taken_effect() {
         assert_eq!(marker().lines().next(), Some(&*finished), "it counts as not run");
     }
 }
+
+/// A known issue: only an operator can bring such rows back.
+#[tokio::test]
+#[should_panic(expected = "the last copy is set aside for good")]
+async fn a_sole_member_comes_back_unaided_from_half_a_change() {
+    let cluster = mariadb(1).trimming().start().await;
+    cluster.write("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a").await;
+    outgrow_the_log(&cluster).await;
+    let (mut session, pipe) = (cluster.connect(1).await, cluster.data(store(1)).join("engine/synod/b.TRG"));
+    session.query("SELECT * FROM b").await.unwrap();
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    session.send("DROP TABLE a, b");
+    session.flush().await.unwrap();
+    wait_until("the first table to go", async || !pipe.with_file_name("a.frm").exists()).await;
+    cluster.kill(store(1));
+    std::fs::remove_file(pipe).unwrap();
+    cluster.restart(store(1)).await;
+    let said = |words| cluster.output(store(1)).contains(words);
+    assert!(!said("the rows are damaged") || said("are tried again"), "the last copy is set aside for good");
+    cluster.wait_until_settled().await;
+}
