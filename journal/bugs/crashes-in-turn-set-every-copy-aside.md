@@ -13,4 +13,7 @@ So rows that hold a part of a change still wait for an operator, and so do those
 The tests are in `mariadb::last_copy`: `a_sole_member_takes_its_rows_back_whenever_it_is_killed_in_a_change`, `stores_that_are_killed_in_turn_in_a_change_come_back_unaided` and
 `rows_are_taken_back_only_if_they_hold_no_part_of_the_change`.
 
-It costs a new file, `synod-before-change`, which earlier builds ignore. Each such change reads all definitions and the dictionary, and syncs twice more, while writes wait. That was not measured.
+It costs a new file, `synod-before-change`, which earlier builds ignore. Each such change reads all definitions and the dictionary, and syncs twice more, while writes wait.
+
+An attack measured that on a busy machine, with tables of 31 columns. Beside 8,000 a `DROP` of two took 1.1 to 1.4 s instead of 0.15 s, and beside 20,000, with a replica, 3.3 to 6 s. A primary that stands still for
+five gives up its lease. So nothing is summed beside more than 5,000 tables, and only a footprint then brings rows back. The test is `before::tests::a_dictionary_that_would_take_too_long_is_not_summed`.

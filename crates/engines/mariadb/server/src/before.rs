@@ -27,12 +27,15 @@ const SUM_DICTIONARY: &str = "SELECT SUM(CRC32(entry)) FROM (\
     SELECT CONCAT_WS(' ', table_id, HEX(name), pos, prtype, len) FROM information_schema.INNODB_SYS_COLUMNS UNION ALL \
     SELECT CONCAT_WS(' ', HEX(id), HEX(for_name), HEX(ref_name), type) FROM information_schema.INNODB_SYS_FOREIGN) AS entries";
 
+/// The sums take about a second for this many, while writes wait. A primary that stands still for five gives up its lease.
+const MOST_TABLES: usize = 5000;
+
 /// A data directory as it was before a change.
 pub struct Before {
     change: Position,
     files: u64,
     dictionary: u64,
-    /// That of the statement without its `SET STATEMENT`.
+    /// That of the statement without its `SET STATEMENT`. With one, the sums are not taken.
     footprint: Option<Footprint>,
 }
 
@@ -47,17 +50,21 @@ impl Before {
     ) -> io::Result<()> {
         let statement = without_settings(statement);
         // Other statements write the server's own tables, which these sums would not show.
-        let Some(dictionary) = is_about_tables(statement).then(|| ask(SUM_DICTIONARY)).flatten() else {
+        if !is_about_tables(statement) {
+            return Self::forget(dir);
+        }
+        let footprint =
+            Footprint::take(dir, stamp, statement)?.and_then(|it| it.with_dictionary(statement, &ask));
+        let text = if let Some(footprint) = footprint {
+            format!("0 0\n{footprint}")
+        } else if definitions::all(dir)?.len() <= MOST_TABLES
+            && let Some(dictionary) = ask(SUM_DICTIONARY)
+        {
+            format!("{} {dictionary}\n", sum_files(dir)?)
+        } else {
             return Self::forget(dir);
         };
-        let footprint =
-            Footprint::take(dir, stamp, statement)?.and_then(|it| it.with_dictionary(statement, ask));
-        let footprint = footprint.map(|it| it.to_string()).unwrap_or_default();
-        replace_file(
-            dir,
-            FILE,
-            &format!("{} {} {dictionary}\n{footprint}\n", stamp.position.0, sum_files(dir)?),
-        )
+        replace_file(dir, FILE, &format!("{} {text}\n", stamp.position.0))
     }
 
     /// If the rows in `dir`, which the server has recovered to `recovered`, may yet be usable, this sets their marker so that
@@ -121,5 +128,27 @@ fn without_settings(statement: &[u8]) -> &[u8] {
     match words.find(|it| it.eq_ignore_ascii_case(b"for")).filter(|_| has_settings) {
         Some(word) => &statement[word.as_ptr_range().end.addr() - statement.as_ptr().addr()..],
         None => statement,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dictionary_that_would_take_too_long_is_not_summed() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("bank")).unwrap();
+        Before::note(dir.path(), Stamp::default(), b"DROP TABLE a, b", |_| Some(7)).unwrap();
+        assert_eq!(Before::read(dir.path()).unwrap().dictionary, 7);
+
+        (0..=MOST_TABLES).for_each(|it| fs::write(dir.path().join(format!("bank/t{it}.frm")), "").unwrap());
+        let note = |statement: &str| {
+            Before::note(dir.path(), Stamp::default(), statement.as_bytes(), |_| panic!("it is summed"))
+                .unwrap();
+            Before::read(dir.path())
+        };
+        assert!(note("DROP TABLE a, b").is_none());
+        assert!(note("SET STATEMENT lock_wait_timeout = 1 FOR DROP TABLE a").unwrap().footprint.is_some());
     }
 }
