@@ -5,7 +5,7 @@
 //! leaves from [`Core::poll_follower`] after they are synced.
 
 use synod_types::planted::{self, Bug};
-use synod_types::{Base, Entry, Epoch, Mark, MemberId, Record, Slot, Write};
+use synod_types::{Base, Entry, Epoch, Mark, MemberId, Record, Slot, Symptom, Write};
 
 use crate::health::{Reach, Rehearsal};
 use crate::log::Log;
@@ -75,6 +75,9 @@ impl Core {
         self.follower.owes_ack = true;
         self.local.leader_lease.observe(now, &self.local.config, leader, heartbeat.lease);
         self.local.leader_lease.successor = heartbeat.successor;
+        if heartbeat.sick.contains(&(leader, Symptom::Network)) {
+            self.election_timer.doubt_holder();
+        }
         self.local.health.sick = heartbeat.sick;
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);

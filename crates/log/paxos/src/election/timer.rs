@@ -21,12 +21,14 @@ pub(crate) struct ElectionTimer {
     chosen_elsewhere: Position,
     /// The height of the log that this node last set out to fetch, and until when lacking it counts against it.
     wanted: ((Epoch, Slot), Time),
+    /// Whether even a last resort then goes first. It does until it has led, and has blamed its own network.
+    yields_to_the_sick: bool,
 }
 
 impl ElectionTimer {
     pub fn new(not_before: Time) -> Self {
-        let wanted = Default::default();
-        Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0), wanted }
+        let (highest_seen, chosen_elsewhere, wanted) = Default::default();
+        Self { highest_seen, not_before, failures: 0, chosen_elsewhere, wanted, yields_to_the_sick: false }
     }
 
     /// Notes that this node begins to fetch a log of that height. That counts against it only until every member
@@ -34,6 +36,7 @@ impl ElectionTimer {
     pub fn fetch(&mut self, local: &Local, now: Time, height: (Epoch, Slot)) {
         let members = local.log.membership().members().len() as u32;
         self.wanted = (height, now + local.config.election_timeout(u32::MAX) * members);
+        self.yields_to_the_sick = true;
     }
 
     /// Notes that this node's candidacy has timed out. If that was in a fetch, the others' turns begin only now.
@@ -41,6 +44,11 @@ impl ElectionTimer {
         if self.lacks_wanted(local, now) {
             self.not_before = self.not_before.max(now);
         }
+    }
+
+    /// Notes that the leader blames its own network, so that a majority may well do without its log.
+    pub fn doubt_holder(&mut self) {
+        self.yields_to_the_sick = false;
     }
 
     fn lacks_wanted(&self, local: &Local, at: Time) -> bool {
@@ -57,7 +65,7 @@ impl ElectionTimer {
 
     /// Notes that an election has produced a leader, which ends the backing off.
     pub fn reset(&mut self, not_before: Time) {
-        *self = Self { highest_seen: self.highest_seen, wanted: self.wanted, ..Self::new(not_before) };
+        (self.not_before, self.failures, self.chosen_elsewhere) = (not_before, 0, Position(0));
     }
 
     /// Lets others stand first, because a probe has shown that the local store is far behind.
@@ -94,7 +102,8 @@ impl Core {
             return Duration::ZERO;
         }
         let Local { config, log, .. } = &self.local;
-        config.stagger() * log.membership().members().len() as u32 + config.election_timeout(0)
+        config.stagger() * log.membership().members().len() as u32
+            + if self.election_timer.yields_to_the_sick { config.election_timeout(0) } else { Duration::ZERO }
     }
 
     /// How long this node lets others go first. The successor does not wait. The healthy members follow, by the

@@ -84,7 +84,10 @@ impl Leader {
     /// since on such a network a stall can be many times as long as the next one.
     pub(super) fn is_blocked(&self, local: &Local, now: Time) -> bool {
         let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
-        self.stall(local, now) >= delay.length * self.forbearance(local).pow(2)
+        // The proof is of one slice in a quarter of that time. No forbearance excuses a slower pace than that.
+        let slices = local.log.unchosen_bytes() / local.config.slice_bytes;
+        let factor = self.forbearance(local).pow(2).min(1 + (slices / 4) as u32);
+        self.stall(local, now) >= delay.length * factor
             && self.is_true_of_a_majority(local, now, |peer| peer.would_do_better(delay, now, &local.config))
     }
 

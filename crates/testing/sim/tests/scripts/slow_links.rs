@@ -4,17 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use synod_paxos::{Accept, Envelope, Message, Output, Time};
-use synod_sim::script::{A, Cluster, LEASE, TICK};
+use synod_sim::script::{A, B, C, Cluster, LEASE, TICK};
 use synod_types::{Entry, MemberId};
 
 /// Each pair of members has a link for bulk data, which keeps its order. Other messages take no time.
 struct Links {
     megabytes_a_second: usize,
+    /// This member's bulk data is lost.
+    blocked: Option<MemberId>,
     busy_until: BTreeMap<(MemberId, MemberId), Time>,
     on_the_way: Vec<(Time, MemberId, Envelope)>,
 }
 
 impl Links {
+    fn new(megabytes_a_second: usize) -> Self {
+        Self { megabytes_a_second, blocked: None, busy_until: BTreeMap::new(), on_the_way: Vec::new() }
+    }
+
     fn send(&mut self, now: Time, to: MemberId, sent: Envelope) {
         let bytes = match &sent.message {
             Message::Accept(Accept { slice, .. }) | Message::Fetched { slice, .. } => {
@@ -23,6 +29,9 @@ impl Links {
             Message::Ping { padding, .. } => padding.len(),
             _ => return self.on_the_way.push((now, to, sent)),
         };
+        if self.blocked == Some(sent.from.node.member) {
+            return;
+        }
         let until = self.busy_until.entry((sent.from.node.member, to)).or_default();
         *until = now.max(*until) + Duration::from_micros((bytes / self.megabytes_a_second) as u64);
         self.on_the_way.push((*until, to, sent));
@@ -44,28 +53,39 @@ impl Links {
             }
         }
     }
+
+    /// How long it takes until a store is granted the lease, if that is within `limit`.
+    fn until_granted(&mut self, cluster: &mut Cluster, up: &[MemberId], limit: Duration) -> Option<Duration> {
+        let began = cluster.now;
+        up.iter().for_each(|&member| cluster.machine(member).outputs.clear());
+        while cluster.now < began + limit {
+            self.tick(cluster, up);
+            let mut outputs =
+                up.iter().flat_map(|&member| std::mem::take(&mut cluster.machine(member).outputs));
+            if outputs.any(|output| matches!(output, Output::Granted { .. })) {
+                return Some(cluster.now - began);
+            }
+        }
+        None
+    }
 }
 
-/// The primary crashes in a large commit that has reached only the `holders`. Returns how long it takes until
-/// another store has the lease.
-fn failover(size: u8, holders: &[MemberId], megabytes: usize, megabytes_a_second: usize) -> Option<Duration> {
+/// The primary, A, crashes in a large commit that has reached only the `holders`.
+fn crash_in_a_commit(size: u8, holders: &[MemberId], megabytes: usize) -> Cluster {
     let mut cluster = Cluster::led_by_a(size, Cluster::config());
     let batch = cluster.sequence(A, &vec![0; megabytes * 1_000_000]);
     cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
     holders.iter().for_each(|&holder| cluster.deliver(A, holder));
     cluster.in_flight.clear();
     cluster.sends_probes = true;
+    cluster
+}
 
-    let (began, up) = (cluster.now, &cluster.members()[1..]);
-    let mut links = Links { megabytes_a_second, busy_until: BTreeMap::new(), on_the_way: Vec::new() };
-    while cluster.now < began + 60 * LEASE {
-        links.tick(&mut cluster, up);
-        let mut outputs = up.iter().flat_map(|&member| std::mem::take(&mut cluster.machine(member).outputs));
-        if outputs.any(|output| matches!(output, Output::Granted { .. })) {
-            return Some(cluster.now - began);
-        }
-    }
-    None
+/// How long it takes after such a crash until another store has the lease.
+fn failover(size: u8, holders: &[MemberId], megabytes: usize, megabytes_a_second: usize) -> Option<Duration> {
+    let mut cluster = crash_in_a_commit(size, holders, megabytes);
+    let up = &cluster.members()[1..];
+    Links::new(megabytes_a_second).until_granted(&mut cluster, up, 60 * LEASE)
 }
 
 /// Fails unless somebody leads within `limit`, with three members and with five, whichever of them hold the entry.
@@ -92,5 +112,21 @@ fn a_failover_ends_in_time_though_the_last_entry_takes_longer_to_fetch_than_a_le
 fn a_failover_ends_though_the_last_entry_outlasts_the_patience_of_the_first_leaders() {
     for (megabytes, megabytes_a_second) in [(140, 20), (20, 4)] {
         assert_every_failover_ends(megabytes, megabytes_a_second, 20 * LEASE);
+    }
+}
+
+/// B holds the last entry, and its bulk data goes nowhere. While A is down, it leads and fails again and again.
+/// Once A is back, A and C are a healthy majority, however patient B has become.
+#[test]
+fn a_leader_whose_links_are_blocked_hands_over_soon_though_it_has_failed_before() {
+    for (megabytes, seconds_down, limit) in
+        [(1, 25, 5), (1, 40, 5), (5, 100, 10), (40, 30, 10), (40, 100, 10)]
+    {
+        let mut cluster = crash_in_a_commit(3, &[B], megabytes);
+        let mut links = Links { blocked: Some(B), ..Links::new(120) };
+        assert_eq!(links.until_granted(&mut cluster, &[B, C], seconds_down * LEASE), None);
+        cluster.restart(A);
+        let took = links.until_granted(&mut cluster, &[A, B, C], limit * LEASE);
+        assert!(took.is_some(), "{megabytes} MB, and A was down for {seconds_down} s");
     }
 }
