@@ -30,6 +30,12 @@ pub enum Record {
 impl Record {
     /// The format level from which an epoch record has a nonce.
     pub const NONCE_LEVEL: Level = Level(3);
+
+    /// Whether a log at `level` may hold a nonce. Each founder writes its own first level, so another may be a
+    /// release ahead.
+    pub fn may_have_nonce(level: Level) -> bool {
+        level.0 >= Self::NONCE_LEVEL.0 - 1
+    }
 }
 
 /// A record, with its place in the log. If two logs have an entry with the same slot and epoch, those entries

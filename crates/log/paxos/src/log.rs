@@ -219,9 +219,8 @@ impl Log {
 
     /// Whether `entry` would continue this log, once any unchosen entries in its way were cut.
     pub fn could_take(&self, entry: &Entry) -> bool {
-        // Its leader had chosen the level, so that lies before the record in every log.
         let has_nonce = matches!(entry.record, Record::Epoch { nonce: 1.., .. });
-        if has_nonce && self.membership().level() < Record::NONCE_LEVEL {
+        if has_nonce && !Record::may_have_nonce(self.membership().level()) {
             return false;
         }
         let after = entry.slot.previous();

@@ -120,7 +120,7 @@ fn is_sound_base(base: &Base) -> bool {
     can_govern(&base.membership)
         && base.epochs.is_sorted_by(|a, b| a.epoch < b.epoch && a.slot < b.slot && a.after <= b.after)
         && base.epochs.last().is_none_or(|last| last.slot <= base.slot && last.after <= base.tip.position)
-        && (base.membership.level() >= Record::NONCE_LEVEL
+        && (Record::may_have_nonce(base.membership.level())
             || base.epochs.iter().all(|start| start.nonce == 0))
         && base.tip.id.epoch <= base.epoch()
         && base.tip.time <= Timestamp::MAX

@@ -112,3 +112,26 @@ fn a_follower_that_is_further_in_an_epoch_that_was_opened_twice_stops() {
     cluster.run_for(LEASE / 2, &[A, B, C]);
     assert_halts_and_chooses_nothing(&mut cluster, C);
 }
+
+/// Each founder writes its own first state, at the newest level of the build that it then has.
+#[test]
+fn founders_that_were_created_at_different_levels_follow_each_other() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    for (member, level) in [(A, 3), (B, 2), (C, 2)] {
+        let mut disk = cluster.machine(member).disk.clone();
+        disk.durable.base.membership = disk.durable.base.membership.raised_to(Level(level));
+        cluster.start_on(member, disk);
+    }
+    cluster.has_liar = true;
+    cluster.settle(&[A, B, C]);
+    cluster.step(A, Core::campaign);
+    cluster.run_for(3 * LEASE, &[A, B]);
+    assert_eq!(cluster.core(B).base().epoch(), cluster.core(A).promised(), "B refuses the epoch record");
+
+    // C has missed all that, and skips to B's base.
+    cluster.restart(B);
+    cluster.run_for(2 * LEASE, &[B]);
+    cluster.step(B, Core::campaign);
+    cluster.run_for(LEASE, &[B, C]);
+    assert_eq!(cluster.core(C).base().epoch(), cluster.core(B).promised(), "C refuses the base");
+}
