@@ -1283,3 +1283,10 @@ in which a backup shows it. Where nothing in the place does, the segment is rest
 no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
 the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
 *Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::last_copy`.
+### The simulator's seeds found their clusters at the newest format level (ff1684b2)
+
+They were founded at level 1, where an epoch record has no nonce. This had no entry.
+
+*Check:* As strict. The level draws no random number, and all that the core does with it is to set and accept the nonce. A nonce can only make a member halt with `Differs`,
+which fails any seed. `scripts/planted` still catches every bug. The seeds no longer run logs without nonces, but the scripts and the model do.
+`absurd_numbers` is among those: it passes only because a nonce is implausible at level 1. At a real cluster's level a forged nonce stops a member, as a forged checksum does.

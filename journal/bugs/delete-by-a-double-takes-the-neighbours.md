@@ -9,3 +9,6 @@ Turning the constant into the column's type was not tried, since MariaDB's answe
 The test is `sql::refusals::a_double_that_stands_for_several_keys_changes_none_of_them`.
 
 **Cost.** Such a comparison is refused, also in a `SELECT`. Send the number as an integer or a decimal.
+
+An attack compared 60 conditions with doubles and long strings, on keys of four types, with a stock server. None that compares a key directly took more rows than there.
+With arithmetic on the key, `id + 0e0` takes the neighbours on both, and `id / 3 * 3 >= 100e0` takes a `DECIMAL` of 100 only here, which was not traced.

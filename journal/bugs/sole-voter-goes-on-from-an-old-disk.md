@@ -9,3 +9,6 @@ So any log that shows two voters proves that the first has stopped deciding alon
 The test is `disks::a_sole_voter_shows_nobody_a_second_vote_before_it_has_saved_that`, among the simulator's scripts.
 
 **Cost.** Growing from one voter to two takes two syncs in a row instead of side by side, once.
+
+An attack read the other ways for that record to leave, and found none. Entries leave only in `Accept` and `Fetched`, a restarted process syncs what it has found, and a
+promise or a survey's answer describes the log but is never stored. A force does not wait for the sync, but is refused while a sole voter can vote.
