@@ -1,5 +1,8 @@
 """Member 3's chosen entries contradict those of the other two, which were rolled back. It must stop and say so, as it
 does in the control, where only its processes are restarted. Here its machine is rebooted.
+
+Only member 3 leads before the rollback, since an epoch that is opened twice would be told by its nonce.
+It depends on timing.
 """
 
 import os
@@ -11,8 +14,10 @@ from lib import CONTROL, WORK, Cluster, verdict, wait_for
 
 cluster = Cluster().create(engine="rowstore", store__threads=2)
 cluster.sql("CREATE TABLE t (id INT PRIMARY KEY, v TEXT)")
+cluster.must("member", "prefer", 3)
+cluster.make_primary(3)
 time.sleep(2)
-cluster.power_off(1, 2, 3)
+cluster.power_off(1, 2)
 for member in (1, 2):
     shutil.copytree(f"{cluster.dir}/m{member}", f"{WORK}/snapshot-{member}")
 
@@ -43,9 +48,9 @@ def fail_over():
     wait_for("a primary", lambda: cluster.sql("SELECT synod_txn_id()"))
 
 
-vouch_and_go_on()
-cluster.start(3)
-cluster.sql("INSERT INTO t VALUES (1, 'payment')", member=1)
+cluster.start(1, 2)
+cluster.roles()
+cluster.sql("INSERT INTO t VALUES (1, 'payment')", member=3)
 wait_for("member 3 to apply", lambda: cluster.sql("SELECT v FROM t", member=3))
 time.sleep(3)
 cluster.crash(3)
