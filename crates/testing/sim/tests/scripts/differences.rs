@@ -135,3 +135,24 @@ fn founders_that_were_created_at_different_levels_follow_each_other() {
     cluster.run_for(LEASE, &[B, C]);
     assert_eq!(cluster.core(C).base().epoch(), cluster.core(B).promised(), "C refuses the base");
 }
+
+/// It hears no leader while it surveys, so only the log that it fetches can show the difference.
+#[test]
+fn a_rebooted_member_stops_if_the_log_that_it_fetches_contradicts_what_it_has_chosen() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let mut other_world = cluster.clone();
+    other_world.append(A);
+    other_world.run_for(3 * LEASE, &[A, B, C]);
+    let mut disk = other_world.machine(C).disk.clone();
+    disk.verified = false;
+    disk.durable.witnesses.clear();
+
+    cluster.has_liar = true;
+    cluster.elect(B, &[A, B]);
+    cluster.append(B);
+    cluster.start_on(C, disk);
+    cluster.run_for(LEASE, &[A, B, C]);
+    assert!(
+        cluster.machine(C).outputs.iter().any(|output| matches!(output, Output::Halt(Halt::Diverged { .. })))
+    );
+}

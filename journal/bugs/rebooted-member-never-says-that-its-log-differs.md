@@ -1,0 +1,10 @@
+# A rebooted member never said that its log differs
+
+Two of three disks were rolled back, and the third member's chosen entries contradicted theirs. After a restart it stopped and said so. After a reboot it fetched their log
+again and again, and said nothing.
+
+**Cause.** A rebooted member hears no leader until it has fetched the best log. There, a contradiction ended only the attempt, unless the member had been given up.
+
+**Fix.** It stops at any contradiction, as a follower does. That costs nothing.
+
+**Test.** `differences::a_rebooted_member_stops_if_the_log_that_it_fetches_contradicts_what_it_has_chosen`, in the simulator's scripts.
