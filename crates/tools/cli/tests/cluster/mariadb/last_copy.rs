@@ -44,6 +44,32 @@ async fn a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_saf
     cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
 }
 
+/// The view holds a lock for which the checkpoint waits, and waits itself for a replica that has a copy.
+#[tokio::test]
+async fn a_stream_of_views_does_not_hold_up_the_only_rebuild() {
+    let cluster = mariadb(3).trimming().start().await;
+    cluster.write(TABLES).await;
+    outgrow_the_log(&cluster).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [empty, down] = cluster.others(primary)[..] else { unreachable!() };
+    let mut session = cluster.connect(primary).await;
+    [empty, down].into_iter().for_each(|member| cluster.kill(store(member)));
+    std::fs::remove_dir_all(cluster.data(store(empty))).unwrap();
+
+    let migrate = async {
+        loop {
+            let code = session.query("CREATE OR REPLACE VIEW v AS SELECT 1").await.err().map(|it| it.code());
+            assert!(matches!(code, None | Some(Some(1205))), "{code:?}");
+        }
+    };
+    let rebuild = async {
+        cluster.restart(store(empty)).await;
+        let is_rebuilt = async || cluster.output(store(empty)).contains("its rows have been replaced");
+        wait_until("the rebuild", is_rebuilt).await;
+    };
+    tokio::select! { _ = migrate => {}, () = rebuild => {} }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Blow {
     /// The others are killed as soon as the primary has died.
