@@ -10,6 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::snapshot::innodb;
+use crate::symbols::symbols;
 use crate::{Thread, guarded};
 
 const INTERRUPTED: u32 = 1317;
@@ -42,9 +43,15 @@ pub(crate) unsafe extern "C" fn abort(
     victim: Opaque,
     signals: c_char,
 ) {
-    // SAFETY: as above.
+    // SAFETY: as above. The victim's locks are held until InnoDB gives them up.
     guarded(|| unsafe {
         note(&Thread::new(victim));
+        // The server has also put this `KILL` aside, and delivers no other until a statement of the victim's takes it back.
+        // An idle session runs none, so after a `KILL QUERY` nobody could close it.
+        let is_of_query = || (symbols().killed_errno)(victim) as u32 == INTERRUPTED;
+        if Thread::new(by).is_killing() && Thread::new(victim).is_idle() && is_of_query() {
+            (symbols().take_kill_back)(victim);
+        }
         innodb().abort.expect("it was checked")(engine, by, victim, signals);
     })
 }

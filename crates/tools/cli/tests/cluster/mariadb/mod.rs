@@ -20,6 +20,7 @@ mod generated;
 mod hostile;
 mod id_owners;
 mod ids;
+mod kills;
 mod last_copy;
 mod outcomes;
 mod power_cuts;
