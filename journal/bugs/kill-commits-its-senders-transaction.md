@@ -10,3 +10,5 @@ later statements would commit one by one. Nothing leads to us between the parser
 **Test.** `mariadb::denials::kill_never_commits_its_senders_transaction_or_ends_it_in_silence`.
 
 **Cost.** `KILL` in a transaction gets 1213. If that had written nothing, the `KILL` takes effect all the same. After the protocol's own command for it, the next request gets 1213 too.
+
+**Attack.** `KILL USER`, and a `KILL` of oneself or under `LOCK TABLES`, commit nothing either. The ID of a transaction that had written nothing outlived the 1213, and is now spent.

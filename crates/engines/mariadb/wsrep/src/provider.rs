@@ -62,7 +62,10 @@ pub enum Event<'a> {
         ends_request: bool,
     },
     /// The statement is about to read or write a table that is not temporary.
-    UsingTable,
+    UsingTable {
+        /// It is in the database `mysql`, from which the server also reads stored programs and time zones.
+        is_servers: bool,
+    },
     /// The statement has created a table that is not temporary.
     CreatedTable,
     /// The statement is about to alter a table.

@@ -76,6 +76,40 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
     assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
 }
 
+/// The client would pay twice if such an ID read `aborted`, or take another payment for its own if it read `committed`.
+#[tokio::test]
+async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_transaction() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0);
+        CREATE PROCEDURE next_id() SET @id = synod_txn_id();
+        CREATE FUNCTION next_id() RETURNS TEXT RETURN synod_txn_id();
+        CREATE PROCEDURE decline() BEGIN DELETE FROM t WHERE n > 999; SET @id = synod_txn_id(); END;
+        CREATE PROCEDURE pay() BEGIN SET @id = synod_txn_id(); START TRANSACTION; UPDATE t SET n = n + 1; COMMIT; END";
+    cluster.write(schema).await;
+    let mut wrong = Vec::new();
+    for (script, status) in [
+        ("CALL next_id() | CALL next_id() | PAY", "committed"),
+        ("CALL decline() | CALL decline() | PAY", "committed"),
+        ("CALL next_id() | BEGIN NOT ATOMIC DELETE FROM t WHERE FALSE; END | PAY", "aborted"),
+        // A session's first use of a program reads that from a table of the server's.
+        ("MANUAL | CALL next_id() | BEGIN | PAY | COMMIT", "committed"),
+        ("MANUAL | SET @id = next_id() | BEGIN | PAY | COMMIT", "committed"),
+        ("MANUAL | CALL pay()", "committed"),
+        ("MANUAL | CALL next_id() | SELECT * FROM t | 1213 KILL 99999999 | PAY | COMMIT", "aborted"),
+        ("MANUAL | CALL decline() | 1146 LOCK TABLES nowhere WRITE | PAY | COMMIT", "aborted"),
+        ("MANUAL | CALL decline() | 1064 LOCK TABLES t WRITE nonsense | PAY | COMMIT", "committed"),
+        ("SET @id = synod_txn_id() | EXPLAIN PAY | PAY", "committed"),
+    ] {
+        let steps = script.replace("MANUAL", "SET autocommit = 0").replace("PAY", "UPDATE t SET n = n + 1");
+        let mut session = cluster.connect_primary().await;
+        play(&mut session, &steps).await;
+        if ask(&mut session, "SELECT synod_txn_status(@id)").await != status {
+            wrong.push(script);
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
 /// Logs in as a client that may send batches, which is one of MariaDB's own capabilities.
 async fn log_in(cluster: &Cluster, user: &str) -> Raw {
     const NOT_MARIADB: u32 = 1;
