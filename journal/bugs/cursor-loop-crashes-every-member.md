@@ -13,3 +13,6 @@ program gets past the step without a row, be it a block, a procedure, a function
 
 **Cost.** A program whose loop names a missing table, under a `CONTINUE` handler, used to go on after the loop, and now ends in that error. An `EXIT` handler
 works as before. The library changes two words of one of the server's method tables, which it did not do before. Speed was not measured.
+
+**Attack.** Some thirty-five programs with nested handlers, recursion and Oracle's syntax crashed nothing. But a handler that called a procedure whose own handler never
+returned made the outer loop try without end. That is mended, and is in the test. `DO` passes over the fatal error of a function, and a block around it then ends with OK.

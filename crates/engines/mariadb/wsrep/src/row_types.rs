@@ -63,7 +63,10 @@ fn own() -> &'static (Run, Resume) {
 unsafe extern "C" fn run(step: Opaque, thread: Opaque, next: *mut c_uint) -> c_int {
     // SAFETY: the server's arguments are passed on, and the format takes none.
     guarded(|| unsafe {
-        let is_repeated = REPEATED.with_borrow_mut(|steps| steps.pop_if(|last| *last == step)).is_some();
+        // Steps above this one are those of programs that its handler has called, and whose own handlers never returned.
+        let is_repeated = REPEATED.with_borrow_mut(|steps| {
+            steps.iter().rposition(|it| *it == step).inspect(|&place| steps.truncate(place)).is_some()
+        });
         let result = own().0(step, thread, next);
         let error = Thread::new(thread).error();
         let has_failed = result != 0 || error != 0;

@@ -45,6 +45,22 @@ async fn a_handler_that_goes_on_after_a_cursor_has_failed_crashes_nothing() {
         }
     }
 
+    // This handler calls a procedure whose own handler never returns to its loop. The outer loop still gets only two tries.
+    let each = format!("FOR r IN ({QUERY}) DO SET @seen = r.x; END FOR");
+    let script = format!(
+        "CREATE OR REPLACE PROCEDURE p() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION RESIGNAL; {each}; END | {CLASH} |
+         1267 BEGIN NOT ATOMIC
+            DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN
+                DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @seen = @seen + 1;
+                CALL p();
+                IF @seen > 9 THEN SET @b = @a; END IF;
+            END;
+            {each};
+         END"
+    );
+    play(&mut session, &script).await;
+    assert_eq!(ask(&mut session, "SELECT @seen").await, "1");
+
     // Some of these limits run out in the loop's first step, however fast the machine is.
     let block = "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @failed = 1;
         FOR r IN (SELECT id FROM t) DO SET @seen = r.id; END FOR; END";
