@@ -1256,6 +1256,15 @@ forced with `--yes`. Each now demands that this is refused, and then adds `--giv
 `routing::without_a_majority_the_router_says_so` killed the primary and then a follower. Once the other two elected a successor in between, and the router rightly
 led to it while its lease lasted. The follower now goes first. The same two members die, and the assertions are the same.
 
+*Check:* Stricter. The kills and the assertion on the rows are as they were, and each round still begins with the row in place. The commit that `BEGIN` made in silence
+now has its answer checked.
+
+### `mariadb::private_state::a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_whole`
+
+It failed once on a busy machine, where its read under a limit of 10 ms succeeded. That read was `SELECT SLEEP(1)` from an empty table, which never sleeps. So it said OK whenever
+the timer's thread was later than the parsing of the trigger. The read now sleeps on an empty table too, and must get 1969 every time. It also says whether it had opened the table,
+and is then sent again, so the limit must still run out before that. The limit, the trigger and the last check are unchanged.
+
 *Check: pending*
 ### Two tests needed a `CREATE OR REPLACE` that fails after its drop
 

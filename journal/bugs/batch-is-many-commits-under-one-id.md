@@ -11,3 +11,5 @@ be replaced, as when a trigger raises it, the connection is closed. A `CALL` and
 **Tests.** `mariadb::id_owners::a_batch_that_has_committed_some_of_its_rows_ends_in_1180`, and `mariadb::failing_disks::a_primary_loses_no_commit_whichever_write_or_sync_fails`.
 
 **Cost.** Such a batch's own error is only a number in the message. The batch is still many commits, and its ID speaks for the first.
+
+**Attack.** Batches of `UPDATE` and `DELETE` under five triggers ended in OK, in 1180 or in a closed connection, and never in an error that denied a commit.

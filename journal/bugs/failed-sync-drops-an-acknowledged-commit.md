@@ -14,3 +14,5 @@ a rollback frees the rows for the next payment.
 The primary's test fails without the fix. The replica's passed before too.
 
 **Cost.** Such a failure now costs a restart and a failover. Each commit sets a few thread-local words, which was not measured. `tc.log` is still part of these commits.
+
+**Attack.** In the case that first showed it, the client now loses its connection, the server starts over, and a new session reads the payment.

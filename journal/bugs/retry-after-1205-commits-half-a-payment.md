@@ -14,3 +14,6 @@ the transaction, which can change on the way.
 **Cost.** A program that goes on after `NOWAIT`, a time limit or `KILL QUERY` without a savepoint gets 1213 at its commit. Speed was not measured.
 
 **What failed first.** We followed savepoints through the binlog's engine, which hears of none in a session that has never written.
+
+**Attack.** Some thirty more scripts, with functions, `RESIGNAL`, temporary tables, resets and nested savepoints, committed nothing that had been denied. In 15 s of random kills
+of three paying sessions, da5c29de committed 12 half payments, and this version none.

@@ -39,11 +39,20 @@ async fn a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_wh
         cluster.write(&format!("{} BEGIN {body} END", trigger("long"))).await;
         let primary = cluster.wait_until_settled().await.primary.unwrap().get();
         for replica in cluster.others(primary) {
-            let read = format!("SET STATEMENT max_statement_time = 0.01 FOR SELECT SLEEP(1) FROM {table}");
+            // The timer's thread may be late. The read then sleeps until that comes, and says that it had opened the table.
+            let read = format!(
+                "SET STATEMENT max_statement_time = 0.01 FOR
+                 SELECT @has_opened := 1, SLEEP(60) FROM (SELECT 1) one LEFT JOIN {table} ON TRUE"
+            );
             let mut reader = cluster.connect(replica).await;
             reader.query("SET wsrep_sync_wait = 0").await.unwrap();
-            as_owner(&cluster, replica, "FLUSH LOCAL TABLES").await.ok();
-            assert_eq!(error_of(&mut reader, &read).await, Some(1969));
+            wait_until("the limit to run out before the table is open", async || {
+                as_owner(&cluster, replica, "FLUSH LOCAL TABLES").await.ok();
+                reader.query("SET @has_opened = 0").await.unwrap();
+                assert_eq!(error_of(&mut reader, &read).await, Some(1969));
+                ask(&mut reader, "SELECT @has_opened").await == "0"
+            })
+            .await;
         }
         cluster.write(&format!("{} DO 0", trigger("short"))).await;
     }
