@@ -1299,3 +1299,10 @@ They were founded at level 1, where an epoch record has no nonce. This had no en
 *Check:* As strict. The level draws no random number, and all that the core does with it is to set and accept the nonce. A nonce can only make a member halt with `Differs`,
 which fails any seed. `scripts/planted` still catches every bug. The seeds no longer run logs without nonces, but the scripts and the model do.
 `absurd_numbers` is among those: it passes only because a nonce is implausible at level 1. At a real cluster's level a forged nonce stops a member, as a forged checksum does.
+
+### `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
+
+It waited for the change to show `Waiting for table metadata lock`, as a sign of the abort. The server [sometimes replaces that state](bugs/aborted-session-holds-up-a-schema-change.md),
+which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
+
+*Check: pending*

@@ -119,7 +119,7 @@ async fn a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit(
             })
             .await;
             let read_on = async {
-                wait_until("the change waits", || shows("STATE = 'Waiting for table metadata lock'")).await;
+                wait_until("the abort", || shows("COMMAND = 'Killed' AND STATE = 'Writing to net'")).await;
                 preparing.await.unwrap()
             };
             tokio::join!(read_on, cluster.write("ALTER TABLE payment FORCE")).0
