@@ -23,24 +23,50 @@ pub struct Link {
     pub column: String,
 }
 
-/// Opens no table, and so waits for no schema change.
+/// InnoDB's list of foreign keys cuts a table's path, or a key's, to this many characters.
+const LISTED_LENGTH: usize = 193;
+
+/// Opens no table, and so waits for no schema change. A path that was cut stands for all that begin so.
 pub fn read(member: &Member) -> Option<HashSet<Link>> {
-    let names = ["FOR_NAME", "REF_NAME"].map(|path| {
+    let [child, parent, table] = ["FOR_NAME", "REF_NAME", "NAME"].map(|path| {
         let parts = [1, -1].map(|part| format!("SUBSTRING_INDEX({path}, '/', {part})"));
         let plain =
             parts.each_ref().map(|it| format!("CONVERT(CONVERT(BINARY {it} USING filename) USING utf8mb3)"));
-        [plain, parts].concat().join(", ")
+        format!("{path}, {}", [plain, parts].concat().join(", "))
     });
-    let keys = format!("SELECT ID, {} FROM information_schema.INNODB_SYS_FOREIGN", names.join(", "));
+    let keys = format!("SELECT ID, {child}, {parent} FROM information_schema.INNODB_SYS_FOREIGN");
     let columns = "SELECT ID, REF_COL_NAME FROM information_schema.INNODB_SYS_FOREIGN_COLS";
-    let (keys, columns) = look(member, move |sql: &mut Sql| Ok((sql.cells(&keys)?, sql.cells(columns)?)))?;
-    let name = |cells: &[String]| [0, 2].map(|at| table_hash([&cells[at], &cells[at + 1]]));
-    let keys: HashMap<_, _> =
-        keys.chunks(9).map(|key| (&key[0], (name(&key[1..]), name(&key[5..])))).collect();
-    let link = |[key, column]: &[String; 2]| {
-        keys.get(key).map(|&(child, parent)| Link { child, parent, column: column.to_lowercase() })
+    let long = format!(
+        "SELECT {table} FROM information_schema.INNODB_SYS_TABLES WHERE LENGTH(NAME) >= {LISTED_LENGTH}"
+    );
+    let (keys, columns, long) = look(member, move |sql: &mut Sql| {
+        let keys = sql.cells(&keys)?;
+        let is_cut = keys.iter().any(|it| it.len() >= LISTED_LENGTH);
+        Ok((keys, sql.cells(columns)?, if is_cut { sql.cells(&long)? } else { Vec::new() }))
+    })?;
+    let name = |cells: &[String]| [1, 3].map(|at| table_hash([&cells[at], &cells[at + 1]]));
+    let names = |cells: &[String]| {
+        let whole =
+            long.chunks(5).filter(|it| cells[0].len() >= LISTED_LENGTH && it[0].starts_with(&cells[0]));
+        Vec::from_iter(whole.map(name).chain([name(cells)]))
     };
-    Some(columns.as_chunks().0.iter().filter_map(link).collect())
+    let mut columns_of = HashMap::<_, Vec<_>>::new();
+    for [key, column] in columns.as_chunks().0 {
+        columns_of.entry(key).or_default().push(column.to_lowercase());
+    }
+    let mut links = HashSet::new();
+    for key in keys.chunks(11) {
+        for column in columns_of.get(&key[0]).into_iter().flatten() {
+            for child in names(&key[1..]) {
+                links.extend(names(&key[6..]).into_iter().map(|parent| Link {
+                    child,
+                    parent,
+                    column: column.clone(),
+                }));
+            }
+        }
+    }
+    Some(links)
 }
 
 /// What a schema change has done to the foreign keys.
@@ -56,6 +82,8 @@ pub struct Relinking {
 struct Change {
     sequencer: Arc<Sequencer>,
     tables: Vec<u64>,
+    /// The server has then named their parents too, among the rest.
+    drops_tables: bool,
     before: Option<HashSet<Link>>,
 }
 
@@ -72,13 +100,15 @@ pub fn begin_change(member: &Member, thread: &Thread, sequencer: Arc<Sequencer>,
             thread.is_altering_table() || thread.is_creating_table() || thread.is_truncating_table();
         let tables =
             tables.iter().take(if has_one { 1 } else { usize::MAX }).map(|&it| table_hash(it)).collect();
-        CHANGE.set(Some(Change { sequencer, tables, before: read(member) }));
+        let drops_tables = thread.is_dropping_tables();
+        CHANGE.set(Some(Change { sequencer, tables, drops_tables, before: read(member) }));
     }
 }
 
 /// The thread's schema change is over, whether or not it has failed. No commit may have followed it yet.
 pub fn end_change(member: &Member) {
-    let Some(Change { sequencer, tables, before }) = CHANGE.take() else { return };
+    let Some(Change { sequencer, mut tables, drops_tables, before }) = CHANGE.take() else { return };
+    tables.retain(|&table| !drops_tables || member.schema.has_dropped(table));
     sequencer.relink(before.zip(read(member)).map(|(before, links)| {
         let is_named = |name: Name| name.iter().any(|it| tables.contains(it));
         let of_children = before.union(&links).filter(|it| is_named(it.child));

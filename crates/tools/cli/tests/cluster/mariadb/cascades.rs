@@ -166,3 +166,38 @@ async fn an_old_image_is_the_row_that_innodb_read() {
     cluster.write(&format!("{upsert} v = 3, v = 5")).await;
     assert_agreement(&cluster, 0).await;
 }
+
+/// InnoDB's list of foreign keys cuts such a name short.
+#[tokio::test]
+async fn a_key_is_known_whatever_the_length_of_its_tables_names() {
+    let cluster = mariadb(3).start().await;
+    let (mut first, mut second) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let [parent, child] = ["p", "c"].map(|end| format!("`{}{end}`", "-".repeat(45)));
+    let tables = format!(
+        "CREATE TABLE {parent} (id INT KEY) | CREATE TABLE {child} (id INT KEY, a INT) | INSERT {parent} VALUES (1)
+        | INSERT {child} VALUES (10, 1) | BEGIN | DELETE FROM {parent}"
+    );
+    play(&mut first, &tables).await;
+    let key = format!("CONSTRAINT k FOREIGN KEY (a) REFERENCES {parent} (id) ON DELETE CASCADE");
+    play(&mut second, &format!("SET foreign_key_checks = 0 | ALTER TABLE {child} ADD {key}")).await;
+    play(&mut first, &format!("1213 COMMIT | BEGIN | DELETE FROM {parent}")).await;
+    play(&mut second, &format!("INSERT {child} VALUES (3, 1)")).await;
+    play(&mut first, "1213 COMMIT").await;
+    assert_agreement(&cluster, 0).await;
+}
+
+/// The server names the parents of a table that it drops, too.
+#[tokio::test]
+async fn a_payment_outlasts_the_drop_of_another_child_of_its_parent() {
+    let cluster = mariadb(1).start().await;
+    let (mut payer, mut changer) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let child = "(id INT KEY, a INT REFERENCES account (id))";
+    let tables = format!(
+        "CREATE TABLE account (id INT KEY) | INSERT account VALUES (1) | CREATE TABLE payment {child} | CREATE TABLE old {child}"
+    );
+    play(&mut payer, &format!("{tables} | BEGIN | INSERT payment VALUES (1, 1)")).await;
+    play(&mut changer, "DROP TABLE old").await;
+    play(&mut payer, "COMMIT | BEGIN | INSERT payment VALUES (2, 1)").await;
+    play(&mut changer, "SET foreign_key_checks = 0 | DROP TABLE account").await;
+    play(&mut payer, "1213 COMMIT").await;
+}
