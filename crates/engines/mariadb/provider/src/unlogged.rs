@@ -13,6 +13,7 @@ use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::session::{self, Local};
+use crate::wording;
 
 /// The server's errors for an engine that it does not know, and for one that it does not replicate.
 const WRONG_ENGINE: [u32; 2] = [1286, 4165];
@@ -29,20 +30,28 @@ fn refusal() -> Failure {
 
 /// The thread is about to run a `CREATE TABLE`.
 pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
-    let is_refused =
-        is_changing_tables(thread) && thread.with_query(|it| may_replace_table(it) && has_query(it));
-    if is_refused { Err(refusal()) } else { Ok(()) }
+    if !is_changing_tables(thread) {
+        return Ok(());
+    }
+    thread.with_query(|text| match may_replace_table(text).then(|| wording::ambiguity(thread, text)) {
+        Some(Some(why)) => Err(Failure::unrepeatable(why)),
+        Some(None) if has_query(text) => Err(refusal()),
+        _ => Ok(()),
+    })
 }
 
-/// Is false only if a `CREATE TABLE` surely replaces no table but a temporary one. The server may skip an executable comment.
+/// Is false only if a `CREATE TABLE` surely replaces no table but a temporary one. The server may skip an executable comment,
+/// and may see a quote or a comment end elsewhere than we do.
 fn may_replace_table(statement: &[u8]) -> bool {
-    let is_in_comment = |word: &[u8]| {
+    let is_in_doubt = |word: &[u8]| {
         let before = &statement[..word.as_ptr().addr() - statement.as_ptr().addr()];
         before.windows(3).any(|it| it == b"/*!" || it == b"*M!")
+            || before.iter().any(|it| b"\\\x7f".contains(it))
     };
-    let is_temporary = tokens(statement).find(|word| is_listed("temporary table", word));
-    !is_temporary.is_some_and(|word| is_listed("temporary", word) && !is_in_comment(word))
-        && tokens(statement).any(|word| is_listed("replace", word))
+    let mut words = tokens(statement).skip_while(|word| !is_listed("create", word));
+    let kind = words.find(|word| !is_listed("create or replace", word));
+    !kind.is_some_and(|word| is_listed("temporary", word) && !is_in_doubt(word))
+        && statement.windows(7).any(|it| it.eq_ignore_ascii_case(b"replace"))
 }
 
 fn has_query(creation: &[u8]) -> bool {
@@ -50,7 +59,13 @@ fn has_query(creation: &[u8]) -> bool {
     let is_query = |words: &[&[u8]]| is_listed("values", words[2]) && !is_listed("partition", words[0]);
     let words = Vec::from_iter(tokens(creation));
     let has_bounds = |words: &[&[u8]]| words.get(3).is_some_and(|it| is_listed("less in", it));
-    words.iter().any(|word| is_listed("select", word))
+    // The server ends a number such as `1.0` or `1e0` before a letter.
+    let follows_number = |word: &[u8]| {
+        let (number, rest) = word.split_at(word.len().saturating_sub(6));
+        let is_number = number.iter().all(|it| b"0123456789.eE".contains(it));
+        is_number && number.iter().any(u8::is_ascii_digit) && is_listed("select values", rest)
+    };
+    words.iter().any(|word| is_listed("select", word) || follows_number(word))
         || words.windows(4).any(|it| is_query(it) && !has_bounds(it))
 }
 

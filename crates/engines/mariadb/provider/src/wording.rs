@@ -51,7 +51,7 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
 }
 
 /// Why the session, a replica and [`tokens`] might not agree on where the quotes and comments of `text` end.
-fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
+pub fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
     let [mode, character_set] = thread.dialect();
     let has_plain_backslashes = |quote: u8| match quote {
         b'\'' => mode.contains("NO_BACKSLASH_ESCAPES"),

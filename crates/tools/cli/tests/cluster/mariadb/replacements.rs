@@ -24,6 +24,16 @@ async fn a_refused_replacement_leaves_nothing_for_a_recovery_to_finish() {
             assert!(std::fs::read(&path).unwrap() == before, "{request} has reached the server's log");
         }
     }
+    for request in [
+        "CREATE OR REPLACE TABLE t (id INT KEY) MAX_ROWS = 1.0SELECT 2 AS id",
+        "SET STATEMENT default_master_connection = temporary FOR CREATE OR REPLACE TABLE t (id INT KEY) SELECT 2 AS id",
+        "CREATE OR REPLACE --\x7f TEMPORARY\n TABLE t (id INT KEY) SELECT 2 AS id",
+        "SET sql_mode = NO_BACKSLASH_ESCAPES; CREATE OR REPLACE TABLE t (id INT KEY) COMMENT '\\' SELECT 2 AS id",
+    ] {
+        assert_eq!(error_of(&mut session, request).await, Some(1235), "{request}");
+        assert!(std::fs::read(&path).unwrap() == before, "{request} has reached the server's log");
+    }
+    play(&mut session, "CREATE TEMPORARY TABLE scratch SELECT REPLACE('\\', 'a', 'b') AS c").await;
     play(&mut session, "CREATE OR REPLACE TEMPORARY TABLE scratch SELECT * FROM t").await;
     assert_eq!(ask(&mut session, "SELECT id FROM scratch").await, "1");
 }
