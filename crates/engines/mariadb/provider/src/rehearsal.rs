@@ -22,9 +22,10 @@ use crate::member::Member;
 use crate::table_rules;
 use crate::trial::{self, Home};
 
-/// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own.
+/// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own,
+/// and once the statement has its turn, all writes wait too.
 const PATIENCE: u32 = 60;
-const PATIENCE_UNDER_LOCKS: u32 = 1;
+const PATIENCE_IN_A_HURRY: u32 = 1;
 
 const NO_SUCH_TABLE: u32 = 1146;
 /// The server's error for a system-versioned table in `mysql`.
@@ -35,8 +36,8 @@ thread_local! {
     static COPY: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
 }
 
-/// Checks the statement that the thread is about to log as `events`.
-pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Failure> {
+/// Checks the statement that the thread is about to log as `events`, and says whether it has `OR REPLACE`.
+pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) -> Result<bool, Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     let mut statements = synod_mariadb_record::statements(events);
     let (database, statement) = statements.pop().unwrap_or_default();
@@ -46,8 +47,8 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         return Err(Failure::unrepeatable("Synod cannot find the table's name in the statement"));
     };
 
-    let is_copy = !statements.is_empty();
-    if is_copy && creation.replaces {
+    let (is_copy, replaces) = (!statements.is_empty(), creation.replaces);
+    if is_copy && replaces {
         return Err(Failure::unrepeatable(
             "a copy of a temporary table is judged too late for OR REPLACE; DROP first",
         ));
@@ -67,7 +68,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
     for [name, value] in settings {
         preparation.push([b"SET SESSION ", name, b" = ", value].concat());
     }
-    let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
+    let patience = if is_hurried { PATIENCE_IN_A_HURRY } else { PATIENCE };
     let [mode, character_set] = thread.dialect();
     let checks =
         if is_overridden("foreign_key_checks") { "NOT @@GLOBAL.foreign_key_checks" } else { "DEFAULT" };
@@ -88,7 +89,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => {
             COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
-            table_rules::check(member, &table)
+            table_rules::check(member, &table).map(|()| replaces)
         }
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
         Err(error) if error.code == NO_SUCH_TABLE && thread.has_temporary_tables() => {
@@ -124,6 +125,9 @@ fn run(
         let _ = sql.query_bytes(step);
     }
     let home = Home::of(sql, &creation.name)?;
+    let plain =
+        home.as_ref().map(|home| Creation { definition: home.unqualified(creation), ..creation.clone() });
+    let creation = plain.as_ref().unwrap_or(creation);
     let mut rehearse_in = |prefix: &[u8], creation: &Creation| -> Result<_, SqlError> {
         let whole_name = [prefix, name.as_bytes()].concat();
         let table = sql.rehearse(&creation.under(&whole_name))?;

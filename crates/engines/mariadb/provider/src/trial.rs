@@ -3,21 +3,58 @@
 //! The real statement drops the old table first, so whatever InnoDB has against the new one must be known by then. The
 //! trial's foreign keys refer to empty copies of their parents, so that it touches nothing which the log knows of.
 
-use synod_mariadb_server::tokens;
-use wsrep::{NewTable, Sql, SqlError, Thread};
+use std::cell::Cell;
+
+use synod_mariadb_server::{REHEARSAL, tokens};
+use wsrep::{NewTable, Sql, SqlError};
 
 use crate::expressions::is_listed;
-use crate::failure;
+use crate::failure::{self, Failure};
 use crate::rehearsal::{Creation, NO_VERSIONING_HERE, Name};
 
 /// The server's error for a table that its engine rejects.
 const CANNOT_CREATE: u32 = 1005;
+const NAME_TOO_LONG: u32 = 1059;
+const WRONG_INDEX_NAME: u32 = 1280;
+/// InnoDB makes up no name for a foreign key that has more characters.
+const LONGEST_KEY_NAME: usize = 63;
 
 /// Where a definition has the length of the server's record, and what InnoDB may need beyond that for a column.
 const RECORD_LENGTH_AT: usize = 16;
 const BYTES_PER_COLUMN: usize = 40;
 /// About half of the longest row that InnoDB takes in its usual format.
 const SHORT_ROW_BYTES: usize = 4000;
+
+thread_local! {
+    static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn reserved_name() -> Failure {
+    Failure::unrepeatable(&format!("tables named {REHEARSAL}... are each member's own; use another name"))
+}
+
+/// Refuses a schema change that would make or use a table with a trial's name. No member can have a parent of such a name
+/// unless that is of the form which a trial gives it.
+pub fn check_names(statement: &[u8]) -> Result<(), Failure> {
+    let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
+    let is_missing_parent = |at: usize| {
+        let rest = text[at + REHEARSAL.len()..].trim_start_matches(|it: char| it.is_ascii_digit());
+        text[..at].ends_with(" references ") && rest.starts_with(" (")
+    };
+    if text.match_indices(REHEARSAL).all(|(at, _)| is_missing_parent(at)) {
+        Ok(())
+    } else {
+        Err(reserved_name())
+    }
+}
+
+/// The thread is about to make `table`, or a partition of it. A rehearsal has seen only the first partition.
+pub fn check(table: &NewTable) -> Result<(), Failure> {
+    if IS_RUNNING.get() && table.has_data_directory {
+        return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
+    }
+    Ok(())
+}
 
 /// The database in which a statement makes its table. Names are in the client's character set, without quotes.
 pub struct Home {
@@ -71,12 +108,53 @@ impl Home {
         Some([columns, format!(" COLLATE `{}` ", self.collation).as_bytes(), options].concat())
     }
 
+    /// The definition without the table's own name before its columns, where no other name would do.
+    pub fn unqualified(&self, creation: &Creation) -> Vec<u8> {
+        let (text, own) = (&creation.definition[..], unquoted(&creation.name.table));
+        let is_own = |qualifier: &[u8]| {
+            Name::parse(&Vec::from_iter(tokens(qualifier)))
+                .is_some_and(|(name, _)| self.has(&name) && self.is_same(&unquoted(&name.table), &own))
+        };
+        let all = Vec::from_iter(tokens(text));
+        let (mut definition, mut copied, mut at) = (Vec::new(), 0, 0);
+        while at < all.len() {
+            let Some((name, length)) = Name::parse(&all[at..]) else {
+                at += 1;
+                continue;
+            };
+            let is_table =
+                at > 0 && is_listed(if at <= 2 { "like references" } else { "references" }, all[at - 1]);
+            let is_number = all[at].iter().all(u8::is_ascii_digit);
+            if !is_table && !is_number && name.database.strip_suffix(b".").is_some_and(is_own) {
+                let quote: &[u8] = if unquoted(&name.table) == name.table { b"`" } else { b"" };
+                let start = end_of(text, all[at]) - all[at].len();
+                definition.extend([&text[copied..start], b" ", quote, &name.table, quote].concat());
+                copied = end_of(text, all[at + length - 1]);
+            }
+            at += length;
+        }
+        [&definition, &text[copied..]].concat()
+    }
+
+    /// Whether `table` names no other database.
+    fn has(&self, table: &Name) -> bool {
+        table.database.strip_suffix(b".").is_none_or(|it| self.is_same(&unquoted(it), &self.name))
+    }
+
     fn is_same(&self, a: &[u8], b: &[u8]) -> bool {
         a == b || (self.ignores_case && a.eq_ignore_ascii_case(b))
     }
 
-    /// The names of foreign keys are unique within a database. Those of the old `table` go with it.
-    fn check_key_name(&self, sql: &mut Sql, table: &[u8], key: &[u8]) -> Result<(), SqlError> {
+    /// The names of foreign keys are unique within a database. Those of the old `table` go with it, and the new one's are `taken`.
+    fn take_key_name(
+        &self,
+        sql: &mut Sql,
+        table: &[u8],
+        key: &[u8],
+        taken: &mut Vec<Vec<u8>>,
+    ) -> Result<(), SqlError> {
+        let is_new = !taken.iter().any(|it| it.eq_ignore_ascii_case(key));
+        taken.push(key.into());
         let [database, table, name] = [&self.name, table, key].map(|it| literal(&self.character_set, it));
         let part = |at: i8| {
             format!(
@@ -90,10 +168,10 @@ impl Home {
             part(1),
             part(-1)
         );
-        if sql.query(&query)?.is_empty() {
+        if is_new && sql.query(&query)?.is_empty() {
             return Ok(());
         }
-        let message = format!("another table has a foreign key named {}", String::from_utf8_lossy(key));
+        let message = format!("there is another foreign key named {}", String::from_utf8_lossy(key));
         Err(SqlError { code: CANNOT_CREATE, message })
     }
 }
@@ -111,10 +189,17 @@ pub fn has_short_rows(creation: &Creation, table: &NewTable) -> bool {
         && !tokens(&creation.definition).any(|token| is_listed("row_format key_block_size", token))
 }
 
-/// Whether the thread's statement has had a trial that a change of another table could overturn.
-pub fn rests_on_other_tables(thread: &Thread) -> bool {
-    let has = |word| thread.with_query(|text| tokens(text).any(|token| is_listed(word, token)));
-    thread.is_creating_table() && has("replace") && has("references")
+/// Whether the names of a table and of its partitions surely fit in that of a file. A trial's own name is shorter.
+fn fits_in_file_names(table: &[u8], all: &[&[u8]]) -> bool {
+    let length = |name: &[u8]| -> usize {
+        let text = String::from_utf8_lossy(name);
+        text.chars().map(|it| if it.is_ascii_alphanumeric() || it == '_' { 1 } else { 5 }).sum()
+    };
+    let starts = (0..all.len()).filter(|&at| is_listed("partition subpartition", all[at]));
+    let names =
+        starts.filter_map(|at| Name::parse(&all[at + 1..])).map(|(name, _)| length(&unquoted(&name.table)));
+    // A subpartition's file has its partition's name too. The rest is for marks, numbers and the extension.
+    names.max().is_none_or(|longest| length(table) + 2 * longest + 20 <= 255)
 }
 
 /// Makes `creation`'s table as `prefix` and `name` say. Its rehearsal must have passed.
@@ -126,7 +211,9 @@ pub fn run(
     name: &str,
 ) -> Result<(), SqlError> {
     let mut made = Vec::new();
+    IS_RUNNING.set(true);
     let result = make(sql, home, creation, prefix, name, &mut made);
+    IS_RUNNING.set(false);
     for table in made.iter().rev() {
         sql.query_bytes(&[b"DROP TABLE ", &table[..]].concat())?;
     }
@@ -144,6 +231,10 @@ fn make(
     let (text, own) = (&creation.definition[..], unquoted(&creation.name.table));
     let trial = [prefix, name.as_bytes()].concat();
     let all = Vec::from_iter(tokens(text));
+    if !fits_in_file_names(&own, &all) {
+        let message = "these names may be too long for a partition's file; DROP the old table first".into();
+        return Err(SqlError { code: failure::NOT_SUPPORTED, message });
+    }
     let (mut definition, mut copied) = (Vec::new(), 0);
     let (mut keys, mut unnamed, mut is_named) = (Vec::new(), 0, false);
     for (at, word) in all.iter().enumerate() {
@@ -155,11 +246,16 @@ fn make(
         let stand_in = if is_listed("references", word) {
             if !std::mem::take(&mut is_named) {
                 unnamed += 1;
-                home.check_key_name(sql, &own, &[&own[..], format!("_ibfk_{unnamed}").as_bytes()].concat())?;
+                let key = [&own[..], format!("_ibfk_{unnamed}").as_bytes()].concat();
+                let length = format!("CHAR_LENGTH({})", literal(&home.character_set, &key));
+                if sql.cells(&format!("SELECT {length} > {LONGEST_KEY_NAME}"))?.concat() == "1" {
+                    let message =
+                        format!("{} is too long; name the foreign key", String::from_utf8_lossy(&key));
+                    return Err(SqlError { code: NAME_TOO_LONG, message });
+                }
+                home.take_key_name(sql, &own, &key, &mut keys)?;
             }
-            let is_here =
-                found.database.strip_suffix(b".").is_none_or(|it| home.is_same(&unquoted(it), &home.name));
-            if is_here && home.is_same(&unquoted(&found.table), &own) {
+            if home.has(&found) && home.is_same(&unquoted(&found.table), &own) {
                 trial.clone()
             } else {
                 let database =
@@ -178,11 +274,15 @@ fn make(
                 copy
             }
         } else if is_index || all.get(at + 1 + length).is_some_and(|it| is_listed("foreign references", it)) {
-            let key = unquoted(&found.table).to_ascii_lowercase();
-            home.check_key_name(sql, &own, &key)?;
+            let key = unquoted(&found.table);
+            // The key's index may get its name.
+            if is_listed("gen_clust_index fts_doc_id_index", &key) {
+                let message = "InnoDB keeps that name for an index; give the foreign key another".into();
+                return Err(SqlError { code: WRONG_INDEX_NAME, message });
+            }
+            home.take_key_name(sql, &own, &key, &mut keys)?;
             is_named = true;
-            keys.push(key.clone());
-            format!("{name}_{}", keys.iter().take_while(|it| **it != key).count()).into()
+            format!("{name}_{}", keys.len()).into()
         } else {
             continue;
         };
@@ -201,7 +301,7 @@ fn end_of(text: &[u8], token: &[u8]) -> usize {
     token.as_ptr_range().end.addr() - text.as_ptr().addr()
 }
 
-fn unquoted(name: &[u8]) -> Vec<u8> {
+pub fn unquoted(name: &[u8]) -> Vec<u8> {
     let [quote @ (b'`' | b'"'), inside @ .., _] = name else { return name.into() };
     let mut bytes = inside.iter();
     std::iter::from_fn(|| {

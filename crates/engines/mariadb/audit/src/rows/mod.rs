@@ -97,7 +97,7 @@ impl Reader<'_> {
         if self.listing.is_none() {
             let list = "SELECT table_schema, table_name, table_type FROM information_schema.tables";
             let list = format!(
-                "{list} WHERE table_schema {NOT_THE_SERVERS} AND LOCATE('{REHEARSAL}', table_name) <> 1"
+                "{list} WHERE table_schema {NOT_THE_SERVERS} AND LOCATE(BINARY '{REHEARSAL}', table_name) <> 1"
             );
             self.listing = Some(texts(&mut self.sql, &list)?);
         }

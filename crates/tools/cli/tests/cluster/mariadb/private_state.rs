@@ -178,6 +178,26 @@ async fn a_replacement_whose_parent_goes_while_it_waits_leaves_the_old_table() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "0");
 }
 
+/// No strict session can copy the wide table. The other replacement has nothing to do with the change before it.
+#[tokio::test]
+async fn a_replacement_is_tried_again_if_another_change_came_before_its_turn() {
+    let cluster = mariadb(1).start().await;
+    let wide = Vec::from_iter((0..40).map(|n| format!("c{n} BINARY(250)"))).join(", ");
+    let tables = format!(
+        "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE old LIKE t; CREATE TABLE z LIKE t; CREATE TABLE p LIKE t;
+        SET STATEMENT innodb_strict_mode = 0 FOR CREATE TABLE wide (id INT PRIMARY KEY, {wide})"
+    );
+    cluster.write(&tables).await;
+    let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let replacing = async {
+        let copying = error_of(&mut session, "CREATE OR REPLACE TABLE old LIKE z");
+        let linking = other.query("CREATE OR REPLACE TABLE c (id INT PRIMARY KEY REFERENCES p (id))");
+        tokio::join!(copying, linking).1.unwrap();
+    };
+    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u, z TO gone, wide TO z", replacing).await, None);
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "0");
+}
+
 /// Replicas get the temporary table as the server prints it, and make their copy from that.
 #[tokio::test]
 async fn a_temporary_table_is_copied_only_if_replicas_would_make_the_same() {

@@ -98,3 +98,67 @@ async fn a_sequence_that_a_temporary_one_hides_is_not_dropped() {
         | 1235 DROP SEQUENCE tickets, other | DROP SEQUENCE tickets | SELECT NEXTVAL(tickets) | DROP SEQUENCE tickets, other";
     play(&mut cluster.connect_primary().await, script).await;
 }
+
+/// Replicas do not have such a table, and nobody compares it.
+#[tokio::test]
+async fn nothing_is_logged_about_a_trials_table() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, "CREATE DATABASE shop | USE shop | CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let left = "synod_rehearsal_7_ab";
+    let crash = format!("CREATE TABLE shop.{left} LIKE shop.t");
+    super::behind_the_logs_back(&cluster, cluster.primary().await, &crash).await;
+    let script = format!(
+        "1235 INSERT {left} VALUES (1) | 1235 DROP TABLE {left} | 1235 CREATE TABLE u LIKE {left}
+        | 1235 CREATE TABLE u (id INT KEY REFERENCES {left} (id)) | 1235 RENAME TABLE t TO synod_rehearsal_mine
+        | 1235 CREATE TABLE `synod_rehearsal_1` LIKE t | DROP DATABASE shop | CREATE DATABASE shop"
+    );
+    play(&mut session, &script).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+/// Its rehearsal and its trial go by another name, and so do their keys.
+#[tokio::test]
+async fn a_definition_is_judged_as_under_its_own_name() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let script = "CREATE DATABASE t | CREATE TABLE t.p (id INT PRIMARY KEY) | USE t
+        | CREATE TABLE t (t.id INT KEY CHECK (t.t.id > 0), `key` INT, b INT AS (`t` . `id` + 1), CHECK (t.key > 0.5))
+        | CREATE OR REPLACE TABLE t.t (id INT KEY) PARTITION BY HASH (t.id) | CREATE OR REPLACE TABLE t LIKE t.p
+        | CREATE OR REPLACE TABLE t (id INT KEY CHECK (t.id > 0), FOREIGN KEY (id) REFERENCES t.p (id))";
+    play(&mut session, script).await;
+    let key = "FOREIGN KEY (b) REFERENCES p (id)";
+    for (name, rest, error) in [
+        (&*"t".repeat(57), key.into(), 1059),
+        ("t", format!("{key}, CONSTRAINT t_ibfk_1 FOREIGN KEY (id) REFERENCES p (id)"), 1005),
+        ("t", format!("CONSTRAINT GEN_CLUST_INDEX {key}"), 1280),
+        ("t", "CHECK (other.t.id > 0)".into(), 1901),
+    ] {
+        let head = format!("CREATE OR REPLACE TABLE {name} (id INT KEY, b INT");
+        play(&mut session, &format!("{head}) | {error} {head}, {rest}) | SELECT * FROM {name}")).await;
+    }
+}
+
+/// A rehearsal ends at the first partition.
+#[tokio::test]
+async fn a_trial_makes_no_file_in_another_folder() {
+    let cluster = mariadb(1).start().await;
+    let folder = cluster.data(store(1)).join("elsewhere");
+    let head = "CREATE OR REPLACE TABLE t (id INT KEY)";
+    let parts =
+        format!("PARTITION BY HASH (id) (PARTITION a, PARTITION b DATA DIRECTORY '{}')", folder.display());
+    play(&mut cluster.connect_primary().await, &format!("{head} | 1235 {head} {parts} | SELECT * FROM t"))
+        .await;
+    assert!(!folder.exists());
+}
+
+/// The names of a table and of its partition are too long for one file, and those of its trial are not.
+#[tokio::test]
+async fn a_replacement_whose_files_cannot_be_named_leaves_the_old_table() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let (name, partition) = ("-".repeat(48), "p".repeat(30));
+    let head = format!("CREATE OR REPLACE TABLE `{name}` (id INT KEY)");
+    play(&mut session, &format!("{head} | 1235 {head} PARTITION BY HASH (id) (PARTITION {partition})")).await;
+    session.query(format!("SELECT * FROM `{name}`")).await.expect("the old table is gone");
+}
