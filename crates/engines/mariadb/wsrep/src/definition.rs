@@ -52,8 +52,9 @@ pub enum Step<'a> {
     Dropping,
     /// Read the rows of the table whose files have this path, as a part of a schema change.
     Scanning(&'a Path),
-    /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`.
-    Upserting,
+    /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`. The names of the table's database and
+    /// of itself each end in a zero. A temporary table has none.
+    Upserting(Option<&'a [u8]>),
 }
 
 /// A table as a statement would leave it.

@@ -51,7 +51,8 @@ pub(crate) unsafe fn read(handler: Opaque, record: Opaque, own: impl FnOnce() ->
         }
         let thread = Thread::current();
         if thread.is_replicated() {
-            if thread.assigns_simultaneously() && !allows(Step::Upserting) {
+            let name = || Fields::get().and_then(|fields| fields.name(table));
+            if thread.assigns_simultaneously() && !allows(Step::Upserting(name())) {
                 return FAILED;
             }
             READS.with_borrow_mut(|it| {

@@ -201,3 +201,21 @@ async fn a_payment_outlasts_the_drop_of_another_child_of_its_parent() {
     play(&mut changer, "SET foreign_key_checks = 0 | DROP TABLE account").await;
     play(&mut payer, "1213 COMMIT").await;
 }
+
+/// The server would write the third value beyond its records.
+#[tokio::test]
+async fn no_view_lets_an_upsert_assign_a_column_three_times() {
+    let cluster = mariadb(1).start().await;
+    let upsert = "(id) VALUES (1) ON DUPLICATE KEY UPDATE a = 'x', b = 'y', c = 'z'";
+    let view = "AS SELECT id, a, a AS b, a AS c FROM one.t";
+    let script = format!(
+        "CREATE DATABASE one | CREATE DATABASE two | USE one | CREATE TABLE t (id INT KEY, a CHAR(200), b TEXT, c TEXT)
+        | INSERT t (id) VALUES (1) | CREATE VIEW v {view} | CREATE VIEW two.t {view} | SET sql_mode = ORACLE
+        | INSERT IGNORE INTO t {upsert} | 1235 INSERT v {upsert} | 1235 INSERT two.t {upsert}
+        | USE two | 1235 INSERT t {upsert} | INSERT \"one\".`t` {upsert} | REPLACE one.t (id) VALUES (1)
+        | USE one | CREATE VIEW T {view} | 1235 INSERT T {upsert} | SET sql_mode = 'ORACLE,NO_BACKSLASH_ESCAPES'
+        | 4078 INSERT t (id) VALUES (1) ON DUPLICATE KEY UPDATE a = @returning, a = 2, a = 3
+        | 1235 INSERT t (id, a) VALUES (1, '\\') ON DUPLICATE KEY UPDATE a = '1', a = 2, a = 3"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
+}
