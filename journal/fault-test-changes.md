@@ -1306,3 +1306,6 @@ It waited for the change to show `Waiting for table metadata lock`, as a sign of
 which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
 
 *Check: pending*
+*Check:* The first is as strict. It waits until the change runs, so the trial must have passed, and the statement then drops the table and fails as before, under the same fault and
+assertions. One more command must now fit into the four seconds for which the change is held. The list has lost one case, for which no statement is known any more. Its new `DROP TABLE`
+demands that the table is still there, and a failed `DROP TABLE` and `DROP DATABASE` still send readers the tables that were dropped.

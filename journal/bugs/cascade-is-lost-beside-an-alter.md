@@ -13,3 +13,7 @@ has removed a key of a parent whose child was worked on, or has written a child 
 **Cost.** Those transactions must be sent again. Each change of tables holds up writes for two more readings of the foreign keys, which was not measured.
 
 **Rejected.** Holding statements until the change is over. One that had begun before, and waited for a lock, would need this check all the same.
+
+**The attack.** Open transactions were held across `DROP DATABASE` of a parent, `CONVERT TABLE`, a rename onto a missing parent, a new grandchild, and new keys to stored and virtual columns.
+Each got 1213. A key to a table with [a very long name](acknowledged-child-is-cascaded-away.md) was missed, and both replicas failed the record. And the drop of a child failed payments into its siblings, since the
+server names the parents too (`a_payment_outlasts_the_drop_of_another_child_of_its_parent`). Both are mended.

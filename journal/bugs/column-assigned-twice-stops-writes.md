@@ -10,3 +10,6 @@ server's copy no longer equals it (`old_rows.rs`). That catches other spellings,
 **Test.** `mariadb::cascades::an_old_image_is_the_row_that_innodb_read`.
 
 **Cost.** That SQL is refused. Each row that an upsert meets is copied and compared once, which was not measured.
+
+**The attack.** Three assignments through a view crashed the primary, as they did before the fix. An upsert of over two columns in these modes must now name the table itself, in a text whose quotes
+are not in doubt (`no_view_lets_an_upsert_assign_a_column_three_times`). The rule still reads the text.

@@ -10,3 +10,5 @@ A primary was killed while it refused `CREATE OR REPLACE TABLE ... SELECT`. It c
 **Test.** `mariadb::replacements::a_refused_replacement_leaves_nothing_for_a_recovery_to_finish`, which demands that the server's log stays as it was.
 
 **Cost.** One more hook: an entry in one of the server's method tables is changed as it starts. A handler can no longer catch the error for such an engine.
+
+**The attack.** `1.0SELECT`, a backslash under `NO_BACKSLASH_ESCAPES`, and the word `temporary` in a setting or a comment each got as far as the server's log. They are now refused in time, and are in the test.

@@ -6,7 +6,7 @@ The client got an error, and the old table was gone on all members.
 a bad foreign key, a wrong option or too long a row only after the drop.
 
 **Fix.** The rehearsal has the collation of the table's database. InnoDB then really makes the table under another name, with empty copies of its parents, and drops
-it again (`trial.rs`). A replacement with a foreign key gets 1213 if another schema change came between that and its turn.
+it again (`trial.rs`). If another schema change came between that and its turn, all this is done again, while writes wait.
 
 **Tests.** In `mariadb::replacements`, `a_replacement_that_fails_leaves_the_old_table` and `a_table_is_rehearsed_in_its_own_databases_character_set`. Also
 `mariadb::private_state::a_replacement_whose_parent_goes_while_it_waits_leaves_the_old_table`.
@@ -15,3 +15,11 @@ it again (`trial.rs`). A replacement with a foreign key gets 1213 if another sch
 A trial of a system-versioned table, or of one with long rows, shows in its own database for a moment, and a crash can leave it there. Tables named `synod_rehearsal_...` are not compared.
 
 **What failed.** InnoDB does not check the length of rows in `mysql`. A temporary copy showed it, but the server crashed at the next one, on a name that InnoDB already had.
+
+**The attack.** A user who wrote to a trial's table in its short life **stopped all writes**, and anyone could make a table of that name, which nobody compared. Both are
+now refused (`nothing_is_logged_about_a_trials_table`). The old table was still lost to a `DATA DIRECTORY` on a second partition, which the trial also made, to a key's name that was too
+long, used twice or InnoDB's own, and to names too long for a file. Definitions such as `CHECK (t.id > 0)` failed under the rehearsal's name, and had worked before. All are mended:
+see `a_trial_makes_no_file_in_another_folder`, `a_definition_is_judged_as_under_its_own_name` and `a_replacement_whose_files_cannot_be_named_leaves_the_old_table`.
+A second trial has replaced the 1213 that a replacement with a foreign key got after any other change (`a_replacement_is_tried_again_if_another_change_came_before_its_turn`).
+It waits a second for each lock, and then gives 1205. A `REFERENCES` in a comment that begins with two dashes and DEL had the trial copy a table that its user could not see,
+and show the copy's definition for a moment. Only the refusal of that spelling in every schema change stops this. Plain references and skipped versioned comments showed nothing.

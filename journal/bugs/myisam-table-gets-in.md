@@ -9,3 +9,5 @@ A `CREATE TABLE` with a MyISAM partition and no key succeeded, in a database wit
 **Test.** `mariadb::replacements::a_table_is_rehearsed_in_its_own_databases_character_set`.
 
 **Cost.** A wrong definition fails even under `IF NOT EXISTS` of a table that exists. A message may name `mysql` as the table's database.
+
+**The attack.** A column that is named with its table, as in `CHECK (t.id > 0)`, failed every rehearsal, and so the statement. That is [mended](failed-replace-drops-table.md).

@@ -106,6 +106,28 @@ async fn steady_writes_neither_fail_nor_keep_a_cascade_out() {
     assert_agreement(&cluster, 0).await;
 }
 
+/// A known issue: loose writes wait for a retry for at most 2 s.
+#[tokio::test]
+#[should_panic(expected = "every try has failed")]
+async fn a_slow_cascade_gets_past_steady_loose_writes() {
+    let cluster = mariadb(1).start().await;
+    let tables = "CREATE TABLE parent (id INT PRIMARY KEY, a INT, KEY (a)); INSERT parent VALUES (1, 1), (2, 2), (9, 9);
+        CREATE TABLE child (id SERIAL PRIMARY KEY, a INT REFERENCES parent (a) ON DELETE CASCADE);
+        INSERT child (a) VALUES (1), (2)";
+    cluster.write(tables).await;
+    let (mut remover, mut writer) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    for _ in 0..3 {
+        play(&mut remover, "BEGIN | DELETE FROM parent WHERE id = 1").await;
+        // The cascade goes on until the write is over, or for far longer than that waits.
+        let writing = play(&mut writer, "INSERT child (a) VALUES (9)");
+        let _ = tokio::time::timeout(Duration::from_secs(60), writing).await;
+        if remover.query("COMMIT").await.is_ok() {
+            return;
+        }
+    }
+    panic!("every try has failed");
+}
+
 /// At the end of a copy, InnoDB does not know the child's foreign key for a moment.
 #[tokio::test]
 async fn no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys() {
