@@ -1217,18 +1217,30 @@ again while it is busy, for as long as any tool may take. Where the power is cut
 *Check:* As strict. Only an unmount that would have ended the test in the harness is tried again, no fault, workload or assertion has changed, and a process that keeps the file
 system for 120 s still fails the test. The scenarios that roll a disk back unmount without a power cut, but their unmount always flushed everything, so the wait saves nothing that used to be lost.
 
+### The simulator's seeds found their clusters at the newest format level
+
+They were founded at level 1, where an epoch record has no nonce. This had no entry.
+
+*Check:* As strict. The level draws no random number, and all that the core does with it is to set and accept the nonce. A nonce can only make a member halt with `Differs`,
+which fails any seed. `scripts/planted` still catches every bug. The seeds no longer run logs without nonces, but the scripts and the model do.
+`absurd_numbers` is among those: it passes only because a nonce is implausible at level 1. At a real cluster's level a forged nonce stops a member, as a forged checksum does.
+
 ### The test of the documented command removes one more file
 
 Its rows now [come back unaided](bugs/crashes-in-turn-set-every-copy-aside.md), so the command would have nothing to do. After the kill it deletes `synod-before-change`,
 which leaves the rows as an earlier build would. The fault and the assertions are the same.
 
-*Check: pending*
+*Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::last_copy`.
+
 ### Segments beyond the catalog's end are restored
 
 Two tests of the archive asserted [the bug](bugs/restore-stops-a-segment-short.md): that a restore of the end leaves out one segment that the catalog does not count, and is
 refused if there are two. They now demand all of that log. The second still demands that `prune` refuses, and makes all of its old demands once one of the two segments is lost.
 
-*Check: pending.*
+*Check:* As strict. Each old assertion that is gone demanded the short or refused restore, and an exact end stands in its place. The first test still demands that the segment is passed over once
+the log has gone on, and the second still makes its four old demands. That a given-up segment is passed over *before* the log has gone on was no longer demanded. It has a test again, for the case
+in which a backup shows it. Where nothing in the place does, the segment is restored: it holds commits that were chosen.
+
 ### A schema change without a result is void
 
 Three tests asserted that all members run a change whose primary was lost before its result, which was [a bug](bugs/denied-role-granted-by-switchover.md). With the same faults they now
@@ -1237,12 +1249,36 @@ and `the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_schema_
 before its result, and only from a store that has crashed or ended a term in that round. A change that took effect and has any other void result is still a finding.
 
 `a_session_and_an_applier_name_the_same_error` had the next primary log its applier's error for such a change. With the same fault, it now asserts that the change is void and that only the
-former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. Which of its errors an applier would log
-matters only below format level 3, and is no longer tested.
+former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. That version is now called
+`a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
+
+*Check:* The three tests have the same faults, and assert the opposite outcome on the same members. The fuzzer's warning is that of the new rule, and needs the end of a term.
+The fourth test was weaker, since nothing showed which of its errors an applier logs, and that matters until an upgrade is finished. So `a_session_and_an_applier_name_the_same_error`
+has its former fault and assertions again, on a cluster that is founded at format level 2, and also demands that the table is gone.
+
 ### `mariadb::answers::a_deletion_that_is_killed_does_not_say_ok`
 
 Each round left its transaction to the next round's `BEGIN`, which now gets 1213 if the deletion was killed. So each round ends with a `COMMIT`, which must succeed after
 an OK and get 1213 after an error. The kills, their timing and the check of the rows are unchanged.
+
+*Check:* Stricter. The kills and the assertion on the rows are as they were, and each round still begins with the row in place. The commit that `BEGIN` made in silence
+now has its answer checked.
+
+### `mariadb::private_state::a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_whole`
+
+It failed once on a busy machine, where its read under a limit of 10 ms succeeded. That read was `SELECT SLEEP(1)` from an empty table, which never sleeps. So it said OK whenever
+the timer's thread was later than the parsing of the trigger. The read now sleeps on an empty table too, and must get 1969 every time. It also says whether it had opened the table,
+and is then sent again, so the limit must still run out before that. The limit, the trigger and the last check are unchanged.
+
+*Check: pending*
+
+### `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
+
+It waited for the change to show `Waiting for table metadata lock`, as a sign of the abort. The server [sometimes replaces that state](bugs/aborted-session-holds-up-a-schema-change.md),
+which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
+
+*Check: pending*
+
 ### Three recoveries that lose a store's commits say so
 
 `force::a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log` and `membership::after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits`
@@ -1256,56 +1292,22 @@ forced with `--yes`. Each now demands that this is refused, and then adds `--giv
 `routing::without_a_majority_the_router_says_so` killed the primary and then a follower. Once the other two elected a successor in between, and the router rightly
 led to it while its lease lasted. The follower now goes first. The same two members die, and the assertions are the same.
 
-*Check:* Stricter. The kills and the assertion on the rows are as they were, and each round still begins with the row in place. The commit that `BEGIN` made in silence
-now has its answer checked.
+*Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease; with a pause there, `da5c29de` opens the session too. But the new order
+no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
+the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
 
-### `mariadb::private_state::a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_whole`
-
-It failed once on a busy machine, where its read under a limit of 10 ms succeeded. That read was `SELECT SLEEP(1)` from an empty table, which never sleeps. So it said OK whenever
-the timer's thread was later than the parsing of the trigger. The read now sleeps on an empty table too, and must get 1969 every time. It also says whether it had opened the table,
-and is then sent again, so the limit must still run out before that. The limit, the trigger and the last check are unchanged.
-
-*Check: pending*
 ### Two tests needed a `CREATE OR REPLACE` that fails after its drop
 
 A missing parent is now found in a trial, before anything is logged. `a_session_and_an_applier_name_the_same_error` gives the primary a parent for the trial alone, and takes it
 away while the statement waits, so that the statement fails as before. The list of statements for binlog replicas drops the table that the failure now leaves. It no longer
 sends a replacement that fails after its drop, but still has other failures that drop tables.
 
-*Check: pending.*
+*Check:* The first is as strict. It waits until the change runs, so the trial must have passed, and the statement then drops the table and fails as before, under the same fault and
+assertions. One more command must now fit into the four seconds for which the change is held. The list has lost one case, for which no statement is known any more. Its new `DROP TABLE`
+demands that the table is still there, and a failed `DROP TABLE` and `DROP DATABASE` still send readers the tables that were dropped.
+
 ### A file for `LOAD DATA INFILE` moved, and ranges got a field
 
 `mariadb::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
 
 *Check:* As strict. The same rows are loaded by the same statement, no assertion has changed, and the new field acts only on the catalog.
-former primary is rebuilt, once. It then runs the statement without a fault, so that appliers must still end in the session's error. That version is now called
-`a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
-
-*Check:* The three tests have the same faults, and assert the opposite outcome on the same members. The fuzzer's warning is that of the new rule, and needs the end of a term.
-The fourth test was weaker, since nothing showed which of its errors an applier logs, and that matters until an upgrade is finished. So `a_session_and_an_applier_name_the_same_error`
-has its former fault and assertions again, on a cluster that is founded at format level 2, and also demands that the table is gone.
-*Check:* As strict. Each old assertion that is gone demanded the short or refused restore, and an exact end stands in its place. The first test still demands that the segment is passed over once
-the log has gone on, and the second still makes its four old demands. That a given-up segment is passed over *before* the log has gone on was no longer demanded. It has a test again, for the case
-in which a backup shows it. Where nothing in the place does, the segment is restored: it holds commits that were chosen.
-*Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease. But the new order
-*Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease; with a pause there, `da5c29de` opens the session too. But the new order
-no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
-the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
-*Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::last_copy`.
-### The simulator's seeds found their clusters at the newest format level (ff1684b2)
-
-They were founded at level 1, where an epoch record has no nonce. This had no entry.
-
-*Check:* As strict. The level draws no random number, and all that the core does with it is to set and accept the nonce. A nonce can only make a member halt with `Differs`,
-which fails any seed. `scripts/planted` still catches every bug. The seeds no longer run logs without nonces, but the scripts and the model do.
-`absurd_numbers` is among those: it passes only because a nonce is implausible at level 1. At a real cluster's level a forged nonce stops a member, as a forged checksum does.
-
-### `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
-
-It waited for the change to show `Waiting for table metadata lock`, as a sign of the abort. The server [sometimes replaces that state](bugs/aborted-session-holds-up-a-schema-change.md),
-which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
-
-*Check: pending*
-*Check:* The first is as strict. It waits until the change runs, so the trial must have passed, and the statement then drops the table and fails as before, under the same fault and
-assertions. One more command must now fit into the four seconds for which the change is held. The list has lost one case, for which no statement is known any more. Its new `DROP TABLE`
-demands that the table is still there, and a failed `DROP TABLE` and `DROP DATABASE` still send readers the tables that were dropped.
