@@ -128,6 +128,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 ## Bugs, and how each was found
 
+- [bugs/](bugs): a file for each bug that has been fixed since da5c29de, with its test and what the fix cost
 - [bugs-storage](bugs-storage.md): segments, storage and history
 - [bugs-log-node](bugs-log-node.md): the log node's process
 - [bugs-store](bugs-store.md): the store
