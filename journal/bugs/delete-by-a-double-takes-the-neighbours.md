@@ -11,4 +11,4 @@ The test is `sql::refusals::a_double_that_stands_for_several_keys_changes_none_o
 **Cost.** Such a comparison is refused, also in a `SELECT`. Send the number as an integer or a decimal.
 
 An attack compared 60 conditions with doubles and long strings, on keys of four types, with a stock server. None that compares a key directly took more rows than there.
-With arithmetic on the key, `id + 0e0` takes the neighbours on both, and `id / 3 * 3 >= 100e0` takes a `DECIMAL` of 100 only here, which was not traced.
+With arithmetic on the key, `id + 0e0` takes the neighbours on both, and `id / 3 * 3 >= 100e0` takes a `DECIMAL` of 100 only here. That is a known issue of division, in `answers-differ-from-mariadb`.

@@ -33,6 +33,7 @@ CASES = [
         "2",
     ),
     (["SELECT id FROM t WHERE d / 3 IN (0.416667)"], "1"),
+    (["SELECT id FROM t WHERE d / 3 * 3 >= 1.25e0"], ""),
     (["CREATE TABLE c (k VARCHAR(4) PRIMARY KEY) COLLATE=utf8mb4_bin", "INSERT INTO c VALUES ('a'), ('a ')"], 1062),
     (["CREATE TABLE c (k VARCHAR(4) PRIMARY KEY) CHARSET=utf8mb4", "INSERT INTO c VALUES ('a'), ('A')"], 1062),
     (["SET collation_connection = utf8mb4_general_ci", "SELECT 'a' = 'A'"], "1"),

@@ -115,6 +115,13 @@ fn a_failover_ends_though_the_last_entry_outlasts_the_patience_of_the_first_lead
     }
 }
 
+/// A known issue: the entry may cross twice.
+#[test]
+#[should_panic = "hold the entry: Some("]
+fn a_failover_ends_in_time_though_one_crossing_of_the_last_entry_takes_most_of_it() {
+    assert_every_failover_ends(140, 20, 10 * LEASE);
+}
+
 /// B holds the last entry, and its bulk data goes nowhere. While A is down, it leads and fails again and again.
 /// Once A is back, A and C are a healthy majority, however patient B has become.
 #[test]
@@ -128,5 +135,18 @@ fn a_leader_whose_links_are_blocked_hands_over_soon_though_it_has_failed_before(
         cluster.restart(A);
         let took = links.until_granted(&mut cluster, &[A, B, C], limit * LEASE);
         assert!(took.is_some(), "{megabytes} MB, and A was down for {seconds_down} s");
+    }
+}
+
+/// A known issue: beside such an entry, a blocked link looks like a slow one for too long.
+#[test]
+#[should_panic = "writes still wait"]
+fn a_leader_whose_links_are_blocked_hands_over_in_time_beside_the_largest_entry() {
+    for seconds_down in [30, 100] {
+        let mut cluster = crash_in_a_commit(3, &[B], 140);
+        let mut links = Links { blocked: Some(B), ..Links::new(120) };
+        assert_eq!(links.until_granted(&mut cluster, &[B, C], seconds_down * LEASE), None);
+        cluster.restart(A);
+        assert!(links.until_granted(&mut cluster, &[A, B, C], 10 * LEASE).is_some(), "writes still wait");
     }
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use super::{Background, Place, scalar};
+use crate::mariadb::behind_the_logs_back;
 use crate::runbook::disputes::{ACCOUNTS, assert_balances, kept};
 use crate::support::*;
 use crate::witnesses::{begin_comparing, ledger, spoil};
@@ -117,4 +118,20 @@ async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
     let (_cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
     let balance = scalar(&place.restore(1, "").await, "SELECT balance FROM account WHERE id = 1").await;
     assert_eq!(balance, "100", "the restore has the wrong row");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the wrong definition has passed")]
+async fn a_backup_with_a_wrong_definition_fails_verification() {
+    let ((cluster, _, [wrong, _]), place) = (ledger("mariadb", "0s").await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    place.back_up(&cluster).await;
+    cluster.write("UPDATE account SET balance = 99 WHERE id = 2").await;
+    cluster.wait_until_settled().await;
+    behind_the_logs_back(&cluster, wrong, "ALTER TABLE account ALTER balance SET DEFAULT 7").await;
+    assert!(place.back_up(&cluster).await.contains(&format!("from member {wrong},")));
+    place.catch_up(&cluster).await;
+    let said = place.synod(&format!("backup verify {MODEST}")).await;
+    assert!(!said.stdout.contains("Restorable"), "the wrong definition has passed");
 }
