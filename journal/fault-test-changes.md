@@ -1311,3 +1311,11 @@ demands that the table is still there, and a failed `DROP TABLE` and `DROP DATAB
 `mariadb::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
 
 *Check:* As strict. The same rows are loaded by the same statement, no assertion has changed, and the new field acts only on the catalog.
+
+### A long schema change shows on replicas only if its primary has finished it
+
+`alarms::a_long_schema_change_shows_on_the_primary_and_then_on_the_replicas` killed the primary inside a change, and demanded that the replicas run it, which was
+[a bug](bugs/denied-role-granted-by-switchover.md). It is now two tests. The first has the same fault and the same assertions up to the kill, and then demands that writes go on.
+The second holds only the replicas, kills the primary after the change, and makes all the old assertions that followed the kill.
+
+*Check: pending*

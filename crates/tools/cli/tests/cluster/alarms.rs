@@ -23,16 +23,26 @@ async fn expect_unhealthy(cluster: &Cluster, member: u8, words: &str) {
     .await;
 }
 
-/// A named pipe stands in for a table that takes long to copy: a member waits at it, to read the table's triggers.
-#[tokio::test]
-async fn a_long_schema_change_shows_on_the_primary_and_then_on_the_replicas() {
+/// A MariaDB cluster, its primary and a replica.
+async fn with_a_table() -> (Cluster, u8, u8) {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let replica = cluster.others(primary)[0];
-    let pipe = |member| cluster.data(store(member)).join("engine/synod/t.TRG");
+    (cluster, primary, replica)
+}
+
+/// A named pipe stands in for a table that takes long to copy: a member waits at it, to read the table's triggers.
+async fn hold_changes(cluster: &Cluster, member: u8) {
+    let pipe = cluster.data(store(member)).join("engine/synod/t.TRG");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+}
+
+#[tokio::test]
+async fn a_long_schema_change_shows_on_the_primary() {
+    let (cluster, primary, replica) = with_a_table().await;
     for member in cluster.members() {
-        run("mkfifo", &[pipe(member).to_str().unwrap()]).await.ok();
+        hold_changes(&cluster, member).await;
     }
     let mut session = cluster.connect(primary).await;
     session.send("RENAME TABLE t TO u");
@@ -44,6 +54,19 @@ async fn a_long_schema_change_shows_on_the_primary_and_then_on_the_replicas() {
     assert!(cluster.metric(store(primary), "synod_store_writes_held_seconds").await >= 1.0);
     assert_eq!(cluster.get(store(primary), "/health/primary").await.0, 200);
     cluster.synod(&format!("member wait {replica} --timeout 1s")).await.fails(1, "schema change");
+
+    // The change is void, so no replica comes to its pipe.
+    cluster.kill(store(primary));
+    cluster.write("CREATE TABLE later (id INT PRIMARY KEY)").await;
+}
+
+#[tokio::test]
+async fn a_long_schema_change_shows_on_the_replicas() {
+    let (cluster, primary, replica) = with_a_table().await;
+    for member in cluster.others(primary) {
+        hold_changes(&cluster, member).await;
+    }
+    cluster.connect(primary).await.query("RENAME TABLE t TO u").await.unwrap();
 
     cluster.kill(store(primary));
     let said = expect_alarm(&cluster, "takes no writes").await;
