@@ -15,3 +15,6 @@ The test is `access::strays::nobody_is_led_back_to_members_that_were_given_up`.
 
 **The attack** found [the same in `tail --follow`](txn-believes-a-removed-member.md). On five members, a write through the router followed a killed primary within 0.1 s and a frozen one
 in 0.5 s, as at `da5c29de`: with all up, with one down, after a replacement and after a recovery. Each was timed once.
+
+That mend was not enough. A log node that has just started shows an old epoch, so `tail` could print a recovery's commits and have seen it in no poll. It now also goes by the epoch of what it has printed.
+`access::strays::a_reader_that_has_followed_a_recovery_does_not_go_back` failed 15 times of 16 on a busy machine before that.

@@ -5,11 +5,11 @@ use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_transactions::record::{Decoded, Decoder};
-use synod_types::{MemberId, Position, Txn};
+use synod_types::{Epoch, MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -50,6 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut tail = Tail {
         start: printed,
         printed,
+        epoch: Epoch(0),
         end,
         may_skip: args.from.is_none(),
         voids: BTreeSet::new(),
@@ -77,8 +78,17 @@ pub async fn run(args: Args) -> Result<()> {
         }
         // The last log node is not simply tried again: it may have been removed since.
         log = loop {
-            match source(&remote, args.member).await {
-                Ok((better, _)) => break better,
+            // No poll need have shown the recovery whose commits it has printed.
+            let found = source(&remote, args.member).await.and_then(|(log, status)| {
+                ensure!(
+                    !tail.epoch.is_forced_since(status.promised),
+                    "no log node that answers knows of the recovery that led to epoch {}",
+                    tail.epoch
+                );
+                Ok(log)
+            });
+            match found {
+                Ok(better) => break better,
                 Err(error) if !args.follow => return Err(error),
                 Err(_) => sleep(RETRY_AFTER).await,
             }
@@ -105,6 +115,8 @@ struct Tail {
     /// The position before the first that it prints.
     start: Position,
     printed: Position,
+    /// That of the last transaction printed.
+    epoch: Epoch,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
@@ -141,7 +153,7 @@ impl Tail {
                     None if self.may_skip => eprintln!("position {} is partly trimmed", txn.position),
                     None => return Err(Error::Trimmed { oldest: txn.position }.into()),
                 }
-                self.printed = txn.position;
+                (self.printed, self.epoch) = (txn.position, txn.id.epoch);
             }
             out.flush()?;
         }

@@ -259,7 +259,7 @@ async fn a_reader_that_has_followed_a_recovery_does_not_go_back() {
     let (_tail, output) = in_background("tail --follow", &stale);
     wait_until_printed(&output, &id).await;
     operator(&cluster, "member force --yes").await.ok();
-    // Only a poll tells it of the recovery, and this makes it poll.
+    // This makes it poll, perhaps before the log node shows the recovery again.
     cluster.kill(log(1));
     cluster.restart(log(1)).await;
     wait_until_printed(&output, &pay(&cluster, 2).await).await;
