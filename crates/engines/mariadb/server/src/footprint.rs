@@ -33,8 +33,10 @@ const FOREIGN_KEYS_LABEL: &str = "foreign-keys=";
 pub const SUM_FOREIGN_KEYS: &str = "SELECT COALESCE(SUM(CRC32(CONCAT_WS(' ', id, for_name, ref_name, n_cols, type))), 0) \
     FROM information_schema.INNODB_SYS_FOREIGN";
 
-/// Gives the ID of the table that InnoDB has made last.
-const NEWEST_TABLE: &str = "SELECT COALESCE(MAX(table_id), 0) FROM information_schema.INNODB_SYS_TABLES";
+/// Gives the ID of the table that InnoDB has made last. Another session's [rehearsal](crate::REHEARSAL) may make some during
+/// any change, so those do not count, and nor do the tables of a full-text index or any that is being dropped.
+const NEWEST_TABLE: &str = "SELECT COALESCE(MAX(table_id), 0) FROM information_schema.INNODB_SYS_TABLES \
+    WHERE name NOT RLIKE '(?-i)/(synod_rehearsal_|FTS_[0-9a-f]{16}_|#sql)'";
 const NEWEST_TABLE_LABEL: &str = "newest-table=";
 
 /// The definitions that a schema change may touch, as they were before it.

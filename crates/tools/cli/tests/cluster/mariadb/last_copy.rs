@@ -4,7 +4,7 @@ use synod_cluster::{Knob, Process, Shim};
 
 use super::copies::outgrow_the_log;
 use super::schema::DISGUISE;
-use super::{ask, error_of, mariadb};
+use super::{ask, behind_the_logs_back, error_of, mariadb};
 use crate::support::{Cluster, run, store, wait_until};
 
 const TABLES: &str =
@@ -250,6 +250,35 @@ async fn a_recovery_tells_that_a_truncation_has_taken_effect() {
         assert_eq!(cluster.write("SELECT id FROM t FOR UPDATE").await.text(), [["42"]], "it has run again");
         assert_eq!(marker().lines().next(), Some(&*finished), "it counts as not run");
     }
+}
+
+/// A named pipe holds the statement up. The owner's table stands for one that another session's trial makes meanwhile.
+#[tokio::test]
+async fn a_recovery_takes_no_trials_table_for_a_truncated_one() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
+    let rows = cluster.data(store(1)).join("engine");
+    let marker = || std::fs::read_to_string(rows.join("synod-schema-change")).unwrap_or_default();
+    let mut truncating = cluster.connect(1).await;
+    truncating.query("SELECT * FROM t").await.unwrap();
+    let pipe = rows.join("synod/t.TRG");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    truncating.send("TRUNCATE t");
+    truncating.flush().await.unwrap();
+    wait_until("the change to begin", async || marker().starts_with("started")).await;
+    let finished = marker().lines().next().unwrap().replace("started", "finished");
+    let trial = "CREATE TABLE mysql.synod_rehearsal_1 (id INT PRIMARY KEY, body TEXT, FULLTEXT (body))";
+    behind_the_logs_back(&cluster, 1, trial).await;
+    cluster.kill(store(1));
+    std::fs::remove_file(pipe).unwrap();
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    let is_empty = cluster.write("SELECT id FROM t FOR UPDATE").await.text().is_empty();
+    assert_eq!(
+        marker().lines().next() == Some(&*finished),
+        is_empty,
+        "whether it counts as run, and has run"
+    );
 }
 
 /// A known issue: only an operator can bring such rows back.
