@@ -23,3 +23,6 @@ see `a_trial_makes_no_file_in_another_folder`, `a_definition_is_judged_as_under_
 A second trial has replaced the 1213 that a replacement with a foreign key got after any other change (`a_replacement_is_tried_again_if_another_change_came_before_its_turn`).
 It waits a second for each lock, and then gives 1205. A `REFERENCES` in a comment that begins with two dashes and DEL had the trial copy a table that its user could not see,
 and show the copy's definition for a moment. Only the refusal of that spelling in every schema change stops this. Plain references and skipped versioned comments showed nothing.
+
+A crash could leave a trial's partitions without their definition, and the scrub then gave the member's rows up as damaged. It now passes over a trial's tables
+(`the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged`).

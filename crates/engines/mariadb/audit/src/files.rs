@@ -45,9 +45,11 @@ const REREAD_AFTER: Duration = Duration::from_millis(100);
 /// `ALTER TABLE ... DISCARD TABLESPACE` has removed the table's file on purpose.
 const TABLESPACE_DISCARDED: u32 = 1814;
 
-/// Names are in the form of paths. InnoDB's own tables, and those of an unfinished ALTER, are left out.
+/// Names are in the form of paths. InnoDB's own tables, those of an unfinished ALTER, and those of a
+/// [rehearsal](crate::REHEARSAL), of which a crash can leave a part, are left out.
 const TABLES: &str = "SELECT name, space FROM information_schema.innodb_sys_tables
-                      WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'";
+                      WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'
+                      AND LOCATE(BINARY '/synod_rehearsal_', name) = 0";
 
 /// Names a file that InnoDB's own list of tables calls for, and that is empty or not in `datadir`. The answer means
 /// nothing if a schema change ran meanwhile.

@@ -147,6 +147,10 @@ async fn the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged() 
         for name in ["`#mysql50#a#P#b`", "`#mysql50#a#b`", "`a#P#b`", "nul"] {
             let _ = client.query(&format!("CREATE TABLE `a-b`.{name} (id INT PRIMARY KEY)"));
         }
+        // A crash can leave this much of a trial's table.
+        let trial = format!("{}1", synod_mariadb_audit::REHEARSAL);
+        client.query(&format!("CREATE TABLE mysql.{trial} LIKE `a-b`.parted")).unwrap();
+        std::fs::remove_file(datadir.join(format!("mysql/{trial}.frm"))).unwrap();
         assert_eq!(find_missing_file(&mut client, &datadir).unwrap(), None);
         assert_eq!(find_damaged_page(&datadir, &mut |_| true, &mut || Ok(())).unwrap(), None);
         for name in ["a@002db/parted#P#p1.ibd", "a@002db/plain.frm"] {
