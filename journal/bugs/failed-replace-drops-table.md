@@ -26,3 +26,4 @@ and show the copy's definition for a moment. Only the refusal of that spelling i
 
 A crash could leave a trial's partitions without their definition, and the scrub then gave the member's rows up as damaged. It now passes over a trial's tables
 (`the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged`).
+A trial's foreign keys counted in the sum that is taken before an `ALTER TABLE`, so a crash in that cost the rows too. They no longer do (`a_recovery_does_not_miss_a_trials_foreign_key`).

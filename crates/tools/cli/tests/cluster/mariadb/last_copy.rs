@@ -4,7 +4,7 @@ use synod_cluster::{Knob, Process, Shim};
 
 use super::copies::outgrow_the_log;
 use super::schema::DISGUISE;
-use super::{ask, behind_the_logs_back, error_of, mariadb};
+use super::{as_owner, ask, behind_the_logs_back, error_of, mariadb};
 use crate::support::{Cluster, run, store, wait_until};
 
 const TABLES: &str =
@@ -279,6 +279,32 @@ async fn a_recovery_takes_no_trials_table_for_a_truncated_one() {
         is_empty,
         "whether it counts as run, and has run"
     );
+}
+
+/// The owner's lock holds the statement up. The owner's table stands for one that another session's trial has made for a moment.
+#[tokio::test]
+async fn a_recovery_does_not_miss_a_trials_foreign_key() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let trial = "mysql.synod_rehearsal_1";
+    let create = format!("CREATE TABLE {trial} (id INT PRIMARY KEY REFERENCES {trial} (id))");
+    behind_the_logs_back(&cluster, 1, &create).await;
+    let marker = cluster.data(store(1)).join("engine/synod-schema-change");
+    let mut session = cluster.connect(1).await;
+    let crash = async {
+        let is_locked = "SELECT IS_USED_LOCK('held') IS NOT NULL";
+        wait_until("the lock", async || ask(&mut session, is_locked).await == "1").await;
+        session.send("ALTER TABLE t ADD n INT");
+        session.flush().await.unwrap();
+        let has_begun = async || std::fs::read_to_string(&marker).is_ok_and(|it| it.starts_with("started"));
+        wait_until("the change to begin", has_begun).await;
+        behind_the_logs_back(&cluster, 1, &format!("DROP TABLE {trial}")).await;
+        cluster.kill(store(1));
+    };
+    tokio::join!(as_owner(&cluster, 1, "LOCK TABLES t READ; DO GET_LOCK('held', 0), SLEEP(600)"), crash);
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    assert!(!cluster.output(store(1)).contains("the rows are damaged"));
 }
 
 /// A known issue: only an operator can bring such rows back.
