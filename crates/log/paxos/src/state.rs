@@ -129,7 +129,7 @@ impl Core {
                 self.handle_surveyed(from, promised, summary, unverified);
             }
             Message::Fetched { epoch, nonce, slice } if nonce == my_nonce => {
-                self.handle_fetched(now, peer, epoch, slice);
+                self.handle_fetched(now, from, epoch, slice);
             }
             Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {

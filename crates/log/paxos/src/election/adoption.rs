@@ -17,6 +17,7 @@ use crate::{Core, Event, Halt, LogSlice, MatchHint, Message, Output, Time};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Adoption {
     source: MemberId,
+    source_nonce: u64,
     height: (Epoch, Slot),
     matched: Slot,
 }
@@ -24,7 +25,12 @@ pub(crate) struct Adoption {
 impl Adoption {
     /// Begins to adopt the highest log of `count`, under the current promise.
     pub(super) fn start(local: &mut Local, count: &Count) -> Self {
-        let adoption = Self { source: count.holder.member, height: count.best.height(), matched: Slot(0) };
+        let adoption = Self {
+            source: count.holder.member,
+            source_nonce: count.holder_nonce,
+            height: count.best.height(),
+            matched: Slot(0),
+        };
         adoption.fetch_next(local);
         adoption
     }
@@ -50,7 +56,8 @@ impl Core {
         }
     }
 
-    pub(crate) fn handle_fetched(&mut self, now: Time, source: MemberId, epoch: Epoch, slice: LogSlice) {
+    pub(crate) fn handle_fetched(&mut self, now: Time, from: Witness, epoch: Epoch, slice: LogSlice) {
+        let source = from.node.member;
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
         if epoch != self.local.promised || source != adoption.source || adoption.is_done(&self.local.log) {
             return;
@@ -60,10 +67,17 @@ impl Core {
         if matches!(self.state, State::Candidate(_)) && epochs.any(|it| it == epoch) {
             return self.local.emit(Event::Implausible { from: source });
         }
+        // A source that has started again may have lost the log that it described, and end in entries that were
+        // never chosen. Those contradict nothing.
+        let is_as_described = from.nonce == adoption.source_nonce;
         let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,
             // A node that surveys hears no leader, so this is where it learns that it was given up or contradicted.
-            Err(Mismatch::Diverged) => return self.local.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::Diverged)
+                if is_as_described || matches!(self.divergence(), Halt::GivenUp { .. }) =>
+            {
+                return self.local.out.push(Output::Halt(self.divergence()));
+            }
             Err(Mismatch::Differs(slot)) => return self.local.out.push(Output::Halt(Halt::Differs { slot })),
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,

@@ -20,6 +20,8 @@ pub(crate) struct Count {
     me: NodeId,
     others: Vec<NodeId>,
     pub holder: NodeId,
+    /// The nonce of the boot in which the holder described that log.
+    pub holder_nonce: u64,
     pub best: LogSummary,
 }
 
@@ -49,11 +51,17 @@ impl Tally {
     pub fn count_without(&self, local: &Local, ignored: Option<MemberId>) -> Count {
         let counts = |from: &Witness| local.witnesses.trusts(from) && Some(from.node.member) != ignored;
         let me = local.me.node;
-        let mut count = Count { me, others: Vec::new(), holder: me, best: local.log.summary() };
+        let mut count = Count {
+            me,
+            others: Vec::new(),
+            holder: me,
+            holder_nonce: local.me.nonce,
+            best: local.log.summary(),
+        };
         for (from, summary) in self.0.iter().filter(|(from, _)| counts(from)) {
             count.others.push(from.node);
             if summary.height() > count.best.height() {
-                (count.holder, count.best) = (from.node, summary.clone());
+                (count.holder, count.holder_nonce, count.best) = (from.node, from.nonce, summary.clone());
             }
         }
         count

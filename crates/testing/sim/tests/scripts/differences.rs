@@ -1,8 +1,8 @@
 //! Logs that hold different entries in one slot of one epoch, which takes more lost disks than are promised.
 
-use synod_paxos::{Change, Core, Halt, Output};
+use synod_paxos::{Change, Core, Halt, Message, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{Level, MemberId};
+use synod_types::{Level, MemberId, Recovered};
 
 /// A and B have chosen one payment in the slot where C has accepted another, of the same epoch.
 fn forked() -> Cluster {
@@ -155,4 +155,33 @@ fn a_rebooted_member_stops_if_the_log_that_it_fetches_contradicts_what_it_has_ch
     assert!(
         cluster.machine(C).outputs.iter().any(|output| matches!(output, Output::Halt(Halt::Diverged { .. })))
     );
+}
+
+/// A describes its log to C, and has another when C's request arrives. That one ends in an entry that was never chosen.
+#[test]
+fn a_rebooted_member_does_not_stop_for_a_log_that_has_gone_back_since_it_was_described() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.in_flight.clear();
+    let old_disk = cluster.machine(A).disk.clone();
+    cluster.elect(B, &[B, C]);
+    cluster.run_for(3 * LEASE, &[A, B, C]);
+    let mut disk = cluster.machine(C).disk.clone();
+    disk.verified = false;
+    cluster.elect(A, &[A, B]);
+    cluster.in_flight.clear();
+    cluster.append(A);
+    cluster.in_flight.clear();
+
+    cluster.start_on(C, disk);
+    cluster.round_trip(C, A);
+    cluster.round_trip(C, B);
+    let fetch = cluster.intercept(C, A);
+    assert!(fetch.iter().any(|it| matches!(it.message, Message::Fetch { .. })));
+    cluster.start_on(A, Recovered { verified: false, ..old_disk });
+    cluster.settle(&[A, B]);
+    cluster.receive(A, fetch);
+    cluster.deliver(A, C);
+    cluster.run_for(5 * LEASE, &[A, B, C]);
+    assert!(cluster.core(C).awaited().is_none(), "the survey has not ended");
 }
