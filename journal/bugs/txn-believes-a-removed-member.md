@@ -22,3 +22,6 @@ backups and `tail` do not take a lone member's word that it was forced. So an ar
 membership lacks one of the file's. The test is `a_removed_member_does_not_speak_for_its_cluster_in_a_fleet`.
 
 **What is left.** Status still takes a removed member's word if its folder lacks the revocation and no member that knows of it answers.
+
+**A second attack** found that a restored cluster, whose epochs look forced, was no longer believed once it was shrunk to one voter: `member remove` ended in an error, and so did
+`txn`, `tail` and backups. A cluster that is founded in a new era now has `forced-epoch` from the start: `backup::restoring::a_restored_cluster_is_still_believed_when_one_voter_is_left`.

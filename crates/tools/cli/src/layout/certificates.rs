@@ -91,6 +91,13 @@ impl Folder {
         Ok(all)
     }
 
+    /// A restored or adopted cluster begins in a new era, as a forced one does. Without a record of that, its last voter would be
+    /// taken for a removed member that has been forced.
+    pub(super) fn record_founding_era(&self, epoch: Epoch) -> Result<()> {
+        let mut holders = self.holders().into_iter().filter(|&holder| self.has_certificate(holder));
+        holders.try_for_each(|holder| record_forced_beside(&self.files_of(holder).ca, epoch))
+    }
+
     /// Whether a certificate of `holder` is kept here.
     pub fn has_certificate(&self, holder: Identity) -> bool {
         self.files_of(holder).cert.exists()

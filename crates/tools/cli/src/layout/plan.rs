@@ -236,9 +236,13 @@ impl Folder {
         let binlog =
             has_binlog.then(|| self.write_binlog(&template, plan, authority.as_ref())).transpose()?;
 
-        // This file is written last, because its presence says that the layout is complete.
         let (cluster, peers, tls) =
             (template.cluster, template.peers, certificate(Identity::Admin, "tls/admin")?);
+        if let Some(epoch) = template.founding_epoch {
+            self.record_founding_era(epoch)?;
+        }
+
+        // This file is written last, because its presence says that the layout is complete.
         Ok(AdminConfig {
             version: VERSION,
             cluster,

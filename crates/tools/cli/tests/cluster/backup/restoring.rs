@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use synod_client::Client;
+use synod_mysql_protocol::client::Connection;
 use synod_types::Position;
 
 use super::{Place, add_ballast, end_of_log, scalar, tail};
@@ -175,4 +176,19 @@ async fn a_restore_that_fails_says_why_and_leaves_nothing_to_start() {
     flip_a_bit(files.iter().find(|file| file.parent().unwrap().ends_with("log")).unwrap());
     place.synod("backup verify --from PLACE").await.fails(1, "cut short or altered");
     refuses("", 1, "cut short or altered").await;
+}
+
+/// Its epochs look forced, and the files of its router and of its operator still list the member that has left.
+#[tokio::test]
+async fn a_restored_cluster_is_still_believed_when_one_voter_is_left() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    place.back_up(&cluster).await;
+    let restored = place.restore(2, "").await;
+    restored.wait_until_settled().await;
+    restored.synod("member remove 2").await.ok();
+
+    let through_router = async || Connection::open(&restored.router_options()).await.ok();
+    eventually("a route", through_router).await.query("INSERT INTO t VALUES (1)").await.unwrap();
+    Place::folder().back_up(&restored).await;
 }
