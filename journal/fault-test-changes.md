@@ -1270,14 +1270,14 @@ It failed once on a busy machine, where its read under a limit of 10 ms succeede
 the timer's thread was later than the parsing of the trigger. The read now sleeps on an empty table too, and must get 1969 every time. It also says whether it had opened the table,
 and is then sent again, so the limit must still run out before that. The limit, the trigger and the last check are unchanged.
 
-*Check: pending*
+*Check:* Stricter. Every attempt must give 1969, and it is repeated only until the limit runs out before the select list is evaluated. The limit, the trigger and the last check are unchanged.
 
 ### `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
 
 It waited for the change to show `Waiting for table metadata lock`, as a sign of the abort. The server [sometimes replaces that state](bugs/aborted-session-holds-up-a-schema-change.md),
 which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
 
-*Check: pending*
+*Check:* As strict. It waits for the abort itself while the answer is still being written, and its fault and assertions are unchanged.
 
 ### Three recoveries that lose a store's commits say so
 
@@ -1295,6 +1295,8 @@ led to it while its lease lasted. The follower now goes first. The same two memb
 *Check:* Not as strict by itself. The old test was wrong where a successor is elected between the two kills, since the router must lead to a primary that has a lease; with a pause there, `da5c29de` opens the session too. But the new order
 no longer loses a majority during a failover. So the old order is back beside it, as `routing::the_router_says_so_too_when_the_majority_is_lost_during_a_failover`. That allows a session only if
 the survivor has reached a later epoch, lets it commit nothing, and then demands the same refusal and the same ill health. The two together are as strict.
+
+*Check of the added test,* by reading: it keeps the old order, and allows a session only in a later epoch and with no commit. The old assertions are unchanged.
 
 ### Two tests needed a `CREATE OR REPLACE` that fails after its drop
 
@@ -1317,5 +1319,12 @@ demands that the table is still there, and a failed `DROP TABLE` and `DROP DATAB
 `alarms::a_long_schema_change_shows_on_the_primary_and_then_on_the_replicas` killed the primary inside a change, and demanded that the replicas run it, which was
 [a bug](bugs/denied-role-granted-by-switchover.md). It is now two tests. The first has the same fault and the same assertions up to the kill, and then demands that writes go on.
 The second holds only the replicas, kills the primary after the change, and makes all the old assertions that followed the kill.
+
+*Check: pending*
+
+### Both tests of a failure after a drop get past the trial
+
+`a_session_and_an_applier_name_the_same_error`, and the second half of `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`, still named a parent that was never there.
+The trial refuses that before the drop, so both failed. They now take the parent away while the statement waits, as the first half did. Their faults and assertions are the same.
 
 *Check: pending*

@@ -118,8 +118,21 @@ async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     assert_all_agree(&cluster).await;
 }
 
-/// The statement drops the old table, and then fails with 1005 and a warning of 1215. The next primary logs its result, as it
-/// does until an upgrade to format level 3 is finished.
+/// Sends a statement that drops `t`, and then fails with 1005 and a warning of 1215. `fault` comes while it waits.
+async fn fail_after_a_drop(cluster: &Cluster, fault: impl FnOnce()) -> Option<u16> {
+    let primary = cluster.primary().await;
+    // The parent is there for the trial alone. Members do not compare a table of such a name.
+    behind_the_logs_back(cluster, primary, "CREATE TABLE synod_rehearsal_0 (id INT PRIMARY KEY)").await;
+    let change =
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES synod_rehearsal_0 (id))";
+    let meanwhile = async {
+        behind_the_logs_back(cluster, primary, "DROP TABLE synod_rehearsal_0").await;
+        fault()
+    };
+    hold_up(cluster, change, meanwhile).await
+}
+
+/// The next primary logs the statement's result, as it does until an upgrade to format level 3 is finished.
 #[tokio::test]
 async fn a_session_and_an_applier_name_the_same_error() {
     let cluster = mariadb(3).proxied().create();
@@ -131,8 +144,7 @@ async fn a_session_and_an_applier_name_the_same_error() {
     cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
-    hold_up(&cluster, change, async { cluster.isolate(primary) }).await;
+    fail_after_a_drop(&cluster, || cluster.isolate(primary)).await;
     cluster.heal();
     assert_all_agree(&cluster).await;
     assert_eq!(error_of(&mut cluster.connect_primary().await, "SELECT * FROM t").await, Some(1146));
@@ -144,20 +156,12 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     let cluster = mariadb(3).proxied().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    // The parent is there for the trial alone. Members do not compare a table of such a name.
-    behind_the_logs_back(&cluster, primary, "CREATE TABLE synod_rehearsal_0 (id INT PRIMARY KEY)").await;
-    let change =
-        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES synod_rehearsal_0 (id))";
-    let fault = async {
-        behind_the_logs_back(&cluster, primary, "DROP TABLE synod_rehearsal_0").await;
-        cluster.isolate(primary)
-    };
-    hold_up(&cluster, change, fault).await;
+    fail_after_a_drop(&cluster, || cluster.isolate(primary)).await;
     cluster.heal();
     cluster.wait_for_output(store(primary), "rebuilding them").await;
     cluster.write("REPLACE t VALUES (1)").await;
     cluster.wait_until_settled().await;
-    assert_eq!(error_of(&mut cluster.connect_primary().await, change).await, Some(1005));
+    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1005));
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);
