@@ -1328,3 +1328,10 @@ The second holds only the replicas, kills the primary after the change, and make
 The trial refuses that before the drop, so both failed. They now take the parent away while the statement waits, as the first half did. Their faults and assertions are the same.
 
 *Check: pending*
+
+### The runbook's lone member is outvoted only once the copies are cleared
+
+`runbook::repairing_a_store_that_differs` spoiled a member a second after two of the four that run had been copied from a third. It demanded that a donor and its copy count as two of the
+three votes, which is [a bug](bugs/wrong-donor-outvotes-the-right-member.md). It now first demands that a pass clears both copies, though a member is down. Its faults and its other assertions are the same.
+
+*Check: pending*

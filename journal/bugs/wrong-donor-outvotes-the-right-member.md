@@ -23,3 +23,6 @@ and one of those still counts in its old way. Format: five added fields, and no 
 
 **Attack.** A MariaDB cluster was upgraded from da5c29de one member at a time, with a wrong row at each stage. A wrong member of the old build was rebuilt. A wrong one of this build was not while one
 of the other two was old, as the cost says, and was once all were upgraded. Copies that the old build had made were cleared.
+
+The fix had a bug of its own. While a voter was down and a table had been made since, no copy was ever cleared, since new tables wait for all voters. A pass among
+those that are there now clears a copy if no schema has changed beside it. `runbook::repairing_a_store_that_differs` waited 90 s in vain without that.

@@ -43,6 +43,8 @@ struct Lead<'a, E: Engine> {
     comparer: &'a Comparer<E>,
     notes: Notes,
     side_pass: Pass,
+    /// The schema version of the list with which that began, if it began here.
+    side_version: Option<u64>,
     /// The copies that have come through a pass, and wait for the tables that were renamed or redefined during it.
     passed: Copies,
     /// The tables, and the engine's schema version before they were listed.
@@ -73,6 +75,7 @@ pub(super) async fn run<E: Engine>(comparer: &Comparer<E>) {
     let mut lead = Lead {
         comparer,
         side_pass: notes.pass.clone(),
+        side_version: None,
         notes,
         passed: Copies::new(),
         definitions: Definitions::new(),
@@ -194,11 +197,15 @@ impl<E: Engine> Lead<'_, E> {
                     self.notes.passes += 1;
                     self.notes.compared_at = Some(now());
                 }
-                self.side_pass = self.notes.pass.clone();
+                (self.side_pass, self.side_version) = (self.notes.pass.clone(), None);
                 self.failures = 0;
             }
             Task::SidePass => {
                 let mut pass = self.side_pass.clone();
+                if pass.is_at_start() {
+                    self.side_version = self.listed_version;
+                    self.passed.clear();
+                }
                 let walked = self.walk(&mut pass, &mut step).await;
                 if walked.is_err() {
                     pass.copies.clear();
@@ -217,10 +224,12 @@ impl<E: Engine> Lead<'_, E> {
 
     /// Gives the copies that have come through a pass a vote of their own, once no table can have slipped past it.
     fn clear_copies(&mut self) {
-        let is_listed = self.listed_version == Some(self.comparer.state.engine().schema_version());
+        let version = Some(self.comparer.state.engine().schema_version());
+        // Urgent tables wait for all voters. But a pass beside which no schema has changed has seen those too.
+        let has_seen_all = self.notes.urgent.is_empty() || self.side_version == version;
         if !self.notes.findings.is_empty() {
             self.passed.clear();
-        } else if is_listed && self.notes.urgent.is_empty() {
+        } else if self.listed_version == version && has_seen_all {
             for (member, id) in std::mem::take(&mut self.passed) {
                 tracing::info!("a whole pass has cleared the rows that member {member} had copied");
                 self.notes.cleared.insert(member, id);

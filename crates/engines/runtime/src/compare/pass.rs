@@ -53,9 +53,13 @@ impl Pass {
         self.rest = Default::default();
     }
 
+    pub fn is_at_start(&self) -> bool {
+        self.cursor.table == TableList::catalog() && self.cursor.after.is_none()
+    }
+
     /// Call it before each step, with the copies that the step puts to the test. One that misses a step drops out.
     pub fn test(&mut self, copies: Copies) {
-        if self.cursor.table == TableList::catalog() && self.cursor.after.is_none() {
+        if self.is_at_start() {
             self.copies = copies;
         } else {
             self.copies.retain(|member, id| copies.get(member) == Some(id));

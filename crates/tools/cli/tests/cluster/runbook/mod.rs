@@ -255,7 +255,17 @@ async fn repairing_a_store_that_differs() {
     }
     wait_until("the members to agree", async || status().await.code == Some(0)).await;
 
-    // One alone is outvoted.
+    // One alone is outvoted, once the copies have votes of their own.
+    let cluster = &site.cluster;
+    for &member in members {
+        let is_copy = cluster.output(store(member)).contains("rebuilt from a checkpoint");
+        let cleared = format!("has cleared the rows that member {member} had copied");
+        let says_so = |other| cluster.output(store(other)).contains(&cleared);
+        wait_until("a pass to clear the copy", async || {
+            !is_copy || cluster.members().into_iter().any(says_so)
+        })
+        .await;
+    }
     tamper(&members[..1]).await;
     let tells_of_kept_rows = async || {
         let said = status().await;
