@@ -183,20 +183,19 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
     assert_eq!(state(&place.restore(1, "").await, 1).await, before, "the restore");
 }
 
-#[tokio::test]
-async fn the_command_knows_a_void_change_before_and_after_the_log_is_trimmed() {
-    let cluster = mariadb(3).trimming().start().await;
+/// Asks the command about a void change before and after the log is trimmed. Returns the change's ID.
+async fn ask_about_a_void_change(cluster: &Cluster) -> String {
     cluster.write("CREATE TABLE filling (id INT AUTO_INCREMENT PRIMARY KEY, memo LONGBLOB)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let mut session = cluster.connect(primary).await;
     let kept = ask(&mut session, "SELECT synod_txn_id()").await;
     session.query("CREATE TABLE kept (id INT PRIMARY KEY)").await.unwrap();
     let (lost, change) = (ask(&mut session, "SELECT synod_txn_id()").await, position(&mut session).await + 1);
-    let _held = hold(&cluster, primary, session, "CREATE TABLE lost (id INT PRIMARY KEY)").await;
+    let _held = hold(cluster, primary, session, "CREATE TABLE lost (id INT PRIMARY KEY)").await;
     let outcome = async |id: &str, wait: &str| cluster.synod(&format!("txn {id} --wait {wait}")).await.stdout;
     assert_eq!(outcome(&lost, "1s").await, "pending\n");
     cluster.kill(store(primary));
-    std::fs::remove_file(pipe(&cluster, primary)).unwrap();
+    std::fs::remove_file(pipe(cluster, primary)).unwrap();
     cluster.spawn(store(primary));
     cluster.write("INSERT filling VALUES ()").await;
     assert_eq!([outcome(&kept, "60s").await, outcome(&lost, "60s").await], ["committed\n", "void\n"]);
@@ -211,6 +210,26 @@ async fn the_command_knows_a_void_change_before_and_after_the_log_is_trimmed() {
     }
     cluster.wait_until_settled().await;
     assert_eq!([outcome(&kept, "60s").await, outcome(&lost, "60s").await], ["committed\n", "void\n"]);
+    lost
+}
+
+#[tokio::test]
+async fn the_command_knows_a_void_change_before_and_after_the_log_is_trimmed() {
+    ask_about_a_void_change(&mariadb(3).trimming().start().await).await;
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "a void change reads committed")]
+async fn the_command_calls_no_void_change_committed_while_no_store_answers() {
+    let cluster = mariadb(3).trimming().start().await;
+    let id = ask_about_a_void_change(&cluster).await;
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+    assert_ne!(
+        cluster.synod(&format!("txn {id}")).await.stdout,
+        "committed\n",
+        "a void change reads committed"
+    );
 }
 
 /// The primary cannot read a table of the server's, so it cannot tell that the statement has changed none.
@@ -284,6 +303,24 @@ async fn no_strong_read_sees_a_change_that_is_then_void_and_its_primary_is_rebui
         assert_eq!(status_of(&cluster, member, &id).await, "void");
     }
     cluster.synod("verify").await.ok();
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "a cut link has cost the primary its rows")]
+async fn a_primary_that_is_cut_off_in_a_change_keeps_its_rows() {
+    let cluster = mariadb(3).proxied().start().await;
+    cluster.write(TABLES).await;
+    let holder = cluster.wait_until_settled().await.primary.unwrap().get();
+    finish_too_late(&cluster, holder).await;
+    cluster.primary_other_than(holder).await;
+    cluster.write("REPLACE gate VALUES (1)").await;
+    cluster.heal();
+    cluster.wait_until_settled().await;
+    assert!(
+        !cluster.output(store(holder)).contains("rebuilding them"),
+        "a cut link has cost the primary its rows"
+    );
 }
 
 #[tokio::test]
