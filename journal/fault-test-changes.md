@@ -1341,5 +1341,5 @@ three votes, which is [a bug](bugs/wrong-donor-outvotes-the-right-member.md). It
 `tests/promises` was loosened for behaviour that the fixes brought: the rebuild of a former primary after a void change, `void` for its ID, an exit after a failed sync, later alarms after
 a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 
-*Check:* **Weaker.** The first hides a real break of D37, which is now a known issue. The others hid nothing in the runs so far.
+*Check:* **Weaker.** The first hid a real break of D37, which is now a known issue, and has been taken back. The others hid nothing in the runs so far.
 [The results](../tests/promises/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.

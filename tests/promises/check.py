@@ -470,8 +470,6 @@ def main(folder):
     for name in dict.fromkeys(it["name"] for it in h["request"]):
         lines.append(f"answers in {name}: {dict(count(it['answer'] for it in h['request'] if it['name'] == name))}")
     lines += [f"cut short, and so not judged in full: {it['name']}: {it['text']}" for it in h["cut short"]]
-    if excuses := +check.excuses:
-        lines.append(f"excused from D37, since a primary was lost in a schema change: {dict(excuses)}")
     for gap in check.gaps:
         lines.append(
             "gap {seconds:6.2f} s  (router {router}; cores {idle:.0%} idle, sync {sync} s, load {load})  {fault}".format(

@@ -33,7 +33,7 @@ class ServiceCheck:
         self.mariadb, self.writes = self.meta["engine"] == "mariadb", {w["op"]: w for w in history["write"]}
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
-        self.excuses, self.void = collections.Counter(), self.void_changes()
+        self.void = self.void_changes()
         self.availability(), self.answers(), self.log(), self.looks()
 
     def hold(self, promises, holds, otherwise, *evidence):
@@ -62,9 +62,9 @@ class ServiceCheck:
         return any(self.is_beside(event, it) and at in [None, *it["suspects"]] for it in self.h["planted"])
 
     def is_for_a_void(self, event, what, *members):
-        """A former primary that holds a void change is rebuilt. The verdicts say how often that was excused."""
+        """A former primary that holds a void change is rebuilt. That breaks D37, and is told from other causes."""
         holds = any(self.is_beside(event, it) and (not members or it.get("at") in members) for it in self.void)
-        self.excuses[what] += holds
+        self.hold("D37", not holds, f"{what} after a void change", event)
         return holds
 
     def looks(self):
