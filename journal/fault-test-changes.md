@@ -1320,21 +1320,25 @@ demands that the table is still there, and a failed `DROP TABLE` and `DROP DATAB
 [a bug](bugs/denied-role-granted-by-switchover.md). It is now two tests. The first has the same fault and the same assertions up to the kill, and then demands that writes go on.
 The second holds only the replicas, kills the primary after the change, and makes all the old assertions that followed the kill.
 
-*Check: pending*
+*Check,* by reading: as strict. The old demand was the bug itself, and each old assertion is in one of the two. The first also leaves the pipes on the replicas, so it would hang if one
+ran the void change. In the second the lag has had less time to grow, but status gives that advice only from a lag of one lease on.
 
 ### Both tests of a failure after a drop get past the trial
 
 `a_session_and_an_applier_name_the_same_error`, and the second half of `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`, still named a parent that was never there.
 The trial refuses that before the drop, so both failed. They now take the parent away while the statement waits, as the first half did. Their faults and assertions are the same.
 
-*Check: pending*
+*Check,* by reading: as strict. The old statement no longer gets as far as the drop, so the old tests could not reach their fault. The 1146 in the first, and the `CREATE TABLE` after the 1005
+in the second, show that the new one does. In both, one more command must now fit into the four seconds for which the change is held, so a very slow machine can fail them.
 
 ### The runbook's lone member is outvoted only once the copies are cleared
 
 `runbook::repairing_a_store_that_differs` spoiled a member a second after two of the four that run had been copied from a third. It demanded that a donor and its copy count as two of the
 three votes, which is [a bug](bugs/wrong-donor-outvotes-the-right-member.md). It now first demands that a pass clears both copies, though a member is down. Its faults and its other assertions are the same.
 
-*Check: pending*
+*Check,* by reading: the old test was wrong. With one voter down and one spoilt, the three that agree were at most two witnesses. The new one keeps every fault and assertion, and adds one, but
+**its second fault comes later, so it demands less:** it no longer shows that a member which goes wrong just after a copy is rebuilt unaided. It is not: a known difference keeps the copies
+from being cleared, so that waits for the missing voter or an operator. That is the cost of the fix. The new wait is skipped for a member that was rebuilt from the log, which is no copy.
 
 ### The outside check excuses five more things
 
