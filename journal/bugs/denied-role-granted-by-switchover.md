@@ -28,3 +28,7 @@ the primary left dead, writes resumed 8.8 s after the others' start. Stopping th
 Two ways to make the log itself say `void` were given up. A second ID with a high bit set would make all lower ones read `forgotten` when it expires. Giving the session's
 ID to the result would read `aborted` for a change that its primary keeps after a restart. So `synod txn` reads the end of the ID's epoch from the log, or, if that is trimmed, the
 lists that stores give with their status. A change that has failed still reads `committed`.
+
+The fix made `mariadb::schema::a_crash_of_every_server_during_a_migration_costs_no_rows` fail once. A replica outlived the primary by 64 ms, and voided a change that the primary had finished.
+A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays. Servers that die further apart can still cost the primary its rows.
+No test holds that moment, so only that one shows it, and seldom.
