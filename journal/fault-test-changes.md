@@ -1347,3 +1347,10 @@ a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 
 *Check:* **Weaker.** The first hid a real break of D37, which is now a known issue, and has been taken back. The others hid nothing in the runs so far.
 [The results](../tests/promises/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
+
+### Debezium's reader writes each line at once
+
+`a_snapshot_under_load_and_the_stream_after_it_miss_no_payment` now and then missed payments that Debezium had delivered. With `PYTHONUNBUFFERED`, `print` wrote each word by itself, and the
+connector's log came in between. In the one failure that was traced, the five missing payments were the five torn lines. The workload and the assertions are the same.
+
+*Check,* by reading: as strict. All five had been delivered. A payment that is really missing still fails the test, and a duplicate can no longer hide in a torn line.

@@ -2,7 +2,7 @@
 
 While an `ALTER TABLE` ran, `SHOW MASTER STATUS` lay beyond it, and reads still showed the old table. A reader that noted the position and then
 read got the change in neither. The binlog server gave the log's head, which is what is chosen, and the primary commits that a little later. The same
-goes for any payment, and is the likely reason for which the test of Debezium missed one now and then on a busy machine.
+goes for any payment.
 
 Outside a consistent snapshot, the binlog server now gives the primary's `synod_position()`, which the session's next read sees at least.
 

@@ -31,7 +31,8 @@ class Printer(BasePythonChangeHandler):
     def handleJsonBatch(self, records):
         for record in records:
             change = json.loads(str(record.value()))["payload"]
-            print("payment", change["after"]["id"], change["op"], flush=True)
+            # The connector's threads log to the same pipe, so a line must be written at once.
+            os.write(1, f"\npayment {change['after']['id']} {change['op']}\n".encode())
             if change["after"]["id"] == 0:
                 os._exit(0)
 
