@@ -234,8 +234,10 @@ impl SequencerGuard<'_> {
         catalog.check_growth(&self.sequencer.catalog)?;
         let payload = record::encode_schema_change(change);
         // Dropping tables is one way to make room, so a full disk must not prevent it.
-        if !matches!(change, SchemaChange::DropDatabase(_) | SchemaChange::DropTables(_)) {
-            self.sequencer.throttle.admit(payload.len())?;
+        let makes_room = matches!(change, SchemaChange::DropDatabase(_) | SchemaChange::DropTables(_));
+        match self.sequencer.throttle.admit(payload.len()) {
+            Err(synod_types::NotAdmitted::DiskFull) if makes_room => {}
+            admitted => admitted?,
         }
         let (id, position) = self.push(&payload, &[], reservation)?;
         self.sequencer.catalog = catalog.clone();

@@ -247,6 +247,31 @@ async fn of_two_members_neither_is_outvoted_when_a_schema_change_ends_otherwise(
     assert_balances(&cluster, "7 200").await;
 }
 
+#[tokio::test]
+async fn the_row_store_drops_nothing_during_a_deadlock() {
+    let (cluster, ..) = deadlock_on_the_row_store().await;
+    for drop in ["DROP TABLE account", &format!("DROP DATABASE {DATABASE}")] {
+        let refusal = cluster.connect_primary().await.query(drop).await.unwrap_err();
+        assert!(refusal.code() == Some(1040) && refusal.to_string().contains("cannot apply"), "{refusal}");
+    }
+}
+
+/// A primary of the row store whose record has stopped both replicas: the cluster, that member, and the record.
+async fn deadlock_on_the_row_store() -> (Cluster, u8, Position) {
+    let (cluster, _, [wrong, _]) = ledger(Cluster::of(3)).await;
+    tamper(&cluster, wrong).await;
+    cluster.synod(&format!("switchover --to {wrong}")).await.ok();
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    wait_for_deadlock(&cluster, wrong, position).await;
+    (cluster, wrong, position)
+}
+
+async fn wait_for_deadlock(cluster: &Cluster, primary: u8, position: Position) {
+    wait_for_dispute(cluster, position, |it| it.verdict == Verdict::Deadlocked).await;
+    let known = async || cluster.metric(store(primary), "synod_store_deadlocked_position").await;
+    wait_until("the primary to know", async || known().await == position.0 as f64).await;
+}
+
 /// Three members with three accounts: the cluster, its primary, and its replicas.
 async fn ledger(setup: Setup) -> (Cluster, u8, [u8; 2]) {
     // The lease is long, so that the primary stays where the tests have planted their rows.
