@@ -52,7 +52,7 @@ member stops at its result.
 |---|---|
 | A transaction that says so | Needs a primary, and lies beyond the record at which every store has stopped |
 | A new kind of entry, with a table in the base | A second thing for elections, bases, `force` and the simulator to carry |
-| **A field of the membership** | It travels in every view, so it is bounded, at 2,000 records |
+| **A field of the membership** | It travels in every view, so large rulings are [bounded](bugs/rulings-run-out.md) |
 
 The last took one variant of `Change` in the Paxos crate. A subscription sends the void records ahead of any batch that was chosen
 after the ruling, so no reader can pass that point without knowing.

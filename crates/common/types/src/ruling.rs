@@ -42,8 +42,11 @@ impl Rulings {
     /// The format level that brings them.
     pub const LEVEL: Level = Level(2);
 
-    /// The most records that can be ruled on. Rulings travel in every membership, view and election.
+    /// The most void records that a large ruling may leave. Rulings travel in every membership, view and election.
     pub const MAX_RECORDS: usize = 2000;
+
+    /// A ruling on no more records than this always has room, since nothing else may be able to end a dispute.
+    pub const FEW_RECORDS: usize = 100;
 
     /// Adds a ruling that is made when the log ends at `head`.
     pub fn add(&mut self, ruling: &Ruling, head: Position) {
@@ -57,11 +60,6 @@ impl Rulings {
                 self.trusted.insert(position, member);
             }
         }
-    }
-
-    /// How many records have been ruled on.
-    pub fn records(&self) -> usize {
-        self.voids.len() + self.trusted.len()
     }
 
     /// Whether that transaction is void.

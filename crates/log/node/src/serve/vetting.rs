@@ -83,11 +83,16 @@ pub fn check_ruling(chosen: &Base, ruling: &Ruling) -> Result<(), String> {
         return Err(format!("a ruling needs format level {}: see `synod finish-upgrade`", Rulings::LEVEL));
     }
     let ruled = chosen.membership.with_ruling(ruling, chosen.tip.position);
-    if ruled.rulings().records() > Rulings::MAX_RECORDS {
-        return Err(format!("a log keeps rulings on at most {} records", Rulings::MAX_RECORDS));
-    }
     match *ruling {
         Ruling::Void(ref records) => {
+            if records.len() > Rulings::FEW_RECORDS && ruled.rulings().voids.len() > Rulings::MAX_RECORDS {
+                return Err(format!(
+                    "beyond {} void records, a log takes at most {} at a time: trust a member, or void them one by \
+                     one, without --with-dependents",
+                    Rulings::MAX_RECORDS,
+                    Rulings::FEW_RECORDS
+                ));
+            }
             for &(position, id) in records {
                 if position == Position(0) || !chosen.includes(Tip { position, id, ..Tip::default() }) {
                     return Err(format!("the log has no transaction {id} at position {position}"));

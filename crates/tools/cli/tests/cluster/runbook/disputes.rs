@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use synod_client::{Lease, Report};
 use synod_runtime::{Dispute, Verdict};
-use synod_types::{BatchBuilder, MemberId, Position, TxnId};
+use synod_types::{BatchBuilder, MemberId, Position, Ruling, TxnId};
 
 use super::document::Section;
 use crate::mariadb::{as_owner, mariadb};
@@ -253,6 +253,33 @@ async fn the_row_store_drops_nothing_during_a_deadlock() {
     for drop in ["DROP TABLE account", &format!("DROP DATABASE {DATABASE}")] {
         let refusal = cluster.connect_primary().await.query(drop).await.unwrap_err();
         assert!(refusal.code() == Some(1040) && refusal.to_string().contains("cannot apply"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_void_leaves_room_for_later_rulings() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let payment = "UPDATE account SET balance = balance + 1 WHERE id = 1";
+    let first = commit(&cluster, payment).await;
+    for _ in 0..23 {
+        cluster.write(&[payment; 100].join("; ")).await;
+    }
+    let head = commit(&cluster, payment).await;
+    assert!(cluster.stop(store(1)).await.success());
+    let (log, mut records) = (cluster.admin(1), Vec::new());
+    let mut subscription = log.subscribe(first.previous()).await.unwrap();
+    while subscription.position() < head {
+        records.extend(subscription.next().await.unwrap().txns().map(|txn| (txn.position, txn.id)));
+    }
+
+    let rule = async |ruling: Ruling| log.rule(ruling).await.map(drop).map_err(|error| error.to_string());
+    rule(Ruling::Void(records[..2000].into())).await.unwrap();
+    rule(Ruling::Trust(head, MemberId::new(1))).await.unwrap();
+    let refusal = rule(Ruling::Void(records[2000..2101].into())).await.unwrap_err();
+    assert!(refusal.contains("without --with-dependents"), "{refusal}");
+    for few in records[2000..2200].chunks(100) {
+        rule(Ruling::Void(few.into())).await.unwrap();
     }
 }
 
