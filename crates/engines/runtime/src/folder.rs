@@ -10,6 +10,7 @@
 //! retired/      rows that were replaced; removed once there are good ones again. `spare/` is taken back if no peer has any
 //! divergence    where the rows last diverged, until there are good ones again
 //! comparison    how far the comparison with the other members has got, and what it has found
+//! objections    the records at which other stores have stopped, until that is settled
 //! diverged-T/   rows that the log or a majority contradicts; kept for the operator
 //! ```
 //!
@@ -154,6 +155,10 @@ impl Folder {
 
     pub(crate) fn comparison(&self) -> PathBuf {
         self.path.join("comparison")
+    }
+
+    pub(crate) fn objections(&self) -> PathBuf {
+        self.path.join("objections")
     }
 
     /// Where a majority has outvoted the rows, if it has.

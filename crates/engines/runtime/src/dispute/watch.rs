@@ -2,9 +2,12 @@
 //!
 //! A store that has stopped keeps calling the others, and each call wakes the same loop there. So all of them count
 //! for themselves, none has to lead, and without a dispute nothing is sent at all.
+//!
+//! Each store saves the objections that it has heard. So a restart forgets none, though those who made them are down.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::path::PathBuf;
 
 use synod_config::Config;
 use synod_net::{Credentials, dial};
@@ -15,21 +18,31 @@ use tokio::time::{sleep, timeout};
 use super::count::{self, Account};
 use super::{Dispute, Mismatch, Verdict};
 use crate::admin::StoreStatus;
+use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::state::State;
-use crate::{Engine, Lineage, Role};
+use crate::{Engine, Lineage, Role, folder};
 
 const ROUNDS_PER_PERIOD: u32 = 5;
 
-/// Keeps the state's list of disputes up to date.
+/// Where the other stores have stopped, as far as that is not settled.
+type Objections = BTreeMap<MemberId, Mismatch>;
+
+/// Keeps the state's list of disputes up to date. It has those from before a restart by the first time that it yields.
 pub(crate) async fn run<E: Engine>(
     state: &State<E>,
     config: &Config,
     credentials: &Credentials,
+    file: PathBuf,
 ) -> Infallible {
-    let mut watcher = Watcher { state, config, accounts: BTreeMap::new(), membership: Membership::default() };
+    let (membership, saved): (Membership, Objections) =
+        folder::load(&file).ok().flatten().unwrap_or_default();
+    let silent = |mismatch: &Mismatch| Account { mismatch: Some(mismatch.clone()), ..Account::default() };
+    let accounts = saved.iter().map(|(&id, mismatch)| (id, silent(mismatch))).collect();
+    state.disputes.send_replace(count::disputes(&accounts, &membership));
+    let mut watcher = Watcher { state, config, accounts, membership, file, saved };
     loop {
-        watcher.publish();
+        watcher.publish().await;
         if state.disputes.borrow().is_empty() {
             watcher.accounts.clear();
             state.objection.notified().await;
@@ -45,12 +58,15 @@ struct Watcher<'a, E: Engine> {
     accounts: BTreeMap<MemberId, Account>,
     /// The last that the log node reported.
     membership: Membership,
+    /// It holds `saved`, and the membership by which that was counted.
+    file: PathBuf,
+    saved: Objections,
 }
 
 impl<E: Engine> Watcher<'_, E> {
     /// Asks every other store, and counts again after each answer, so that a frozen one delays no verdict.
     async fn round(&mut self, credentials: &Credentials) {
-        self.publish();
+        self.publish().await;
         let call = if self.state.mismatch().is_some() { Call::Objection } else { Call::Status };
         let mut asking = JoinSet::new();
         for id in self.membership.members().iter().map(|it| it.id).filter(|&id| id != self.config.member) {
@@ -70,7 +86,7 @@ impl<E: Engine> Watcher<'_, E> {
                 None => self.account_of_silent(id),
             };
             self.accounts.insert(id, account);
-            self.publish();
+            self.publish().await;
         }
     }
 
@@ -83,7 +99,7 @@ impl<E: Engine> Watcher<'_, E> {
         Account { mismatch: mismatch.filter(is_unsettled), ..Account::default() }
     }
 
-    fn publish(&mut self) {
+    async fn publish(&mut self) {
         let state = self.state;
         if let Some(view) = state.view.borrow().as_ref().filter(|it| !it.membership.members().is_empty()) {
             self.membership = view.membership.clone();
@@ -94,6 +110,7 @@ impl<E: Engine> Watcher<'_, E> {
         let own = account(state.role(), state.engine().position(), copied_through, lineage, state.mismatch());
         self.accounts.insert(self.config.member, own);
         let disputes = count::disputes(&self.accounts, &self.membership);
+        self.save(&disputes).await;
         state.disputes.send_if_modified(|known| {
             for dispute in
                 disputes.iter().filter(|it| it.verdict == Verdict::Deadlocked && !known.contains(it))
@@ -104,6 +121,22 @@ impl<E: Engine> Watcher<'_, E> {
             *known = disputes;
             has_changed
         });
+    }
+
+    /// If this fails, as on a full disk, the next count tries again.
+    async fn save(&mut self, disputes: &[Dispute]) {
+        let is_unsettled =
+            |mismatch: &Mismatch| disputes.iter().any(|it| it.is_about(mismatch) && !it.is_settled());
+        let others = self.accounts.iter().filter(|(id, _)| **id != self.config.member);
+        let objections = Objections::from_iter(
+            others.filter_map(|(&id, account)| Some((id, account.mismatch.clone().filter(is_unsettled)?))),
+        );
+        if objections != self.saved {
+            let (file, content) = (self.file.clone(), (self.membership.clone(), objections.clone()));
+            if blocking(move || folder::save(&file, &content)).await.is_ok() {
+                self.saved = objections;
+            }
+        }
     }
 }
 

@@ -114,11 +114,12 @@ impl From<Closed> for Interruption {
 impl<E: Engine> Supervisor<E> {
     /// Runs until the store is told to stop, or cannot go on.
     pub async fn run(self) -> Result<(), Error> {
+        let objections = self.files.folder().objections();
         tokio::select! {
             end = self.run_cycles() => end,
             end = self.state.finished() => end,
             never = report::watch_lag(&self) => match never {},
-            never = dispute::watch::run(&self.state, &self.config, &self.credentials) => match never {},
+            never = dispute::watch::run(&self.state, &self.config, &self.credentials, objections) => match never {},
         }
     }
 

@@ -248,6 +248,39 @@ async fn of_two_members_neither_is_outvoted_when_a_schema_change_ends_otherwise(
 }
 
 #[tokio::test]
+async fn a_restarted_primary_remembers_a_deadlock_on_the_row_store() {
+    let (cluster, wrong, position) = deadlock_on_the_row_store().await;
+    restart_the_primary_alone(cluster, wrong, position).await;
+}
+
+#[tokio::test]
+async fn a_restarted_primary_remembers_a_deadlock_on_mariadb() {
+    let (cluster, primary, _) = ledger(mariadb(3)).await;
+    plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    wait_for_deadlock(&cluster, primary, position).await;
+    restart_the_primary_alone(cluster, primary, position).await;
+}
+
+async fn restart_the_primary_alone(cluster: Cluster, primary: u8, position: Position) {
+    let replicas = cluster.others(primary);
+    replicas.iter().for_each(|&member| cluster.kill(store(member)));
+    assert!(cluster.stop(store(primary)).await.success());
+    cluster.restart(store(primary)).await;
+    assert_writes_are_refused(&cluster, primary, position).await;
+
+    // The ruling ends that, though nobody who has objected answers. A further restart does not bring it back.
+    wait_for_dispute(&cluster, position, |it| !it.applied.is_empty()).await;
+    Runbook { cluster: &cluster, position }.trust(primary).await.ok();
+    cluster.write("UPDATE account SET balance = 7 WHERE id = 1").await;
+    assert!(cluster.stop(store(primary)).await.success());
+    cluster.restart(store(primary)).await;
+    cluster.connect_primary().await.query("UPDATE account SET balance = 8 WHERE id = 2").await.unwrap();
+    replicas.iter().for_each(|&member| cluster.spawn(store(member)));
+    assert_balances(&cluster, "7 8 100").await;
+}
+
+#[tokio::test]
 async fn the_row_store_drops_nothing_during_a_deadlock() {
     let (cluster, ..) = deadlock_on_the_row_store().await;
     for drop in ["DROP TABLE account", &format!("DROP DATABASE {DATABASE}")] {
