@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use synod_client::{Client, Error};
 use synod_config::units;
-use synod_mariadb_record::Record;
-use synod_types::{Outcome, TxnId};
+use synod_mariadb_record::{Record, is_record};
+use synod_types::{Outcome, Position, TxnId};
 use tokio::time::Instant;
 
 use super::Target;
@@ -30,10 +30,10 @@ pub async fn run(args: Args) -> Result<()> {
     // wait.
     let turn = args.wait.min(Duration::from_secs(1));
     let outcome = loop {
-        let outcome = remote.insist(args.wait, async |log| ask_log(log, args.id, turn).await).await?;
-        let outcome = match outcome {
-            Some(outcome) => outcome,
-            None => ask_stores(&remote, args.id).await,
+        let answer = remote.insist(args.wait, async |log| ask_log(log, args.id, turn).await).await?;
+        let outcome = match answer {
+            Answer::Known(outcome) => outcome,
+            Answer::MayBeVoid { chosen } => ask_stores(&remote, args.id, chosen).await,
         };
         if outcome != Outcome::Pending || began.elapsed() >= args.wait {
             break outcome;
@@ -48,15 +48,32 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Gives `None` if `id` was chosen, and the log no longer shows whether it is a void schema change.
-async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Option<Outcome>, Error> {
+enum Answer {
+    Known(Outcome),
+    /// It was chosen, and the log, which ends at `chosen`, no longer shows whether it is a void schema change.
+    MayBeVoid {
+        chosen: Position,
+    },
+}
+
+async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Answer, Error> {
     match log.outcome(id, wait).await? {
         Outcome::Committed => match outcome_of_chosen(log, id).await {
-            Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => Ok(None),
-            outcome => outcome.map(Some),
+            Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => {
+                let chosen = log.status().await?.chosen;
+                let is_safe = is_of_another_engine(log, chosen).await;
+                Ok(if is_safe { Answer::Known(Outcome::Committed) } else { Answer::MayBeVoid { chosen } })
+            }
+            outcome => outcome.map(Answer::Known),
         },
-        outcome => Ok(Some(outcome)),
+        outcome => Ok(Answer::Known(outcome)),
     }
+}
+
+/// Whether the record at `position` shows that the log is not MariaDB's, which alone has void changes.
+async fn is_of_another_engine(log: &Client, position: Position) -> bool {
+    let batch = async { log.subscribe(position.previous()).await?.next().await }.await;
+    batch.is_ok_and(|batch| batch.txns().any(|txn| !is_record(txn.payload)))
 }
 
 /// A provisional schema change that is the last record of its epoch is void, unless the next primary has kept it.
@@ -79,9 +96,15 @@ async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
     Ok(if is_void && !later.voids().contains_key(&end.next()) { Outcome::Void } else { Outcome::Committed })
 }
 
-/// Stores remember the void changes that they have passed.
-async fn ask_stores(remote: &Remote, id: TxnId) -> Outcome {
+/// Stores remember the void changes that they have passed. So only one that is past the ID's epoch can tell.
+async fn ask_stores(remote: &Remote, id: TxnId, chosen: Position) -> Outcome {
     let poll = remote.poll(ANSWER_WITHIN).await;
-    let mut stores = poll.0.values().filter_map(|member| member.store.as_ref().ok());
-    if stores.any(|store| store.void_changes.contains(&id)) { Outcome::Void } else { Outcome::Committed }
+    let stores = Vec::from_iter(poll.0.values().filter_map(|member| member.store.as_ref().ok()));
+    if stores.iter().any(|store| store.void_changes.contains(&id)) {
+        Outcome::Void
+    } else if stores.iter().any(|store| store.tip.id.epoch > id.epoch || store.applied >= chosen) {
+        Outcome::Committed
+    } else {
+        Outcome::Pending
+    }
 }

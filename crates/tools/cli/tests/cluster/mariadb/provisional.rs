@@ -215,20 +215,13 @@ async fn ask_about_a_void_change(cluster: &Cluster) -> String {
 
 #[tokio::test]
 async fn the_command_knows_a_void_change_before_and_after_the_log_is_trimmed() {
-    ask_about_a_void_change(&mariadb(3).trimming().start().await).await;
-}
-
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "a void change reads committed")]
-async fn the_command_calls_no_void_change_committed_while_no_store_answers() {
     let cluster = mariadb(3).trimming().start().await;
     let id = ask_about_a_void_change(&cluster).await;
     cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
-    assert_ne!(
-        cluster.synod(&format!("txn {id}")).await.stdout,
-        "committed\n",
-        "a void change reads committed"
+    assert_eq!(
+        cluster.synod(&format!("txn {id} --wait 1s")).await.stdout,
+        "pending\n",
+        "with no store to ask"
     );
 }
 
