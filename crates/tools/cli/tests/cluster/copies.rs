@@ -104,7 +104,7 @@ async fn a_follower_whose_disk_is_stuck_is_no_copy() {
     let (cluster, payments) = trimmed(3).await;
     cluster.synod("switchover --to 1").await.ok();
     cluster.wait_until_settled().await;
-    let Some(_stuck) = StuckDisk::of(&cluster, 3) else { return eprintln!("skipped: cannot stop a thread") };
+    let Some(_stuck) = StuckDisk::of(&cluster, 3) else { return skip("cannot stop a thread") };
     let status = async |member| cluster.client(member).status().await.unwrap();
     wait_until("trimming", async || status(2).await.history.trimmed > status(3).await.chosen).await;
     payments.finish().await;

@@ -28,7 +28,7 @@ impl SmallDisk {
     pub async fn may_mount() -> bool {
         // SAFETY: this changes only the calling thread's view of the mounts.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
-            eprintln!("skipped: cannot mount a small disk ({})", std::io::Error::last_os_error());
+            skip(&format!("cannot mount a small disk ({})", std::io::Error::last_os_error()));
             return false;
         }
         run("mount", &["--make-rprivate", "/"]).await.ok();

@@ -82,7 +82,7 @@ async fn a_disk_rolled_back_block_by_block_costs_no_commit() {
         let cluster = Cluster::start().await;
         let disk = cluster.data(log(2)).with_file_name("disk");
         let Some(image) = Image::mount_on(&disk).await else {
-            return eprintln!("skipped: this test needs root and a loop device");
+            return skip("it needs root and a loop device");
         };
         // Member 2 starts afresh on the image, and earns its vote there.
         while_stopped(&cluster, 2, async || cluster.edit(2, |config| config.log.dir = disk.join("log")))

@@ -47,6 +47,12 @@ pub const DATABASE: &str = "synod";
 /// The limit on every wait. Tests assert no speed, so it only has to end a test that hangs.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
+/// Says why a test cannot run on this machine. In CI every test must.
+pub fn skip(why: &str) {
+    assert!(std::env::var_os("CI").is_none(), "this test cannot run: {why}");
+    eprintln!("skipped: {why}");
+}
+
 /// Runs payments, so that they go on while a test's own thread is blocked.
 static BACKGROUND: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap());
