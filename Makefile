@@ -96,11 +96,11 @@ bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BEN
 	bench/run $(BENCH)
 
 SEEDS    ?= 1-4
-EPISODES ?= 10
+EPISODES ?= 20
 JOBS     ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: faults
-faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=10 FAULTS=--privileged ENGINE=mariadb)
+faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=20 FAULTS=--privileged ENGINE=mariadb)
 	@scripts/packages faults $(filter mariadb,$(ENGINE))
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)

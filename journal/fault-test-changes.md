@@ -430,7 +430,7 @@ log must not be used by another. Lookups are shared among sessions, 4,000 each. 
 number of episodes.
 
 *Check:* The checks are all stricter. **But that setting is 10, where the harness's own default had given 20,** and the
-message does not say so. It halved `make faults` shortly before CI began to run it (0aa847c), and it is 10 today. A
+message does not say so. It halved `make faults` shortly before CI began to run it (0aa847c), and it stayed 10 until after da5c29de. A
 seed's first ten episodes are the same either way, and [the last check](../docs/promises.md#the-last-check) ran 20.
 
 ### Schema changes and heavy seeds (f29b1ba)
