@@ -1354,3 +1354,9 @@ a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 connector's log came in between. In the one failure that was traced, the five missing payments were the five torn lines. The workload and the assertions are the same.
 
 *Check,* by reading: as strict. All five had been delivered. A payment that is really missing still fails the test, and a duplicate can no longer hide in a torn line.
+
+### The next release has the next format level
+
+This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go from 3 to 4, where they went from 2 to 3. Nothing else in them has changed.
+
+*Check:* pending.

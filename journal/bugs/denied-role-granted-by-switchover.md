@@ -32,3 +32,6 @@ lists that stores give with their status. A change that has failed still reads `
 The fix made `mariadb::schema::a_crash_of_every_server_during_a_migration_costs_no_rows` fail once. A replica outlived the primary by 64 ms, and voided a change that the primary had finished.
 A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays: two took 1.2 and 1.3 s, which is over the lease. Servers that die further apart can still cost the primary its rows.
 No test holds that moment, so only that one shows it, and seldom.
+
+That rebuild cannot be ended while the rule stands. The server cannot undo a change that it has finished, and knows the result only then, so a link can always fail between the two.
+The others cannot tell that from a denial which they have not heard of. They can run the change, which was the bug, or wait for the primary, which is no failover, or go on without it.
