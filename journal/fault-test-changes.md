@@ -1360,3 +1360,10 @@ connector's log came in between. In the one failure that was traced, the five mi
 This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go from 3 to 4, where they went from 2 to 3. Nothing else in them has changed.
 
 *Check:* pending.
+
+### A replay no longer warns of newer users
+
+`backup::replaying::every_kind_of_statement_is_replayed_with_the_clusters_options_and_without_its_newer_users` demanded the warning that a statement had ended otherwise, which was
+[a bug](bugs/restore-keeps-revoked-right.md). It now demands that there is none. All else is the same.
+
+*Check: pending*

@@ -1,13 +1,16 @@
-//! The one way in which a server that replays cannot be like a member: it does not know the configured users.
+//! What is left to do for old statements, which may have been logged under other configured users.
 //!
-//! Each member makes those from its own file, outside the log, so a backup has only the users and rights of its own time.
-//! The restored cluster has its own. What the log does to such a user thus need not work here, but what the user has
-//! defined must.
+//! Each member makes those from its own file, outside the log. What such a user has defined must work though the user is gone.
+//! And an earlier build has logged statements about accounts without [the users](crate::configured) that they met. What those do
+//! to such a user need not work here, but what they do to other accounts must.
 
 use synod_mariadb_audit::Row;
+use synod_mariadb_record::{statements, with_text};
+use synod_mariadb_server::tokens;
 use synod_runtime::Fault;
 
 use crate::audit;
+use crate::expressions::is_listed;
 use crate::member::Member;
 
 /// The errors that say only that an account, a role or a grant does or does not exist.
@@ -29,15 +32,50 @@ pub fn differ_in_accounts(errors: &[u32], expected: u32) -> bool {
     is_so_here && (expected == 0 || ABOUT_ACCOUNTS.contains(&expected))
 }
 
+/// A `GRANT` or a `REVOKE` stops at an account that is missing. If one that has succeeded on the primary has ended with such
+/// `errors` here, this has `run` run it for each of its accounts alone.
+pub fn run_for_each_account(events: &[u8], errors: &[u32], run: impl Fn(&[u8]) -> Vec<u32>) {
+    if errors.iter().any(|error| ABOUT_ACCOUNTS.contains(error)) {
+        let (_, text) = statements(events).pop().unwrap_or_default();
+        for events in for_each_account(&text).iter().filter_map(|text| with_text(events, text)) {
+            run(&events);
+        }
+    }
+}
+
+/// Gives the statement once for each account in its list, with blanks in place of the others.
+fn for_each_account(text: &[u8]) -> Vec<Vec<u8>> {
+    let start_of = |token: &[u8]| token.as_ptr().addr() - text.as_ptr().addr();
+    let all = Vec::from_iter(tokens(text));
+    let words = crate::context::split_settings(&all).map_or(&all[..], |(_, words)| words);
+    let is_grant = words.first().is_some_and(|word| is_listed("grant revoke", word));
+    let Some(before) = words.iter().position(|word| is_grant && is_listed("to from", word)) else {
+        return Vec::new();
+    };
+    let ends_list =
+        |pair: &[&[u8]]| is_listed("require with", pair[1]) && !is_listed("identified @", pair[0]);
+    let list = Vec::from_iter(words[before..].windows(2).take_while(|it| !ends_list(it)).map(|it| it[1]));
+    let span =
+        |words: &[&[u8]]| Some(start_of(words.first()?)..start_of(words.last()?) + words.last()?.len());
+    let only = |account: &[&[u8]]| {
+        let (mut text, kept) = (text.to_vec(), span(account)?);
+        span(&list)?.filter(|at| !kept.contains(at)).for_each(|at| text[at] = b' ');
+        Some(text)
+    };
+    list.split(|word| *word == b",").filter_map(only).collect()
+}
+
 /// Runs a schema change that has ended with `expected` on the primary. A statement that opens a view or a function needs
 /// its definer's rights, and fails before it has changed anything without them. The definer had them on the primary, so
-/// the statement is run again while every definer has an account with all rights.
+/// the statement is run again while every definer has an account with all rights. A member has clients meanwhile, so it only
+/// makes the accounts that are missing, and lets them read.
 pub fn run_with_definers(member: &'static Member, expected: u32, run: impl Fn() -> Vec<u32>) -> Vec<u32> {
     let errors = run();
     if errors.contains(&expected) || !errors.iter().any(|error| ABOUT_DEFINERS.contains(error)) {
         return errors;
     }
-    let definers: Vec<Definer> = query(member, DEFINERS.into()).iter().map(Definer::from_row).collect();
+    let mut definers: Vec<Definer> = query(member, DEFINERS.into()).iter().map(Definer::from_row).collect();
+    definers.retain(|definer| member.is_replaying || definer.entry.is_none());
     for definer in &definers {
         definer.lend_rights(member);
     }
@@ -68,7 +106,13 @@ impl Definer {
 
     fn lend_rights(&self, member: &'static Member) {
         query(member, format!("CREATE USER IF NOT EXISTS {} ACCOUNT LOCK", self.account()));
-        query(member, format!("GRANT ALL ON *.* TO {}", self.account()));
+        let rights: &[&str] = match member.is_replaying {
+            true => &["ALL ON *.*"],
+            false => &["SHOW VIEW ON mysql.*", "SELECT, SHOW VIEW, EXECUTE ON `%`.*"],
+        };
+        for right in rights {
+            query(member, format!("GRANT {right} TO {}", self.account()));
+        }
     }
 
     fn take_rights_back(&self, member: &'static Member) {
@@ -88,5 +132,28 @@ fn query(member: &'static Member, statement: String) -> Vec<Row> {
     match session.and_then(|session| Ok(session.join().expect("a panic ends the process")?)) {
         Ok(rows) => rows,
         Err(error) => member.fail(Fault::Diverged(format!("cannot stand in for a definer: {error}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_accounts_is_split_and_the_options_are_kept() {
+        let split = |text: &str| {
+            let words =
+                |text: &Vec<u8>| Vec::from_iter(String::from_utf8_lossy(text).split_whitespace()).join(" ");
+            Vec::from_iter(for_each_account(text.as_bytes()).iter().map(words))
+        };
+        assert_eq!(
+            split("REVOKE a, b ON t FROM 'c,d'@'%',e"),
+            ["REVOKE a, b ON t FROM 'c,d'@'%'", "REVOKE a, b ON t FROM e"]
+        );
+        assert_eq!(
+            split("GRANT a ON t TO b IDENTIFIED WITH c, d WITH GRANT OPTION"),
+            ["GRANT a ON t TO b IDENTIFIED WITH c WITH GRANT OPTION", "GRANT a ON t TO d WITH GRANT OPTION"]
+        );
+        assert!(split("RENAME USER a TO b, c TO d").is_empty());
     }
 }

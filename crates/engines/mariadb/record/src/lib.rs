@@ -13,7 +13,7 @@ mod json;
 
 pub use binlog::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
 pub use binlog::{
-    Digest, Event, NetChanges, Summary, Version, events, sequence_step, statements, with_clock,
+    Digest, Event, NetChanges, Summary, Version, events, sequence_step, statements, with_clock, with_text,
     without_foreign_key_checks,
 };
 pub use format::{Draft, Error, Record, is_record};

@@ -37,21 +37,10 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
             "ALTER USER {owner} IDENTIFIED VIA unix_socket REQUIRE NONE PASSWORD EXPIRE NEVER ACCOUNT UNLOCK"
         ),
         format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
-        // Rows from before this table have only the marks.
-        format!(
-            "CREATE TABLE IF NOT EXISTS {APPLIED} (name VARCHAR(128) PRIMARY KEY, entry TEXT, is_listed BOOL) \
-             ENGINE = Aria TRANSACTIONAL = 1 COLLATE utf8mb3_bin \
-             SELECT User AS name, '' AS entry FROM mysql.global_priv WHERE Host = '%' AND JSON_EXISTS(Priv, {MARK})"
-        ),
+        applied_table(),
         format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
-    for user in &config.users {
-        statements.push(account(&user.name, &String::from(user.password_hash), user.access, user.binlog));
-    }
-    if config.users.is_empty() {
-        // The configuration allows this only on loopback. The empty name matches every other.
-        statements.push(account("", "", Access::Admin, true));
-    }
+    statements.extend(entries(config).iter().map(Entry::apply_if_changed));
     statements.push(format!(
         "BEGIN NOT ATOMIC FOR former IN (SELECT name FROM {APPLIED} WHERE NOT is_listed) \
          DO EXECUTE IMMEDIATE CONCAT('DROP USER IF EXISTS ', QUOTE(former.name)); END FOR; END"
@@ -61,9 +50,13 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
     statements.into_iter().map(|statement| statement + ";\n").collect()
 }
 
-/// The script for a server that replays, which makes the functions alone.
+/// The script for a server that replays, which leaves the accounts alone.
 pub(crate) fn functions_script() -> String {
-    [SESSION.into()].into_iter().chain(functions()).map(|statement| statement + ";\n").collect()
+    [SESSION.into(), applied_table()]
+        .into_iter()
+        .chain(functions())
+        .map(|statement| statement + ";\n")
+        .collect()
 }
 
 fn functions() -> impl Iterator<Item = String> {
@@ -73,32 +66,86 @@ fn functions() -> impl Iterator<Item = String> {
     FUNCTIONS.into_iter().map(create).chain([sum])
 }
 
-/// Applies an entry unless it has been. A new one replaces an adopted account of its name. A changed one sets the password
-/// and the rights that entries give, and keeps whatever else the account was granted.
-fn account(name: &str, password_hash: &str, access: Access, reads_binlog: bool) -> String {
-    let name = quote(name);
-    let user = format!("{name}@'%'");
-    let rights = rights(access, reads_binlog);
-    let entry = quote(&format!("{password_hash}, {}", rights.join(", ")));
-    let mut steps = vec![
-        format!("CREATE USER IF NOT EXISTS {user}"),
-        format!("ALTER USER {user} IDENTIFIED BY PASSWORD '{password_hash}'"),
-        format!(
-            "UPDATE mysql.global_priv SET Priv = JSON_SET(Priv, {MARK}, 1) WHERE Host = '%' AND User = {name}"
-        ),
-    ];
-    for right in self::rights(Access::Admin, true) {
-        // The server refuses to revoke what was never granted.
-        steps.push(format!("GRANT {right} TO {user}; REVOKE {right} FROM {user}"));
-    }
-    steps.extend(rights.iter().map(|right| format!("GRANT {right} TO {user}")));
+/// Rows from before this table have only the marks.
+fn applied_table() -> String {
     format!(
-        "BEGIN NOT ATOMIC DECLARE applied TEXT DEFAULT (SELECT entry FROM {APPLIED} WHERE name = {name}); \
-         IF applied IS NULL THEN DROP USER IF EXISTS {user}; END IF; \
-         IF NOT (applied <=> {entry}) THEN {}; END IF; \
-         REPLACE INTO {APPLIED} (name, entry, is_listed) VALUES ({name}, {entry}, TRUE); END",
-        steps.join("; ")
+        "CREATE TABLE IF NOT EXISTS {APPLIED} (name VARCHAR(128) PRIMARY KEY, entry TEXT, is_listed BOOL) \
+         ENGINE = Aria TRANSACTIONAL = 1 COLLATE utf8mb3_bin \
+         SELECT User AS name, '' AS entry FROM mysql.global_priv WHERE Host = '%' AND JSON_EXISTS(Priv, {MARK})"
     )
+}
+
+/// What a start would do to the account `name` if that had another entry, or none unless it `has_entry`. These are plain
+/// statements, since a session inside the server runs no block.
+pub fn reapply_entry(config: &Config, name: &str, has_entry: bool) -> Vec<String> {
+    let entry = entries(config).into_iter().find(|entry| entry.name == name);
+    let drop = (!has_entry || entry.is_none()).then(|| format!("DROP USER IF EXISTS {}@'%'", quote(name)));
+    let rest = match entry {
+        Some(entry) => [entry.steps(), vec![entry.record()]].concat(),
+        None => vec![format!("DELETE FROM {APPLIED} WHERE name = {}", quote(name))],
+    };
+    drop.into_iter().chain(rest).collect()
+}
+
+/// One configured user.
+struct Entry<'a> {
+    name: &'a str,
+    password_hash: String,
+    rights: Vec<&'static str>,
+}
+
+fn entries(config: &Config) -> Vec<Entry<'_>> {
+    if config.users.is_empty() {
+        // The configuration allows this only on loopback. The empty name matches every other.
+        return vec![Entry { name: "", password_hash: String::new(), rights: rights(Access::Admin, true) }];
+    }
+    let entries = config.users.iter().map(|user| Entry {
+        name: &user.name,
+        password_hash: user.password_hash.into(),
+        rights: rights(user.access, user.binlog),
+    });
+    entries.collect()
+}
+
+impl Entry<'_> {
+    /// A new entry replaces an adopted account of its name.
+    fn apply_if_changed(&self) -> String {
+        let (name, entry, steps) = (quote(self.name), self.text(), self.steps().join("; "));
+        format!(
+            "BEGIN NOT ATOMIC DECLARE applied TEXT DEFAULT (SELECT entry FROM {APPLIED} WHERE name = {name}); \
+             IF applied IS NULL THEN DROP USER IF EXISTS {name}@'%'; END IF; \
+             IF NOT (applied <=> {entry}) THEN {steps}; END IF; {}; END",
+            self.record()
+        )
+    }
+
+    /// Sets the password and the rights that entries give, and keeps whatever else the account was granted.
+    fn steps(&self) -> Vec<String> {
+        let name = quote(self.name);
+        let user = format!("{name}@'%'");
+        let mut steps = vec![
+            format!("CREATE USER IF NOT EXISTS {user}"),
+            format!("ALTER USER {user} IDENTIFIED BY PASSWORD '{}'", self.password_hash),
+            format!(
+                "UPDATE mysql.global_priv SET Priv = JSON_SET(Priv, {MARK}, 1) WHERE Host = '%' AND User = {name}"
+            ),
+        ];
+        for right in rights(Access::Admin, true) {
+            // The server refuses to revoke what was never granted.
+            steps.extend([format!("GRANT {right} TO {user}"), format!("REVOKE {right} FROM {user}")]);
+        }
+        steps.extend(self.rights.iter().map(|right| format!("GRANT {right} TO {user}")));
+        steps
+    }
+
+    fn record(&self) -> String {
+        let (name, entry) = (quote(self.name), self.text());
+        format!("REPLACE INTO {APPLIED} (name, entry, is_listed) VALUES ({name}, {entry}, TRUE)")
+    }
+
+    fn text(&self) -> String {
+        quote(&format!("{}, {}", self.password_hash, self.rights.join(", ")))
+    }
 }
 
 /// Rights are given on all databases by a pattern, and not globally, because a more exact entry can then take

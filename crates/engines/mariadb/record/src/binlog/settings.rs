@@ -37,6 +37,15 @@ pub fn without_foreign_key_checks(events: &[u8]) -> Option<Vec<u8>> {
     })
 }
 
+/// The same events, with another text of the same length for their last statement.
+pub fn with_text(events: &[u8], text: &[u8]) -> Option<Vec<u8>> {
+    let (_, old) = super::statements(events).pop().filter(|(_, old)| old.len() == text.len())?;
+    let start = events.windows(old.len().max(1)).rposition(|window| window == old)?;
+    let changed = [&events[..start], text, &events[start + text.len()..]].concat();
+    // This renews the checksums.
+    change_settings(&changed, |settings| Some(settings.to_vec()))
+}
+
 fn change_settings(mut events: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
     let (mut changed, mut has_checksums) = (Vec::new(), false);
     while !events.is_empty() {

@@ -155,7 +155,7 @@ impl Background {
         Run { code, stdout: String::new(), stderr: self.output() }
     }
 
-    async fn stop(self) {
+    pub async fn stop(self) {
         self.signal(Signal::TERM);
         self.finish().await.ok();
     }

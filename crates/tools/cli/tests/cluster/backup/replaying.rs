@@ -120,7 +120,7 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
     let end = end_of_log(&cluster).await;
 
     let verified = place.synod("backup verify --from PLACE --set store.memory=64MiB").await;
-    assert!(verified.stderr.contains("check the accounts that it names"), "{verified:?}");
+    assert!(!verified.stderr.contains("check the accounts that it names"), "{verified:?}");
     assert!(verified.ok().contains(&format!("Restorable: positions {} to {end}.", first.previous())));
     fs::remove_file(&options).unwrap();
     let restored = place.restore(1, "").await;

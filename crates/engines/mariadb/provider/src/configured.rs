@@ -1,0 +1,192 @@
+//! Has a statement about accounts meet the configured users as the primary had them, whenever it is applied.
+//!
+//! Each member makes those users from its own file, outside the log. One that catches up may have a later file, and a
+//! restore has the users of its backup. So the primary logs, with the result, the rows that they had before the statement.
+//! An applier puts those in place, runs the statement, and then applies its own entries, as a start does. That is the
+//! order in which it all happened on the other members.
+//!
+//! Each row is a line: its table, its user and its values. The last two are in hexadecimal, and a NULL is `-`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use synod_mariadb_server::reapply_entry;
+use synod_runtime::Fault;
+use wsrep::{Sql, SqlError};
+
+use crate::member::Member;
+use crate::table_rules::look;
+
+/// It has the entry that was last applied for each user. Its columns are `is_listed`, `name` and `entry`.
+const ENTRIES: &str = "synod_users";
+
+/// The tables in `mysql` that have rows of an account.
+const TABLES: [&str; 8] = [
+    ENTRIES,
+    "global_priv",
+    "db",
+    "tables_priv",
+    "columns_priv",
+    "procs_priv",
+    "proxies_priv",
+    "roles_mapping",
+];
+
+const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', autocommit = 1, sql_safe_updates = 0, \
+    sql_select_limit = 18446744073709551615";
+
+/// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
+pub fn describe(member: &Member, statement: Vec<u8>) -> Vec<u8> {
+    let read = move |sql: &mut Sql| {
+        sql.query(SESSION)?;
+        let mut users = BTreeSet::from_iter(entries(sql)?.into_keys());
+        let others = sql.cells("SELECT User FROM mysql.global_priv WHERE Host = '%'")?;
+        users.extend(others.iter().filter(|it| may_spell(&statement, it)).map(|it| hex(it.as_bytes())));
+        let mut lines = String::new();
+        for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
+            for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
+                let values = Vec::from_iter(row.iter().map(|value| value.as_deref().map_or("-".into(), hex)));
+                lines += &format!("{table} {user} {}\n", values.join(" "));
+            }
+        }
+        Ok(lines.into_bytes())
+    };
+    look(member, read).unwrap_or_default()
+}
+
+/// The configured users are the primary's until this is [ended](Self::end).
+pub struct Loan {
+    /// The users whose entries are not this member's.
+    others: Vec<String>,
+    /// What gives them this member's.
+    statements: Vec<String>,
+    /// The sessions that they had before.
+    sessions: Vec<String>,
+}
+
+impl Loan {
+    /// If the statement `is_old`, users with the same entry are taken too, which mends whatever came before it in the log.
+    pub fn begin(member: &Member, logged: &[u8], statement: Vec<u8>, is_old: bool) -> Option<Self> {
+        if logged.is_empty() {
+            return None;
+        }
+        let logged = String::from_utf8_lossy(logged).into_owned();
+        let config = member.config.clone();
+        run(member, move |sql| {
+            let rows = Vec::from_iter(logged.lines().map(|line| Vec::from_iter(line.split(' '))));
+            let theirs = BTreeMap::from_iter(rows.iter().filter_map(|row| match row[..] {
+                [ENTRIES, user, _, _, entry] => Some((user.to_owned(), entry.to_owned())),
+                _ => None,
+            }));
+            let ours = entries(sql)?;
+            let differs = |user: &&String| ours.get(*user) != theirs.get(*user);
+            let is_needed = |user: &&String| {
+                let is_meant = may_spell(&statement, &unhex(user))
+                    || (theirs.contains_key(*user) && may_mean_its_sender(&statement));
+                (differs(user) && is_meant)
+                    || (is_old && ours.contains_key(*user) && theirs.contains_key(*user))
+            };
+            let users = BTreeSet::from_iter(ours.keys().chain(theirs.keys()).filter(is_needed));
+            if users.is_empty() {
+                return Ok(None);
+            }
+            let others = Vec::from_iter(users.iter().copied().filter(differs).cloned());
+            let reapply = |user: &String| reapply_entry(&config, &unhex(user), theirs.contains_key(user));
+            let statements = others.iter().flat_map(reapply).collect();
+            let sessions = sessions_of(sql, &others)?;
+            for user in users {
+                put_in_place(sql, user, &rows)?;
+            }
+            sql.query("FLUSH PRIVILEGES")?;
+            Ok(Some(Self { others, statements, sessions }))
+        })
+    }
+
+    /// A restore has no entries of its own. The new cluster's first start applies those.
+    pub fn end(self, member: &Member) {
+        if member.is_replaying || self.others.is_empty() {
+            return;
+        }
+        run(member, move |sql| {
+            self.statements.iter().try_for_each(|statement| sql.query(statement).map(drop))?;
+            // These may have logged in with a password that the entry has replaced. One that has ended gives an error.
+            for session in sessions_of(sql, &self.others)?.iter().filter(|it| !self.sessions.contains(it)) {
+                let _ = sql.query(&format!("KILL {session}"));
+            }
+            Ok(())
+        });
+    }
+}
+
+/// The user's entry is written last, and is blank until then. So after a crash, the next start applies its own or drops it.
+fn put_in_place(sql: &mut Sql, user: &str, rows: &[Vec<&str>]) -> Result<(), SqlError> {
+    sql.query(&format!("REPLACE INTO mysql.{ENTRIES} VALUES (TRUE, {}, '')", literal(user)))?;
+    for table in TABLES.into_iter().rev() {
+        let mut rows = rows.iter().filter(|row| row.starts_with(&[table, user])).peekable();
+        if table != ENTRIES || rows.peek().is_none() {
+            sql.query(&format!("DELETE FROM {}", rows_of(table, user)))?;
+        }
+        for row in rows {
+            let values = Vec::from_iter(row[2..].iter().map(|value| literal(value)));
+            sql.query(&format!("REPLACE INTO mysql.{table} VALUES ({})", values.join(", ")))?;
+        }
+    }
+    Ok(())
+}
+
+fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
+    let cells = sql.cells(&format!("SELECT name, entry FROM mysql.{ENTRIES}"))?;
+    Ok(cells
+        .as_chunks()
+        .0
+        .iter()
+        .map(|[name, entry]| (hex(name.as_bytes()), hex(entry.as_bytes())))
+        .collect())
+}
+
+fn sessions_of(sql: &mut Sql, users: &[String]) -> Result<Vec<String>, SqlError> {
+    let cells = sql.cells("SELECT id, user FROM information_schema.processlist WHERE host <> ''")?;
+    let theirs = cells.as_chunks().0.iter().filter(|[_, user]| users.contains(&hex(user.as_bytes())));
+    Ok(theirs.map(|[id, _]| id.clone()).collect())
+}
+
+/// A configured user's host is always `%`.
+fn rows_of(table: &str, user: &str) -> String {
+    let condition = if table == ENTRIES { "name" } else { "Host = '%' AND User" };
+    format!("mysql.{table} WHERE {condition} = {}", literal(user))
+}
+
+/// Is false only if `statement` surely lacks the name. Quotes, escapes and character sets can hide any but a plain one.
+fn may_spell(statement: &[u8], name: &str) -> bool {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
+    !is_plain || statement.contains(&b'\\') || String::from_utf8_lossy(statement).contains(name)
+}
+
+/// The maker of a role gets to grant it.
+fn may_mean_its_sender(statement: &[u8]) -> bool {
+    let statement = String::from_utf8_lossy(statement).to_lowercase();
+    statement.contains("current_user") || statement.contains("role")
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn unhex(digits: &str) -> String {
+    let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
+    String::from_utf8_lossy(&Vec::from_iter((0..digits.len()).step_by(2).filter_map(byte))).into()
+}
+
+fn literal(digits: &str) -> String {
+    let is_hex = digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+    if is_hex { format!("_utf8mb4 x'{digits}'") } else { "NULL".into() }
+}
+
+fn run<T: Send + 'static>(
+    member: &Member,
+    work: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
+) -> T {
+    let work = move |sql: &mut Sql| sql.query(SESSION).and_then(|_| work(sql)).map_err(std::io::Error::other);
+    let done = Sql::spawn(&member.server, "synod-accounts", work)
+        .and_then(|session| session.join().expect("a panic ends the process"));
+    done.unwrap_or_else(|error| member.fail(Fault::Disk(format!("cannot set the configured users: {error}"))))
+}

@@ -1,0 +1,105 @@
+//! A statement about accounts means the same whenever it is replayed, whatever has become of the configured users since.
+
+use synod_config::User;
+use synod_mysql_protocol::client::{Connection, Options};
+
+use super::{as_owner, mariadb};
+use crate::backup::Place;
+use crate::runbook::disputes::kept;
+use crate::support::*;
+
+/// Changes the users of all members, and returns the primary.
+async fn configure(cluster: &Cluster, change: impl Fn(&mut Vec<User>)) -> u8 {
+    for member in cluster.members() {
+        cluster.stop(store(member)).await;
+        cluster.edit(member, |config| change(&mut config.users));
+    }
+    cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
+    cluster.wait_until_settled().await.primary.unwrap().get()
+}
+
+async fn log_in(cluster: &Cluster, member: u8, user: &str, password: &str) -> Option<Connection> {
+    let login = Options { user: user.into(), password: password.into(), ..cluster.options(member) };
+    Connection::open(&login).await.ok()
+}
+
+async fn rebuild_from_the_log(cluster: &Cluster, member: u8) {
+    cluster.stop(store(member)).await;
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    assert!(kept(cluster, member).is_empty(), "{}", cluster.output(store(member)));
+}
+
+#[tokio::test]
+async fn a_member_that_replays_the_log_ends_with_the_accounts_of_the_others() {
+    let cluster = mariadb(3).start().await;
+    let names = ["changed", "same", "gone", "moved", "o'gone"];
+    let primary = configure(&cluster, |users| users.extend(names.map(|name| User::new(name, "first")))).await;
+    let statements = "CREATE TABLE t (id INT PRIMARY KEY); CREATE USER clerk, later; CREATE ROLE auditor;
+        SET PASSWORD FOR changed = PASSWORD('leaked'); SET PASSWORD FOR same = PASSWORD('second');
+        GRANT auditor TO changed; GRANT SELECT (id) ON t TO changed, same, later;
+        GRANT INSERT, DELETE ON t TO gone IDENTIFIED BY 'leaked', 'o''gone', clerk;
+        REVOKE DELETE ON t FROM gone, 'o''gone', clerk;
+        SET PASSWORD FOR moved = PASSWORD('second'); RENAME USER moved TO elsewhere;
+        CREATE DEFINER = gone FUNCTION one() RETURNS INT DETERMINISTIC RETURN 1;
+        CREATE DEFINER = gone VIEW inner_view AS SELECT id, one() AS one FROM t;
+        CREATE VIEW outer_view AS SELECT * FROM inner_view";
+    as_owner(&cluster, primary, statements).await.ok();
+    cluster.wait_until_settled().await;
+    let primary = configure(&cluster, |users| {
+        users.retain(|user| !["changed", "gone", "moved", "o'gone"].contains(&user.name.as_str()));
+        users.extend(["changed", "moved", "later"].map(|name| User::new(name, "last")));
+    })
+    .await;
+
+    let member = cluster.others(primary)[0];
+    rebuild_from_the_log(&cluster, member).await;
+    for (user, password) in [("changed", "last"), ("same", "second"), ("elsewhere", "second"), ("gone", "")] {
+        for tried in ["first", "second", "leaked", "last"] {
+            assert_eq!(
+                log_in(&cluster, member, user, tried).await.is_some(),
+                tried == password,
+                "{user}, {tried}"
+            );
+        }
+    }
+    cluster.synod("verify").await.ok();
+}
+
+/// The log cannot tell a user that was removed and added again from one that has stayed.
+async fn has_former_grant_after_rebuild(afterwards: &str) -> bool {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "first"))).await;
+    as_owner(&cluster, primary, "GRANT RELOAD ON *.* TO ann").await.ok();
+    cluster.wait_until_settled().await;
+    configure(&cluster, |users| drop(users.pop())).await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "last"))).await;
+    as_owner(&cluster, primary, afterwards).await.ok();
+    let member = cluster.others(primary)[0];
+    rebuild_from_the_log(&cluster, member).await;
+    as_owner(&cluster, member, "SHOW GRANTS FOR ann").await.ok().contains("RELOAD")
+}
+
+#[tokio::test]
+async fn any_later_statement_about_accounts_brings_the_configured_users_up_to_date() {
+    assert!(!has_former_grant_after_rebuild("CREATE USER clerk").await);
+}
+
+#[tokio::test]
+async fn a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user() {
+    let (cluster, place) = (mariadb(1).start().await, Place::folder());
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    as_owner(&cluster, 1, "CREATE USER clerk; GRANT SELECT, DELETE ON t TO clerk").await.ok();
+    place.back_up(&cluster).await;
+    configure(&cluster, |users| users.push(User::new("late", "first"))).await;
+    let statements = "GRANT DELETE ON t TO late; REVOKE DELETE ON t FROM late, clerk;
+        GRANT INSERT ON t TO late IDENTIFIED BY 'second'";
+    as_owner(&cluster, 1, statements).await.ok();
+    place.follow(&cluster).await.stop().await;
+
+    let restored = place.restore(1, "").await;
+    let grants = "SELECT user, table_priv FROM mysql.tables_priv WHERE db = 'synod'";
+    assert_eq!(as_owner(&restored, 1, grants).await.ok().trim(), "clerk\tSelect");
+    assert!(log_in(&restored, 1, "late", "second").await.is_none());
+}
