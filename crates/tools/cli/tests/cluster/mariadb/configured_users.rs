@@ -1,9 +1,9 @@
 //! A statement about accounts means the same whenever it is replayed, whatever has become of the configured users since.
 
-use synod_config::User;
+use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options};
 
-use super::{as_owner, mariadb};
+use super::{as_owner, error_of, mariadb};
 use crate::backup::Place;
 use crate::runbook::disputes::kept;
 use crate::support::*;
@@ -102,4 +102,33 @@ async fn a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user() {
     let grants = "SELECT user, table_priv FROM mysql.tables_priv WHERE db = 'synod'";
     assert_eq!(as_owner(&restored, 1, grants).await.ok().trim(), "clerk\tSelect");
     assert!(log_in(&restored, 1, "late", "second").await.is_none());
+}
+
+#[tokio::test]
+async fn a_reader_of_the_binlog_makes_no_trigger_by_any_name() {
+    const DEEDS: [&str; 2] = [
+        "CREATE TRIGGER veto BEFORE INSERT ON t FOR EACH ROW SIGNAL SQLSTATE '45000'",
+        "CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO SELECT 1",
+    ];
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let reader = User { access: Access::ReadOnly, binlog: true, ..User::new("feed", "secret") };
+    configure(&cluster, |users| users.extend([reader.clone(), User::new("writer", "secret")])).await;
+    let script =
+        r#"cd "$0" && exec mariadb --no-defaults --socket=mariadb.sock -ufeed -psecret -e "$1" synod"#;
+    let dir = cluster.config(1).store.dir;
+    run("sh", &["-c", script, dir.to_str().unwrap(), DEEDS[0]]).await.fails(1, "ERROR 1142");
+
+    let mut before = log_in(&cluster, 1, "feed", "secret").await.unwrap();
+    as_owner(&cluster, 1, "RENAME USER feed TO second, writer TO author").await.ok();
+    let mut between = log_in(&cluster, 1, "second", "secret").await.unwrap();
+    as_owner(&cluster, 1, "RENAME USER second TO third").await.ok();
+    let mut after = log_in(&cluster, 1, "third", "secret").await.unwrap();
+    let mut author = log_in(&cluster, 1, "author", "secret").await.unwrap();
+    for deed in DEEDS {
+        for session in [&mut before, &mut between, &mut after] {
+            assert_eq!(error_of(session, deed).await, Some(1142), "{deed}");
+        }
+        author.query(deed).await.unwrap();
+    }
 }
