@@ -5,6 +5,7 @@ mod interruptions;
 mod recipes;
 mod replaying;
 mod restoring;
+mod secrets;
 mod summing;
 mod voids;
 mod witnesses;
