@@ -125,3 +125,20 @@ async fn a_table_that_needs_a_plugin_is_not_adopted() {
     std::fs::write(backup.join("d/t.ibd"), pages).unwrap();
     adopt(&home, &backup, "").await.fails(1, "d.t: a member cannot read it");
 }
+
+#[tokio::test]
+async fn an_account_is_named_however_it_could_get_around_the_log() {
+    let script = "CREATE DATABASE d; CREATE ROLE boss, deputy, plain; GRANT SUPER ON *.* TO boss; GRANT boss TO deputy;
+        CREATE USER by_role, by_pattern, by_column, by_proxy, by_accounts, harmless;
+        GRANT deputy TO by_role; GRANT INSERT ON `m%`.* TO by_pattern; GRANT UPDATE (Priv) ON mysql.global_priv TO by_column;
+        GRANT CREATE USER ON *.* TO by_accounts; GRANT BINLOG ADMIN ON *.* TO PUBLIC;
+        INSERT mysql.proxies_priv (Host, User, Proxied_host, Proxied_user) VALUES ('%', 'by_proxy', '%', 'by_accounts');
+        GRANT ALL ON d.* TO plain; GRANT plain TO harmless; GRANT ALL ON `%`.* TO harmless; GRANT SELECT ON mysql.* TO harmless";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let said = adopt(&home, &server.back_up("backup").await, "").await.stderr;
+    for name in ["by_role", "by_pattern", "by_column", "by_proxy", "by_accounts", "boss", "deputy", "PUBLIC"]
+    {
+        assert!(said.contains(&format!("'{name}'")), "{name}: {said}");
+    }
+    assert!(!said.contains("harmless") && !said.contains("plain"), "{said}");
+}
