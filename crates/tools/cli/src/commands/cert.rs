@@ -185,6 +185,14 @@ pub fn record_removal(remote: &Remote, before: &Membership, id: MemberId) -> Res
     Ok(())
 }
 
+/// Whether the log has revoked a certificate of that member which the file beside the operator's CA file has not.
+pub fn lacks_removal(remote: &Remote, membership: &Membership, id: MemberId) -> bool {
+    let (holder, ca) = (Identity::Member(id), remote.credentials.authority_file());
+    let recorded =
+        ca.and_then(|ca| synod_net::revocation_list::read(&synod_net::revocation_list::beside(&ca)).ok());
+    recorded.is_some_and(|it| it.oldest_valid(holder) < membership.revoked().oldest_valid(holder))
+}
+
 /// Running processes hear of a revocation from the log. The files matter at their next start.
 fn advise_to_deploy_revocations(folder: &Folder) -> Result<()> {
     if folder.admin()?.peers.iter().any(|peer| !Host::of(&peer.log).is_loopback()) {

@@ -129,7 +129,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Remove { member, target, wait } => remove(&target, member, wait).await,
         Command::Replace { member, with, target, newcomer } => {
             ensure!(with != Some(member), Usage("--with must name another member".into()));
-            poll(&target.remote()?).await?.member(member)?;
+            let is_out = is_out(&target, &poll(&target.remote()?).await?, member)?;
+            // The interrupted command has added a member already.
+            if is_out && with.is_none() {
+                return remove(&target, member, newcomer.wait).await;
+            }
             let (id, _) = add(&target, with, &newcomer).await?;
             say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
             wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
@@ -317,11 +321,8 @@ fn describe_wait(report: &ClusterReport, member: &MemberReport) -> String {
 
 async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {
     let (remote, folder) = (target.remote()?, target.folder()?);
-    let is_laid_out = folder.as_ref().is_some_and(|folder| folder.members().contains(&id));
     let poll = poll(&remote).await?;
-    if !is_laid_out {
-        poll.member(id)?;
-    }
+    is_out(target, &poll, id)?;
     check_majority_without(&ClusterReport::of(&poll), id)?;
     leave(&remote, id, limit).await?;
     say!("Member {id} is out of the cluster.");
@@ -330,6 +331,18 @@ async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {
     };
     cert::revoke_removed(&folder, &remote, id).await?;
     retire(&folder, id).await
+}
+
+/// Whether the member has left the cluster, and the files here do not say so yet. Fails if there is nothing to remove.
+fn is_out(target: &Target, poll: &ClusterPoll, id: MemberId) -> Result<bool> {
+    let is_in_files = match target.folder()? {
+        Some(folder) => folder.members().contains(&id),
+        None => cert::lacks_removal(&target.remote()?, &poll.membership().cloned().unwrap_or_default(), id),
+    };
+    if !is_in_files {
+        poll.member(id)?;
+    }
+    Ok(poll.member(id).is_err())
 }
 
 /// Removing a live member while another is down can leave too few votes even to undo it.

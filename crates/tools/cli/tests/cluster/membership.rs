@@ -272,3 +272,28 @@ async fn a_removed_members_files_do_not_pass_for_a_members() {
     synod(&format!("member add 3 --no-start --dir {}", stale.display())).await.fails(1, "is revoked");
     assert!(cluster.synod("member add 3").await.ok().contains("belongs to the cluster already"));
 }
+
+/// The log's own removal leaves the files as a command does that is killed just after it.
+#[tokio::test]
+async fn a_replacement_that_has_lost_the_old_member_still_records_its_revocation() {
+    let cluster = Cluster::of(3).set("store.flush_interval=100ms").start().await;
+    let lists = |file: std::path::PathBuf, old| {
+        std::fs::read_to_string(file).unwrap_or_default().contains(&format!("member-{old} "))
+    };
+    cluster.synod("switchover --to 1").await.ok();
+    for (old, new, with) in [(3, 4, " --with 4"), (4, 5, "")] {
+        cluster.synod(&format!("member add {new}")).await.ok();
+        let admin = cluster.admin(1);
+        wait_until("the removal", async || admin.remove_member(MemberId::new(old)).await.is_ok()).await;
+        cluster.wait_for("it to be known", |report| report.members.len() == 3).await;
+        if with.is_empty() {
+            let file = cluster.folder.admin_file();
+            synod(&format!("member replace {old} --with {new} --config {}", file.display())).await.ok();
+            assert!(lists(file.with_file_name("tls/admin/revocations"), old));
+        }
+        cluster.synod(&format!("member replace {old}{with}")).await.ok();
+        assert!(lists(cluster.config(1).tls.unwrap().ca.with_file_name("revocations"), old));
+        assert_eq!((voters(&cluster.status().await), cluster.members()), (vec![1, 2, new], vec![1, 2, new]));
+        cluster.synod(&format!("member replace {old}{with}")).await.fails(1, "no member");
+    }
+}
