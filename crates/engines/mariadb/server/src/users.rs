@@ -29,15 +29,21 @@ const FUNCTIONS: [(&str, &str); 7] = [
 
 /// The script for a server that the system user `owner` runs.
 pub(crate) fn script(config: &Config, owner: &str) -> String {
-    let owner = format!("{}@'localhost'", quote(owner));
+    let name = quote(owner);
+    let owner = format!("{name}@'localhost'");
     let mut statements = vec![
         SESSION.into(),
+        applied_table(),
+        // A build without that table makes all of these accounts anew, with its own rights. Only it leaves the owner's so bare.
+        format!(
+            "UPDATE {APPLIED} SET entry = '' WHERE EXISTS (SELECT 1 FROM mysql.global_priv WHERE Host = 'localhost' \
+             AND User = {name} AND JSON_VALUE(Priv, '$.plugin') = 'unix_socket' AND NOT JSON_EXISTS(Priv, '$.account_locked'))"
+        ),
         format!("CREATE USER IF NOT EXISTS {owner}"),
         format!(
             "ALTER USER {owner} IDENTIFIED VIA unix_socket REQUIRE NONE PASSWORD EXPIRE NEVER ACCOUNT UNLOCK"
         ),
         format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
-        applied_table(),
         format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
     statements.extend(entries(config).iter().map(Entry::apply_if_changed));

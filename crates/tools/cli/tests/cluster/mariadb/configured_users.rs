@@ -3,7 +3,7 @@
 use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options};
 
-use super::{as_owner, error_of, mariadb};
+use super::{as_owner, behind_the_logs_back, error_of, mariadb};
 use crate::backup::Place;
 use crate::runbook::disputes::kept;
 use crate::support::*;
@@ -131,4 +131,44 @@ async fn a_reader_of_the_binlog_makes_no_trigger_by_any_name() {
         }
         author.query(deed).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn users_that_an_older_build_has_made_anew_get_their_rights_again() {
+    let cluster = mariadb(1).start().await;
+    let reader = User { access: Access::ReadOnly, binlog: true, ..User::new("feed", "secret") };
+    configure(&cluster, |users| users.push(reader.clone())).await;
+    let grants = async || as_owner(&cluster, 1, "SHOW GRANTS FOR feed").await.ok();
+    let expected = grants().await;
+    // This is what 4d1d0fb does at each start.
+    let owner = as_owner(&cluster, 1, "SELECT CURRENT_USER").await.ok();
+    let older_start = format!(
+        "CREATE OR REPLACE USER feed IDENTIFIED BY 'secret'; GRANT SELECT, SHOW VIEW ON `%`.* TO feed;
+         CREATE OR REPLACE USER {owner} IDENTIFIED VIA unix_socket; GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"
+    );
+    behind_the_logs_back(&cluster, 1, &older_start).await;
+    configure(&cluster, |_| ()).await;
+    let sorted = |text: &str| std::collections::BTreeSet::from_iter(text.lines().map(String::from));
+    assert_eq!(sorted(&grants().await), sorted(&expected));
+}
+
+#[tokio::test]
+async fn a_log_without_the_users_rows_stops_no_member_and_keeps_no_revoked_right() {
+    let cluster = mariadb(3).create();
+    for member in cluster.members() {
+        let config = cluster.config(member);
+        std::fs::remove_dir_all(&config.log.dir).unwrap();
+        synod_node::create_at(&config, synod_types::Level(2)).unwrap();
+        cluster.edit(member, |config| config.users.push(User::new("gone", "first")));
+    }
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+    let statements =
+        "CREATE TABLE t (id INT PRIMARY KEY); CREATE USER clerk; GRANT INSERT, DELETE ON t TO clerk;
+        GRANT SELECT, DELETE ON t TO gone, clerk WITH GRANT OPTION; REVOKE DELETE ON t FROM gone, clerk";
+    as_owner(&cluster, cluster.primary().await, statements).await.ok();
+    cluster.wait_until_settled().await;
+    let primary = configure(&cluster, |users| drop(users.pop())).await;
+    rebuild_from_the_log(&cluster, cluster.others(primary)[0]).await;
+    cluster.synod("verify").await.ok();
 }
