@@ -84,8 +84,19 @@ pub async fn verify(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
 ) -> Result<Comparison, VerifyError> {
+    verify_builds(credentials, stores, false).await
+}
+
+/// The same. If it `has_older_build`, it goes on as it does once a store turns out to be of a build from before the members
+/// compared themselves.
+pub async fn verify_builds(
+    credentials: &Credentials,
+    stores: &[(MemberId, String)],
+    has_older_build: bool,
+) -> Result<Comparison, VerifyError> {
     assert!(!stores.is_empty(), "a cluster has at least one store");
     let mut participants = Participants::new(PATIENCE, Level::NEWEST);
+    participants.has_older_build = has_older_build;
     for (member, address) in stores {
         let unreachable = |error| VerifyError { member: *member, why: format!("{address}: {error}") };
         let status = tokio::time::timeout(PATIENCE, admin::status(credentials, address, *member)).await;
@@ -111,6 +122,13 @@ pub async fn verify(
                     comparison.rows += budget.rows;
                     comparison.position = participants.take_snapshots().await?;
                     budget = Budget::default();
+                }
+                // That build makes its own accounts otherwise, and anew at each start.
+                Outcome::Differs(Found { local_key: Some(key), difference, .. })
+                    if participants.has_older_build =>
+                {
+                    tracing::warn!("{} differs between the builds, and is passed over", difference.subject);
+                    cursor.after = Some(key);
                 }
                 Outcome::Differs(found) => {
                     comparison.rows += budget.rows;
