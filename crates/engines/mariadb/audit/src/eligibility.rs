@@ -28,8 +28,8 @@ const TABLE_PROBLEMS: [(&str, &str); 7] = [
         "it stores times in a format that `synod tail` cannot read; rewrite it with ALTER TABLE ... FORCE",
     ),
     (
-        "FROM information_schema.columns WHERE column_default RLIKE '^[^'']*(next|last|set)val[(]'",
-        "a default from a sequence can corrupt the server's memory; drop it, and name NEXTVAL() in a trigger",
+        "FROM information_schema.tables WHERE table_name RLIKE '^synod_rehearsal_'",
+        "such names are kept for Synod's own tables; rename it",
     ),
     (
         "FROM information_schema.columns WHERE column_name = 'FTS_DOC_ID'",
@@ -87,13 +87,37 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     for (source, problem) in TABLE_PROBLEMS {
         tables(sql, source)?.iter().for_each(|table| note(table.join("."), problem));
     }
+    let defaults = format!(
+        "SELECT table_schema, table_name, column_default FROM information_schema.columns \
+         WHERE column_default IS NOT NULL AND {}",
+        is_users_table(sql)?
+    );
+    for [database, table, default] in texts(sql, &defaults)? {
+        if let Some(problem) = objection_to_default(&default) {
+            note(format!("{database}.{table}"), problem);
+        }
+    }
+    let hashed =
+        tables(sql, "FROM information_schema.statistics WHERE index_type = 'HASH' AND non_unique = 0")?;
     for table in tables(sql, "FROM information_schema.tables WHERE create_options LIKE '%partitioned%'")? {
+        if hashed.binary_search(&table).is_ok() {
+            note(
+                table.join("."),
+                "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",
+            );
+        }
         let [database, name] = table.each_ref().map(|name| quote(name));
         let definition = texts(sql, &format!("SHOW CREATE TABLE {database}.{name}"))?;
         if definition.iter().any(|[_, text]| text.contains(" DATA DIRECTORY = '/")) {
             note(
                 table.join("."),
                 "a partition lies outside the data directory; copy it into a table without DATA DIRECTORY",
+            );
+        }
+        if definition.iter().any(|[_, text]| begins_partitions_by_itself(text)) {
+            note(
+                table.join("."),
+                "each member would begin a partition at another row; partition by INTERVAL, and without AUTO",
             );
         }
     }
@@ -104,6 +128,14 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             note(
                 table.join("."),
                 "each member would keep another history of it; version it without cascades",
+            );
+        }
+    }
+    for table in tables(sql, "FROM information_schema.statistics WHERE index_type = 'FULLTEXT'")? {
+        if versioned.binary_search(&table).is_ok() {
+            note(
+                table.join("."),
+                "a FULLTEXT index on a system-versioned table can crash the replicas; keep the text in a table of its own",
             );
         }
     }
@@ -118,7 +150,38 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
         }
     }
     findings.sort();
+    findings.dedup();
     Ok(Eligibility { tables: all.len(), findings })
+}
+
+/// Judges a default, as the server prints it, by what is outside its quotes.
+fn objection_to_default(printed: &str) -> Option<&'static str> {
+    let (mut bare, mut quote, mut characters) = (String::new(), None, printed.chars());
+    while let Some(character) = characters.next() {
+        match quote {
+            None if "'`\"".contains(character) => quote = Some(character),
+            None => bare.push(character),
+            Some('\'') if character == '\\' => drop(characters.next()),
+            Some(_) => drop(quote.take_if(|it| *it == character)),
+        }
+    }
+    if ["nextval(", "lastval(", "setval("].iter().any(|call| bare.contains(call)) {
+        Some(
+            "a default from a sequence can corrupt the server's memory; drop it, and name NEXTVAL() in a trigger",
+        )
+    } else if bare.replace("@@", "").contains('@') {
+        Some(
+            "a default from a user variable can crash the server; drop it, and name the variable in a trigger",
+        )
+    } else {
+        None
+    }
+}
+
+/// The server prints this clause on a line of its own.
+fn begins_partitions_by_itself(definition: &str) -> bool {
+    let clauses = definition.lines().filter(|line| line.starts_with(" PARTITION BY SYSTEM_TIME"));
+    clauses.flat_map(str::split_whitespace).any(|word| word == "LIMIT" || word == "AUTO")
 }
 
 /// The users' tables that `source` names, sorted. Names that differ only in case are different tables, which

@@ -142,3 +142,52 @@ async fn an_account_is_named_however_it_could_get_around_the_log() {
     }
     assert!(!said.contains("harmless") && !said.contains("plain"), "{said}");
 }
+
+#[tokio::test]
+async fn each_table_that_could_not_be_created_is_named() {
+    const UNFIT: [(&str, &str, &str); 10] = [
+        ("counted", ", v INT DEFAULT NEXTVAL(s))", "a default from a sequence"),
+        ("labelled", r", v TEXT DEFAULT CONCAT('it''s\\', NEXTVAL(s)))", "a default from a sequence"),
+        ("varying1", ", v INT DEFAULT @v)", "a default from a user variable"),
+        ("varying2", ", v TEXT DEFAULT CONCAT('a', @@version, @`b'`))", "a default from a user variable"),
+        ("searched", ", v TEXT, FULLTEXT (v)) WITH SYSTEM VERSIONING", "a FULLTEXT index"),
+        (
+            "child",
+            ", FOREIGN KEY (id) REFERENCES fit (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING",
+            "each member would keep",
+        ),
+        (
+            "limited",
+            ") WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME LIMIT 9 PARTITIONS 3",
+            "each member would begin",
+        ),
+        (
+            "growing",
+            ") WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY AUTO",
+            "each member would begin",
+        ),
+        (
+            "hashed",
+            ", v TEXT, UNIQUE (id, v)) PARTITION BY HASH (id) PARTITIONS 2",
+            "the server checks a hashed",
+        ),
+        ("synod_rehearsal_1", ")", "such names are kept"),
+    ];
+    let fit = r"CREATE DATABASE d; USE d; CREATE SEQUENCE s NOCACHE;
+        CREATE TABLE fit (id INT PRIMARY KEY, `a@b` CHAR(40) DEFAULT 'it''s a@b, nextval(s)', FULLTEXT (`a@b`),
+            c TEXT DEFAULT CONCAT('\'@', `a@b`, @@version), UNIQUE (c));
+        CREATE TABLE daily (id INT PRIMARY KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY PARTITIONS 3";
+    let (server, home) = (OrdinaryServer::start(fit).await, Home::new(1));
+    let check = format!("check --server {} --user root", server.options().address);
+    synod(&check).await.ok();
+    let mut session = server.connect().await;
+    for (table, rest, _) in UNFIT {
+        session.query(format!("USE d; CREATE TABLE {table} (id INT PRIMARY KEY{rest}")).await.unwrap();
+    }
+    let checked = synod(&check).await.fails(1, "cannot be adopted").stdout;
+    let refused = adopt(&home, &server.back_up("backup").await, "").await.fails(1, "d.counted").stderr;
+    for finding in UNFIT.map(|(table, _, problem)| format!("d.{table}: {problem}")) {
+        assert!(checked.contains(&finding) && refused.contains(&finding), "{finding}\n{checked}\n{refused}");
+    }
+    assert_eq!(checked.lines().count(), UNFIT.len(), "{checked}");
+}
