@@ -45,9 +45,8 @@ fn three_hundred_seeds_with_faults_that_last_make_progress() {
     assert!(counts.handovers >= 30, "primaries hardly hand over any more: {counts:?}");
 }
 
-/// This is a known bug: the primary's store freezes for 600 ms of every 1,100, and keeps the lease.
+/// The primary's store freezes for 600 ms of every 1,100.
 #[test]
-#[should_panic = "commits paused"]
 fn a_primary_whose_store_is_frozen_for_just_over_half_of_the_time_hands_over() {
     let seed = LASTING_SEEDS.start + 8_401_621;
     simulation::run_many(seed..seed + 1, 1).unwrap_or_else(|(_, why)| panic!("{why}"));

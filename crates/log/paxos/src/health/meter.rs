@@ -13,7 +13,7 @@ const INTERVALS_PER_PERIOD: u32 = 10;
 const WINDOW: u64 = 20;
 
 /// A wait reaches back over this many intervals at most. A process that wakes from one long pause has had
-/// one stall, which is for the lease to deal with, and is not sick.
+/// one stall, which is for the lease to deal with, and is not sick. A second one soon afterwards counts in full.
 const MAX_REACH: u64 = 5;
 
 /// How much of the time.
@@ -45,7 +45,11 @@ impl DelayMeter {
             return;
         }
         let last = interval_at(now, config);
-        let first = interval_at(now.saturating_sub(waited), config).max(last.saturating_sub(MAX_REACH - 1));
+        let began = interval_at(now.saturating_sub(waited), config);
+        let is_earlier_stall =
+            |&(number, wait): &(u64, _)| number < began && number + WINDOW > last && wait >= config.lease / 2;
+        let reach = if self.intervals.iter().any(is_earlier_stall) { WINDOW } else { MAX_REACH };
+        let first = began.max(last.saturating_sub(reach - 1));
         for number in first..=last {
             self.raise(number, waited);
         }
