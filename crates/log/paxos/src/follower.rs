@@ -123,6 +123,7 @@ impl Core {
     /// entry here.
     fn learn(&mut self, now: Time, chosen: Slot) {
         self.follower.chosen = self.follower.chosen.max(chosen);
+        self.local.timeline.hear(now, &self.local.config, chosen, self.local.log.chosen());
         self.local.choose_through(now, self.follower.chosen.min(self.follower.matched));
     }
 

@@ -102,7 +102,7 @@ impl Local {
             let entry = self.log.choose_next();
             self.saved.bytes_since += entry.bytes();
             if let Some(batch) = entry.batch() {
-                self.timeline.record(now, &self.config, batch);
+                self.timeline.record(now, &self.config, entry.slot, batch);
             }
             self.out.push(Output::Chosen(entry.clone()));
         }

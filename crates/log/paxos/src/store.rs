@@ -99,7 +99,7 @@ impl Local {
     /// Whether the local store could take over a log that is chosen up to `chosen` without a long wait.
     pub(crate) fn store_is_ready(&self, now: Time, chosen: Position) -> bool {
         let store = self.store.progress(now);
-        let mut lag = self.lag_of(&store, now);
+        let mut lag = self.lag_of(&store, now).max(self.timeline.arrears(now, self.log.chosen()));
         if chosen > self.log.tip().position {
             // What this log lacks may have been chosen at any time since it last heard.
             lag = lag.max(self.timeline.silence(now));

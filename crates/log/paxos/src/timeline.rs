@@ -3,9 +3,10 @@
 //! Lag is a time, because transactions differ a millionfold in size. It is read off this node's own clock, and it
 //! decides only who stands and how fast a primary writes, never what is chosen.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use synod_types::{Batch, Position};
+use synod_types::{Batch, Position, Slot};
 
 use crate::{Config, Time};
 
@@ -16,6 +17,9 @@ const STRETCHES_PER_PERIOD: u32 = 128;
 /// high, and a year of load takes about a thousand stretches.
 const AGE_PER_LENGTH: u32 = 32;
 
+/// A follower keeps this many notes of what it lacks. Beyond that, the newest stands for all that follows.
+const MAX_NEWS: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Timeline {
     /// This node did not see the transactions up to here being chosen, since it then started or skipped.
@@ -24,6 +28,12 @@ pub(crate) struct Timeline {
     /// What has been chosen since, oldest first.
     stretches: Vec<Stretch>,
     merged_at: Time,
+    /// The chosen points that this node has heard of and not reached, each with when it counts as chosen.
+    news: VecDeque<(Slot, Time)>,
+    /// When a leader last said what is chosen.
+    heard_at: Time,
+    /// When the last long silence began and ended.
+    last_silence: Option<(Time, Time)>,
 }
 
 /// Consecutive transactions that were chosen at about the same time.
@@ -48,15 +58,50 @@ impl Stretch {
 impl Timeline {
     /// For a log that is chosen up to `start`.
     pub fn new(now: Time, start: Position) -> Self {
-        Self { start, started_at: now, stretches: Vec::new(), merged_at: now }
+        let (stretches, news, last_silence) = Default::default();
+        Self { start, started_at: now, stretches, merged_at: now, news, heard_at: now, last_silence }
     }
 
-    /// Notes that the next batch is chosen.
-    pub fn record(&mut self, now: Time, config: &Config, batch: &Batch) {
+    /// A leader says that the log is `chosen` that far, and this node's is chosen up to `own`. What lies between
+    /// is dated now, and not when it arrives.
+    pub fn hear(&mut self, now: Time, config: &Config, chosen: Slot, own: Slot) {
+        if now > self.heard_at + config.lease {
+            self.last_silence = Some((self.heard_at, now));
+        }
+        self.heard_at = now;
+        // News that ends a silence may be as old as that. The first messages may be stale, so more of them are doubted.
+        self.last_silence.take_if(|(_, ended)| now > *ended + config.lease / 4);
+        let at = self.last_silence.map_or(now, |(began, _)| began);
+        while self.news.pop_front_if(|(through, _)| *through <= own).is_some() {}
+        let is_full = self.news.len() >= MAX_NEWS;
+        match self.news.back_mut() {
+            Some((through, last)) if is_full || at < *last + config.heartbeat() => {
+                *through = chosen.max(*through)
+            }
+            Some((through, _)) if chosen <= *through => {}
+            _ => self.news.extend((chosen > own).then_some((chosen, at))),
+        }
+    }
+
+    /// This node leads, so it lacks nothing.
+    pub fn lead(&mut self, now: Time) {
+        self.news.clear();
+        (self.heard_at, self.last_silence) = (now, None);
+    }
+
+    /// For how long this node has lacked the chosen entry after `own`, if there is one.
+    pub fn arrears(&self, now: Time, own: Slot) -> Duration {
+        self.news.iter().find(|(through, _)| *through > own).map_or(Duration::ZERO, |&(_, at)| now - at)
+    }
+
+    /// Notes that the next batch, which is in `slot`, is chosen.
+    pub fn record(&mut self, now: Time, config: &Config, slot: Slot, batch: &Batch) {
+        let earliest = self.stretches.last().map_or(self.started_at, |last| last.last_at);
+        let at = (now - self.arrears(now, slot.previous())).max(earliest);
         let (through, count, bytes) = (batch.through().position, batch.count(), batch.body().len() as u64);
-        let next = Stretch { through, first_at: now, last_at: now, count, bytes };
+        let next = Stretch { through, first_at: at, last_at: at, count, bytes };
         match self.stretches.last_mut() {
-            Some(last) if now - last.first_at < config.lease / STRETCHES_PER_PERIOD => last.absorb(&next),
+            Some(last) if at - last.first_at < config.lease / STRETCHES_PER_PERIOD => last.absorb(&next),
             _ => self.stretches.push(next),
         }
         if now >= self.merged_at + config.lease {
@@ -113,7 +158,7 @@ mod tests {
         let mut batches = BatchBuilder::new(Epoch(11), Tip::default());
         for number in 1..=COMMITS {
             batches.push(number.into(), b"payment");
-            timeline.record(number * step, &config, &batches.take().unwrap());
+            timeline.record(number * step, &config, Slot(number.into()), &batches.take().unwrap());
         }
         assert!(timeline.stretches.len() < 600, "{} stretches", timeline.stretches.len());
         for missing in [0, 1, 2, 100, 5_000, 200_000, COMMITS] {

@@ -139,6 +139,7 @@ impl Leader {
 
     /// Does all that is due, or returns why this node must resign.
     fn poll(&mut self, local: &mut Local, now: Time) -> Result<(), Reason> {
+        local.timeline.lead(now);
         self.advance_chosen(local, now);
         self.poll_voters(local, now);
         self.poll_lease(local, now);

@@ -88,10 +88,7 @@ fn bar(cluster: &mut Cluster, member: MemberId) {
 /// B is cut off for a minute, and its store has applied none of that. C's store is little more than a second behind.
 /// A crashes just after the partition has healed. A store keeps its lease for as long as it advances, so writes then
 /// wait until B's has applied the whole minute.
-///
-/// This is a known bug: a follower dates its backlog from when it learns of it.
 #[test]
-#[should_panic = "its leader measured"]
 fn a_member_that_is_a_minute_behind_is_not_granted_the_lease() {
     let mut cluster = Cluster::led_by_a(3, Config::new(LEASE));
     for _ in 0..600 {
@@ -110,4 +107,29 @@ fn a_member_that_is_a_minute_behind_is_not_granted_the_lease() {
     cluster.run_for(LEASE / 2, &[B, C]);
     let is_granted = cluster.machine(B).outputs.iter().any(|output| matches!(output, Output::Granted { .. }));
     assert!(!is_granted, "its leader measured {by_leader:?}, and it measured {own:?}");
+}
+
+/// B hears every heartbeat, but gets only its entries ever later. Its store applies all that it gets.
+#[test]
+fn a_member_whose_entries_come_late_knows_that_it_is_behind() {
+    let mut cluster = Cluster::led_by_a(3, Config::new(LEASE));
+    let mut on_the_way = std::collections::VecDeque::new();
+    for number in 0..50 {
+        cluster.append(A);
+        cluster.now += LEASE / 10;
+        cluster.step(A, |core, now| core.renew(now, core.promised())).unwrap();
+        cluster.round_trip(A, C);
+        let (bulk, control): (Vec<_>, _) =
+            cluster.intercept(A, B).into_iter().partition(|it| it.message.is_bulk());
+        on_the_way.extend(bulk);
+        cluster.receive(B, control);
+        if number % 2 == 0 {
+            cluster.receive(B, on_the_way.pop_front());
+        }
+        cluster.machine(B).store = store_at(cluster.core(B).base().tip.position.0);
+        cluster.deliver(B, A);
+    }
+    cluster.poll(B);
+    let (_, own) = cluster.core(B).readiness(cluster.now)[0];
+    assert!(!own.is_ready, "{own:?}");
 }
