@@ -120,6 +120,11 @@ impl Config {
         wait <= than / 4
     }
 
+    /// How many bytes of chosen entries an election waits for, on a link of any speed.
+    pub(crate) fn detour_bytes(&self) -> usize {
+        self.slice_bytes.max(1 << 10)
+    }
+
     /// How long a message of this size may take on a poor link (40 MB/s).
     pub(crate) fn transfer_time(bytes: usize) -> Duration {
         Duration::from_nanos(25 * bytes as u64)

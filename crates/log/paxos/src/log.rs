@@ -190,7 +190,26 @@ impl Log {
 
     /// Up to about `bytes` of entries after a slot, or after the base if that slot has left memory.
     pub fn slice(&self, after: Slot, bytes: usize) -> LogSlice {
-        let mut slice = if after < self.floor { self.base_slice() } else { self.marker(after) };
+        self.filled(if after < self.floor { self.base_slice() } else { self.marker(after) }, bytes)
+    }
+
+    /// The base, and up to about `bytes` of the entries after it.
+    pub fn slice_after_base(&self, bytes: usize) -> LogSlice {
+        self.filled(self.base_slice(), bytes)
+    }
+
+    /// Whether the chosen entries in memory after that slot take more than `bytes`.
+    pub fn has_more_chosen_than(&self, bytes: usize, after: Slot) -> bool {
+        let chosen =
+            self.entries.range(self.index_after(after.min(self.chosen()))..self.index_after(self.chosen()));
+        let mut sum = 0;
+        chosen.map(Entry::bytes).any(|more| {
+            sum += more;
+            sum > bytes
+        })
+    }
+
+    fn filled(&self, mut slice: LogSlice, bytes: usize) -> LogSlice {
         let mut taken = 0;
         for entry in self.entries.range(self.index_after(slice.after)..) {
             taken += entry.bytes();

@@ -51,7 +51,14 @@ impl Core {
     pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
         if self.local.promised <= epoch && self.local.may_send_entries() {
-            let slice = self.local.log.slice(self.local.log.common(hint), self.local.config.in_flight_bytes);
+            let Local { log, config, .. } = &self.local;
+            let common = log.common(hint);
+            // Writes wait for a candidate, so it gets chosen entries later, if they are many.
+            let is_candidate = epoch.proposer() == Some(from.node.member);
+            let slice = match is_candidate && log.has_more_chosen_than(config.detour_bytes(), common) {
+                true => log.slice_after_base(config.in_flight_bytes),
+                false => log.slice(common, config.in_flight_bytes),
+            };
             self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
         }
     }

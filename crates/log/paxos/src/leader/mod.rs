@@ -32,6 +32,8 @@ use crate::{Config, Core, Event, Heartbeat, Message, Reason, Retention, Time, qu
 pub(crate) struct Leader {
     /// The slot of the epoch record.
     pub opened_at: Slot,
+    /// When that record was proposed.
+    began_at: Time,
     pub peers: Vec<Progress>,
     /// The number of heartbeats sent.
     pub round: u64,
@@ -71,6 +73,7 @@ impl Core {
         let (epoch, after) = (self.local.promised, self.local.log.tip().position);
         let mut leader = Box::new(Leader {
             opened_at: self.local.log.end().next(),
+            began_at: now,
             peers: Vec::new(),
             round: 0,
             read_requests: Vec::new(),

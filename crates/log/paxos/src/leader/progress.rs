@@ -56,6 +56,8 @@ pub(crate) struct Progress {
     /// The last slot, the size and the time of each slice that is sent and not yet accepted.
     in_flight: VecDeque<(Slot, usize, Time)>,
     in_flight_bytes: usize,
+    /// How many of those have reached it, and wait for its disk.
+    queued_bytes: usize,
     /// When an acknowledgement last showed that entries reach it.
     reached_at: Time,
     /// For how long no entries had reached it when it last answered, beyond what their size explains.
@@ -93,6 +95,7 @@ impl Progress {
             timed_round: None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            queued_bytes: 0,
             reached_at: Time::ZERO,
             stall: Duration::ZERO,
             congested_until: Time::ZERO,
@@ -118,6 +121,11 @@ impl Progress {
 
     pub fn in_flight_bytes(&self) -> usize {
         self.in_flight_bytes
+    }
+
+    /// The bytes in flight that are not known to have reached it.
+    pub fn bytes_on_the_way(&self) -> usize {
+        self.in_flight_bytes - self.queued_bytes
     }
 
     /// Records how long an answer or an acceptance is overdue, just before heartbeat `round` is sent. A
@@ -247,6 +255,8 @@ impl Progress {
         while let Some((_, bytes, _)) = self.in_flight.pop_front_if(|(end, ..)| *end <= self.accepted) {
             self.in_flight_bytes -= bytes;
         }
+        let arrived = self.in_flight.iter().take_while(|(end, ..)| *end <= self.matched);
+        self.queued_bytes = arrived.map(|(_, bytes, ..)| bytes).sum();
     }
 
     /// Notes what an answer shows of the oldest slice that had not arrived.

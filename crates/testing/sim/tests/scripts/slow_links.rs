@@ -150,3 +150,20 @@ fn a_leader_whose_links_are_blocked_hands_over_in_time_beside_the_largest_entry(
         assert!(links.until_granted(&mut cluster, &[A, B, C], 10 * LEASE).is_some(), "writes still wait");
     }
 }
+
+/// A and one follower choose 30 MB, and A crashes. The other's vote is all that is needed, whichever of them stands first.
+#[test]
+fn a_failover_does_not_wait_for_chosen_entries_to_cross_a_slow_link() {
+    for (holder, entries) in [(B, 300), (C, 300), (B, 1), (C, 1)] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        for _ in 0..entries {
+            let batch = cluster.sequence(A, &vec![0; 30_000_000 / entries]);
+            cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
+            cluster.settle(&[A, holder]);
+        }
+        cluster.run_for(LEASE / 10, &[A, holder]);
+        cluster.sends_probes = true;
+        let took = Links::new(1).until_granted(&mut cluster, &[B, C], 60 * LEASE);
+        assert!(took.is_some_and(|took| took < 5 * LEASE), "{holder} holds {entries} entries: {took:?}");
+    }
+}
