@@ -1,22 +1,29 @@
 //! The disk thread: it writes everything that is queued, syncs once, and says how far it got.
 //!
 //! So the size of a batch follows the speed of the disk, and no timer. The queue needs no bound of
-//! its own: the core takes in no more once `backlog_bytes` or `in_flight_bytes` are unsynced.
+//! its own: the core takes in no more once `backlog_bytes` are unsynced.
 
 use std::sync::mpsc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use synod_net::Polling;
 use synod_paxos::WriteId;
 use synod_storage::{Error, Storage};
 use synod_telemetry::Histogram;
-use synod_types::{Slot, Write};
+use synod_types::{Entry, Record, Slot, Write};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 /// Yields the last write of each sync, or the error that ended the thread. It holds at most one item
 /// for each write.
 pub type Synced = UnboundedReceiver<Result<WriteId, Error>>;
+
+/// A disk is slow if this many rounds of writes in a row have each taken this long.
+const SLOW_ROUNDS: u32 = 3;
+const SLOW: Duration = Duration::from_millis(100);
+
+/// By how much a slow disk lets a file of entries pass its size, so that it seldom has to start a new one.
+const OVERRUN_BYTES: u64 = 32 << 20;
 
 /// What one poll of the core asks of the disk.
 struct Job {
@@ -38,13 +45,16 @@ impl Disk {
         let (jobs, queue) = mpsc::channel::<Job>();
         let (tell, synced) = unbounded_channel();
         thread::Builder::new().name("log-disk".into()).spawn(move || {
-            let mut polling = Polling::default();
+            let (mut polling, mut slow_rounds) = (Polling::default(), 0);
             while let Some(first) = polling.receive(&queue) {
                 polling = first.polling;
                 // The jobs are collected first, so that a steady stream of them cannot put the sync
                 // off.
-                let jobs = std::iter::once(first).chain(queue.try_iter()).collect();
+                let jobs: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
+                storage.allow_overrun(if slow_rounds < SLOW_ROUNDS { 0 } else { overrun_for(&jobs) });
+                let began = Instant::now();
                 let Some(outcome) = carry_out(&mut storage, jobs, &fsync).transpose() else { continue };
+                slow_rounds = if began.elapsed() < SLOW { 0 } else { SLOW_ROUNDS.min(slow_rounds + 1) };
                 let failed = outcome.is_err();
                 if tell.send(outcome).is_err() || failed {
                     break;
@@ -62,6 +72,16 @@ impl Disk {
             let _ = self.jobs.send(Job { writes, chosen, polling });
         }
     }
+}
+
+/// A failover may be waiting for a save or an epoch record, so a slow disk starts no file beside those.
+fn overrun_for(jobs: &[Job]) -> u64 {
+    let opens_epoch = |entry: &Entry| matches!(entry.record, Record::Epoch { .. });
+    let is_awaited = |(_, write): &(_, Write)| match write {
+        Write::Append(entries) => entries.iter().any(opens_epoch),
+        _ => true,
+    };
+    if jobs.iter().flat_map(|job| &job.writes).any(is_awaited) { 3 * OVERRUN_BYTES } else { OVERRUN_BYTES }
 }
 
 fn carry_out(storage: &mut Storage, jobs: Vec<Job>, fsync: &Histogram) -> Result<Option<WriteId>, Error> {

@@ -145,7 +145,12 @@ impl Local {
     pub fn poll_saved(&mut self, now: Time) {
         self.log.forget_epochs(self.config.epochs_kept, self.retained.horizon());
         let mut window = self.config.window_bytes;
-        if now >= self.saved.due || self.saved.bytes_since > window {
+        let is_slow = || {
+            self.health.wait_for(Symptom::LogDisk, now, &self.config, Frequency::Occasionally)
+                >= self.config.late_after()
+        };
+        let bytes = self.saved.bytes_since;
+        if now >= self.saved.due || (bytes > window && (bytes > 4 * window || !is_slow())) {
             if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
                 self.save(now);
             } else {

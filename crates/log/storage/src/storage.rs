@@ -131,6 +131,11 @@ impl Storage {
         })
     }
 
+    /// Lets a file of entries pass its size by so many bytes. Starting the next one takes five syncs.
+    pub fn allow_overrun(&mut self, bytes: u64) {
+        self.log.allow_overrun(bytes);
+    }
+
     /// Makes every write so far durable. It costs nothing if they already are.
     pub fn sync(&mut self) -> Result<(), Error> {
         self.attempt(Self::sync_log)

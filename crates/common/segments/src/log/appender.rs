@@ -35,6 +35,8 @@ pub struct Appender {
     /// The offset up to which the file has blocks allocated.
     allocated: u64,
     segment_bytes: u64,
+    /// By how much the file may pass the size of a segment before it is full.
+    pub overrun: u64,
 }
 
 impl Appender {
@@ -58,7 +60,7 @@ impl Appender {
         end: Location,
         segment_bytes: u64,
     ) -> Self {
-        Self { file, salt, index, end, buffer: Vec::new(), size: 0, allocated: 0, segment_bytes }
+        Self { file, salt, index, end, buffer: Vec::new(), size: 0, allocated: 0, segment_bytes, overrun: 0 }
     }
 
     pub fn span(&self) -> Span {
@@ -66,7 +68,7 @@ impl Appender {
     }
 
     pub fn is_full(&self) -> bool {
-        self.end.offset >= self.segment_bytes && !self.span().is_empty()
+        self.end.offset >= self.segment_bytes + self.overrun && !self.span().is_empty()
     }
 
     /// Makes sure that everything after the last record is zeros, durably.
@@ -110,7 +112,8 @@ impl Appender {
             return Ok(());
         }
         if self.end.offset + HEADER_BYTES as u64 > self.size {
-            self.grow()?;
+            // This costs a sync, so it is done only once for a segment.
+            self.grow_to(u64::MAX)?;
             self.file.sync()?;
         }
         self.file.write_at(&self.buffer, self.end.offset - self.buffer.len() as u64)?;
@@ -137,8 +140,12 @@ impl Appender {
 
     /// Doubles the file, up to a little over a segment. The caller syncs it.
     fn grow(&mut self) -> io::Result<()> {
+        self.grow_to(2 * (self.end.offset + HEADER_BYTES as u64))
+    }
+
+    fn grow_to(&mut self, wanted: u64) -> io::Result<()> {
         let needed = self.end.offset + HEADER_BYTES as u64;
-        let size = (2 * needed).min(needed.max(self.segment_bytes + self.segment_bytes / 8));
+        let size = wanted.min(needed.max(self.segment_bytes + self.segment_bytes / 8 + self.overrun));
         if size > self.size {
             self.file.set_size(size)?;
             self.size = size;

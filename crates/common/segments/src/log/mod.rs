@@ -82,6 +82,11 @@ impl Log {
         spans.windows(2).any(|pair| pair[1].after.index < pair[0].through.index)
     }
 
+    /// Lets a tail pass the size of a segment by so many bytes.
+    pub fn allow_overrun(&mut self, bytes: u64) {
+        self.tail.overrun = bytes;
+    }
+
     /// Adds a record with the next index. `key` must not be below the last one.
     pub fn append(&mut self, key: u64, payload: &[u8]) -> io::Result<()> {
         self.append_with(key, |buffer| buffer.extend_from_slice(payload))
@@ -194,6 +199,7 @@ impl Log {
         let span = Span { after, through: after };
         let (name, salt) = (SegmentKind::Tail.name(span), self.segments.salt(after));
         let segment_bytes = self.segments.options.segment_bytes;
+        let overrun = self.tail.overrun;
         self.tail = match self.segments.take_spare(&name)? {
             Some(spare) => Appender::reuse(spare, salt, segment_bytes)?,
             None => {
@@ -202,6 +208,7 @@ impl Log {
                 tail
             }
         };
+        self.tail.overrun = overrun;
         folder.sync()?;
         self.tail_id = self.segments.catalog().add(SegmentKind::Tail, span, 0).id;
         self.publish();

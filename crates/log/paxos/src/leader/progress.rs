@@ -16,6 +16,9 @@ use crate::{Ack, Config, Delay, PeerStatus, StoreProgress, Time, Vitals};
 /// that loses packets, TCP backs off for a second or two now and then.
 const SICK_FOR_PERIODS: u32 = 3;
 
+/// A slow follower is sent what it can accept in this many lease periods. Its next promise waits for all of that.
+const QUEUE_PERIODS: u32 = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Progress {
     pub member: MemberId,
@@ -53,8 +56,11 @@ pub(crate) struct Progress {
     pub fit_since: Option<Time>,
     /// A heartbeat that it has not answered, and when that was sent. One is timed at a time.
     timed_round: Option<(u64, Time)>,
-    /// The last slot, the size and the time of each slice that is sent and not yet accepted.
-    in_flight: VecDeque<(Slot, usize, Time)>,
+    /// The last slot, the size and the time of each slice that is sent and not yet accepted, and how many bytes
+    /// were in flight with it.
+    in_flight: VecDeque<(Slot, usize, Time, usize)>,
+    /// How many bytes may be in flight, if it is slow.
+    window: Option<usize>,
     in_flight_bytes: usize,
     /// How many of those have reached it, and wait for its disk.
     queued_bytes: usize,
@@ -94,6 +100,7 @@ impl Progress {
             fit_since: None,
             timed_round: None,
             in_flight: VecDeque::new(),
+            window: None,
             in_flight_bytes: 0,
             queued_bytes: 0,
             reached_at: Time::ZERO,
@@ -116,7 +123,7 @@ impl Progress {
     /// When it stops counting as live, unless it answers. A large slice in flight earns it more time.
     pub fn live_until(&self) -> Time {
         let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
-        self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes, _)| bytes))
+        self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes, ..)| bytes))
     }
 
     pub fn in_flight_bytes(&self) -> usize {
@@ -146,7 +153,7 @@ impl Progress {
     /// How long the timed heartbeat or the oldest slice has waited for it, beyond what the bytes in flight explain.
     pub fn overdue(&self, now: Time) -> Duration {
         let asked_at = self.timed_round.map_or(now, |(_, at)| at);
-        let sent_at = self.in_flight.front().map_or(now, |&(.., at)| at);
+        let sent_at = self.in_flight.front().map_or(now, |&(.., at, _)| at);
         let unexplained = (now - sent_at).saturating_sub(Config::transfer_time(self.in_flight_bytes));
         unexplained.max(now - asked_at)
     }
@@ -213,14 +220,16 @@ impl Progress {
     }
 
     pub fn has_room(&self, config: &Config) -> bool {
-        self.in_flight_bytes < config.in_flight_bytes && !self.is_paused
+        self.in_flight_bytes < self.window.unwrap_or(config.in_flight_bytes)
+            && self.bytes_on_the_way() < config.in_flight_bytes
+            && !self.is_paused
     }
 
     pub fn record_sent(&mut self, now: Time, end: Slot, bytes: usize) {
         assert!(end > self.sent, "each slice takes the follower further");
         self.sent = end;
-        self.in_flight.push_back((end, bytes, now));
         self.in_flight_bytes += bytes;
+        self.in_flight.push_back((end, bytes, now, self.in_flight_bytes));
     }
 
     pub fn keep_live(&mut self, now: Time, config: &Config) {
@@ -252,18 +261,36 @@ impl Progress {
         self.sent = self.sent.max(self.matched);
         self.round = self.round.max(ack.round);
         self.headroom = ack.headroom;
-        while let Some((_, bytes, _)) = self.in_flight.pop_front_if(|(end, ..)| *end <= self.accepted) {
+        let mut newest = None;
+        while let Some((_, bytes, sent_at, load)) =
+            self.in_flight.pop_front_if(|(end, ..)| *end <= self.accepted)
+        {
             self.in_flight_bytes -= bytes;
+            newest = Some((load, now - sent_at));
+        }
+        if let Some((load, took)) = newest {
+            self.window = (took > config.late_after()).then(|| self.window_after(load, took, config));
         }
         let arrived = self.in_flight.iter().take_while(|(end, ..)| *end <= self.matched);
         self.queued_bytes = arrived.map(|(_, bytes, ..)| bytes).sum();
+    }
+
+    /// The window of a follower that `took` so long to accept a `load` of bytes.
+    ///
+    /// A disk whose syncs are slow keeps up if each carries more, and one that falls behind spends ten syncs on each
+    /// skip. A disk that writes slowly must be sent less. A small load shows nothing of that, unless it took too long.
+    fn window_after(&self, load: usize, took: Duration, config: &Config) -> usize {
+        let limit = config.lease * QUEUE_PERIODS;
+        let proven = (load as f64 * limit.div_duration_f64(took)) as usize;
+        let least = if took > limit { config.slice_bytes } else { self.window.unwrap_or(usize::MAX) };
+        proven.min(config.backlog_bytes).max(least.min(config.in_flight_bytes))
     }
 
     /// Notes what an answer shows of the oldest slice that had not arrived.
     fn watch_link(&mut self, now: Time, matched: Slot, config: &Config, patience: Duration) {
         self.heard_at = Some(now);
         let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
-        let Some(&(end, bytes, sent_at)) = awaited else { return };
+        let Some(&(end, bytes, sent_at, _)) = awaited else { return };
         if end > matched {
             let since = sent_at.max(self.reached_at);
             self.stall = now.saturating_sub(since + Config::transfer_time(bytes));
@@ -280,7 +307,7 @@ impl Progress {
         self.sent = common.max(self.matched);
         self.attempt = self.attempt.wrapping_add(1);
         (self.live_until, self.stall) = (live_until, Duration::ZERO);
-        while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(end, ..)| *end > self.sent) {
+        while let Some((_, bytes, ..)) = self.in_flight.pop_back_if(|(end, ..)| *end > self.sent) {
             self.in_flight_bytes -= bytes;
         }
     }

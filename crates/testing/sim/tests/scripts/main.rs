@@ -20,5 +20,6 @@ mod nearby_numbers;
 mod readiness;
 mod reads;
 mod replication;
+mod slow_disks;
 mod slow_links;
 mod turns;
