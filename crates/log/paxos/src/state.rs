@@ -121,7 +121,10 @@ impl Core {
             Message::Survey => {
                 // If it was the leader, it has rebooted. Were its lease left to run out, it would be the first to
                 // stand, and a machine that keeps rebooting would always be the primary.
-                self.handle_peer_down(now, peer);
+                // A disk without the vote may be another machine's, beside a leader that is well.
+                if self.local.log.membership().is_voter(from.node) {
+                    self.handle_peer_down(now, peer);
+                }
                 self.handle_survey(now, from);
             }
             Message::Fetch { epoch, hint } => self.handle_fetch(from, epoch, hint),

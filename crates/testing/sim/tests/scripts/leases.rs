@@ -134,3 +134,18 @@ fn a_leader_resigns_only_for_a_promise_above_its_own() {
     cluster.round_trip(A, C);
     assert_eq!((cluster.role(A), cluster.core(A).promised()), (Role::Follower, promised));
 }
+
+/// The answers go to the real member, so the former machine surveys for ever.
+#[test]
+fn a_former_machine_with_the_leaders_number_does_not_end_its_lease_and_a_reboot_of_the_leader_does() {
+    for is_former in [true, false] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        let mut elsewhere = cluster.clone();
+        let disk = &mut elsewhere.machine(A).disk;
+        disk.verified = false;
+        disk.durable.node.incarnation.0 += u64::from(is_former);
+        elsewhere.restart(A);
+        cluster.receive(B, elsewhere.intercept(A, B));
+        assert_eq!(cluster.core(B).primary(cluster.now).is_some(), is_former);
+    }
+}
