@@ -32,6 +32,8 @@ pub(crate) struct Local {
     /// The write with which this node, as the sole voter, last gave a second vote. No entry leaves until it is
     /// synced. Otherwise this node could lose that record and go on alone, while the learner's log showed two voters.
     pub second_vote: WriteId,
+    /// The write that saves that the last removal of a voter is chosen. Without it, a survey would wait for that voter.
+    pub removal_saved: WriteId,
     pub leader_lease: LeaderLease,
     pub witnesses: Witnesses,
     pub store: LocalStore,
@@ -98,6 +100,7 @@ impl Local {
 
     /// Marks every entry up to `slot` as chosen, and outputs each in order.
     pub fn choose_through(&mut self, now: Time, slot: Slot) {
+        let was_removing = self.log.leaving().is_some();
         while self.log.chosen() < slot {
             let entry = self.log.choose_next();
             self.saved.bytes_since += entry.bytes();
@@ -105,6 +108,9 @@ impl Local {
                 self.timeline.record(now, &self.config, entry.slot, batch);
             }
             self.out.push(Output::Chosen(entry.clone()));
+        }
+        if was_removing && self.log.leaving().is_none() {
+            self.removal_saved = self.save(now);
         }
     }
 

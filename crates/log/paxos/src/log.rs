@@ -90,6 +90,11 @@ impl Log {
         self.change.is_some()
     }
 
+    /// The voter that an unchosen record removes, if any.
+    pub fn leaving(&self) -> Option<MemberId> {
+        self.change.as_ref()?.leaving
+    }
+
     pub fn summary(&self) -> LogSummary {
         let (last_epoch, end) = self.height();
         LogSummary {
@@ -97,7 +102,7 @@ impl Log {
             end,
             chosen: self.base.tip.position,
             membership: self.membership().clone(),
-            leaving: self.change.as_ref().and_then(|change| change.leaving),
+            leaving: self.leaving(),
         }
     }
 

@@ -90,6 +90,7 @@ impl Core {
                 disk: Disk::new(reached, now),
                 saved: Saved::default(),
                 second_vote: WriteId::default(),
+                removal_saved: WriteId::default(),
                 leader_lease: LeaderLease::none(now),
                 witnesses: Witnesses(durable.witnesses),
                 store: LocalStore::default(),
@@ -183,6 +184,11 @@ impl Core {
     pub fn handle_synced(&mut self, now: Time, id: WriteId) {
         self.local.measure_disk(now);
         self.local.disk.handle_synced(now, id);
+    }
+
+    /// Whether this node would still know after a power cut that each removal in its base is chosen.
+    pub fn has_saved_removals(&self) -> bool {
+        self.local.disk.has_synced(self.local.removal_saved)
     }
 
     /// Reports that `member`'s log node is known not to be running. If it was the leader, an election

@@ -172,7 +172,9 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         Err(ChangeRefused::TooFewCopies) => return Ok(Answer::TooFewCopies),
         Err(refused) => return Err(refused.to_string()),
     }
-    let is_made = |node: &Node, _| change.is_made_in(&node.core.base().membership).then_some(());
+    let is_made = |node: &Node, _| {
+        (change.is_made_in(&node.core.base().membership) && node.core.has_saved_removals()).then_some(())
+    };
     if node.wait_for(node.config.lease, is_made).await.is_none() {
         return Ok(Answer::NotYet);
     }

@@ -64,6 +64,19 @@ impl Tally {
                 (count.holder, count.holder_nonce, count.best) = (from.node, from.nonce, summary.clone());
             }
         }
+        // A log that ends in the same epoch is a part of the highest. A removal revokes certificates, so its membership
+        // is like no earlier one. If such a log has it, and nobody leaving, then the removal is chosen.
+        let shows_it_chosen = |log: &LogSummary| {
+            log.leaving.is_none()
+                && log.last_epoch == count.best.last_epoch
+                && log.membership == count.best.membership
+        };
+        if count.best.leaving.is_some()
+            && (shows_it_chosen(&local.log.summary())
+                || self.0.iter().any(|(from, log)| counts(from) && shows_it_chosen(log)))
+        {
+            count.best.leaving = None;
+        }
         count
     }
 }

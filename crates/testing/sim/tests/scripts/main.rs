@@ -19,6 +19,7 @@ mod members;
 mod nearby_numbers;
 mod readiness;
 mod reads;
+mod removals;
 mod replication;
 mod slow_disks;
 mod slow_links;
