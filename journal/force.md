@@ -100,8 +100,7 @@ The simulated store has only positions, so the store's own check for lost rows i
 - If the only copy of the rows is a store that is ahead of every log, the command refuses.
   [A new cluster can adopt that store](bugs/force-throws-away-the-survivors-commits.md).
 - A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.
-- An attempt that fails leaves promises of a forced era behind, so the next ordinary election looks like a recovery. By reasoning, not
-  by a test: a member with a longer unchosen tail then sets its log aside and is rebuilt, where cutting the tail would have done.
+- An attempt that fails leaves promises of a forced era behind, so the next ordinary election skips eras too. [It costs no member its log](bugs/failed-force-costs-two-logs.md).
 - The plan used to believe a log file until a read found it damaged. In seed 2006586 it called a position safe that the survivors could
   never reach. The command now has them read the files that it counts on. That is little if a store can be used, and the whole log if none can.
   A store's own files are still believed.

@@ -141,6 +141,12 @@ impl Epoch {
         self.0 / Self::ERA > earlier.0 / Self::ERA + 1
     }
 
+    /// Whether a recovery or a restore can have this very epoch, as each takes the first of an era. An election that
+    /// follows a failed recovery skips eras too, but it goes above the epoch that was tried.
+    pub fn can_be_forced(self) -> bool {
+        self.0 % Self::ERA < 20
+    }
+
     /// The member that proposed this epoch. Epoch 0, in which a cluster is created, has none.
     pub fn proposer(self) -> Option<MemberId> {
         MemberId::try_from((self.0 % 10) as u8).ok()

@@ -43,8 +43,9 @@ impl Log {
             base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())?));
         // A recovery may lie before the oldest row. Where it branched off is forgotten, so the start of
         // the log is assumed, and whoever has missed it keeps all that it has.
+        let oldest = base.horizon().filter(|oldest| oldest.epoch.is_forced_since(Epoch(0)));
         let forgotten =
-            base.horizon().and_then(|oldest| fork(oldest.epoch, Base::FOUNDING_SLOT.next(), Epoch(0)));
+            oldest.map(|oldest| Fork { epoch: oldest.epoch, from: (Epoch(0), Base::FOUNDING_SLOT) });
         let (forks, entries) = (forgotten.into_iter().chain(forks).collect(), VecDeque::new());
         Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
     }
@@ -322,7 +323,8 @@ impl Log {
 
 /// The fork that the record of `epoch` in `slot` makes, if that epoch was forced.
 fn fork(epoch: Epoch, slot: Slot, previous: Epoch) -> Option<Fork> {
-    epoch.is_forced_since(previous).then_some(Fork { epoch, from: (previous, slot.previous()) })
+    (epoch.can_be_forced() && epoch.is_forced_since(previous))
+        .then_some(Fork { epoch, from: (previous, slot.previous()) })
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use synod_paxos::{Config, Core, Halt, Message, Output};
-use synod_sim::script::{A, B, C, Cluster, LEASE};
+use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
 const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
@@ -191,5 +191,26 @@ fn a_member_that_was_kept_rejoins_even_once_the_recovery_has_left_the_epoch_tabl
         cluster.run_for(LEASE * 3, &[A, B]);
         cluster.run_for(LEASE / 2, &[A, B, C]);
         assert!(cluster.core(C).has_joined_leader(), "after {elections} elections");
+    }
+}
+
+/// A and B hold a transaction that was never chosen. C tries to force a recovery with D, whose answer is lost.
+#[test]
+fn a_force_that_fails_costs_nobody_its_log() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.append(A);
+    cluster.settle(&[A, B]);
+    cluster.now += LEASE;
+    let kept = [C, D].map(|member| cluster.core(member).node());
+    cluster.step(C, |core, now| core.force(now, kept.into(), SINCE_1970));
+    cluster.deliver(C, D);
+    cluster.run_for(3 * LEASE, &[C]);
+
+    cluster.sends_probes = true;
+    cluster.run_for(3 * LEASE, &[C, D, E]);
+    assert!(cluster.core(E).has_joined_leader());
+    cluster.run_for(LEASE / 2, &[A, B, C, D, E]);
+    for member in [A, B] {
+        assert!(!is_given_up(&mut cluster, member) && cluster.core(member).has_joined_leader());
     }
 }
