@@ -10,7 +10,10 @@ Its promise waited for one skip, and the epoch record for another. Four things h
 - A slow disk lets a file pass its size by 32 MiB, and by 96 MiB beside a save or an epoch record. Starting a file takes five syncs.
 - A slow disk saves the chosen point after 128 MiB, and not after 32.
 
-The tests are in `slow_disks`, among the simulator's scripts. On real processes the first case took 2.3 s, in one run.
+The tests are in `slow_disks`, among the simulator's scripts. On real processes, one run each, the first case took 2.3 s, and 4.1 s with segments of 1 MiB.
+At 30 MB a second, which such a follower cannot keep up with, two runs took 8.6 and 9.8 s.
+
+A first version called a disk slow only after three slow rounds of writes. With segments of 1 MiB the second round alone was too long, and a failover took 14 s.
 
 Saving the promise ahead of the queue was not built. The epoch record must follow that queue anyway, so it would save one sync.
 A crash just as that follower starts a file still waits for those syncs, and one while it skips waits for more.

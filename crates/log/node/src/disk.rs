@@ -18,8 +18,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 /// for each write.
 pub type Synced = UnboundedReceiver<Result<WriteId, Error>>;
 
-/// A disk is slow if this many rounds of writes in a row have each taken this long.
-const SLOW_ROUNDS: u32 = 3;
+/// A disk is slow if its last round of writes took this long, or the present one has.
 const SLOW: Duration = Duration::from_millis(100);
 
 /// By how much a slow disk lets a file of entries pass its size, so that it seldom has to start a new one.
@@ -45,16 +44,15 @@ impl Disk {
         let (jobs, queue) = mpsc::channel::<Job>();
         let (tell, synced) = unbounded_channel();
         thread::Builder::new().name("log-disk".into()).spawn(move || {
-            let (mut polling, mut slow_rounds) = (Polling::default(), 0);
+            let (mut polling, mut is_slow) = (Polling::default(), false);
             while let Some(first) = polling.receive(&queue) {
                 polling = first.polling;
                 // The jobs are collected first, so that a steady stream of them cannot put the sync
                 // off.
                 let jobs: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
-                storage.allow_overrun(if slow_rounds < SLOW_ROUNDS { 0 } else { overrun_for(&jobs) });
-                let began = Instant::now();
-                let Some(outcome) = carry_out(&mut storage, jobs, &fsync).transpose() else { continue };
-                slow_rounds = if began.elapsed() < SLOW { 0 } else { SLOW_ROUNDS.min(slow_rounds + 1) };
+                let Some(outcome) = carry_out(&mut storage, jobs, &mut is_slow, &fsync).transpose() else {
+                    continue;
+                };
                 let failed = outcome.is_err();
                 if tell.send(outcome).is_err() || failed {
                     break;
@@ -84,10 +82,19 @@ fn overrun_for(jobs: &[Job]) -> u64 {
     if jobs.iter().flat_map(|job| &job.writes).any(is_awaited) { 3 * OVERRUN_BYTES } else { OVERRUN_BYTES }
 }
 
-fn carry_out(storage: &mut Storage, jobs: Vec<Job>, fsync: &Histogram) -> Result<Option<WriteId>, Error> {
-    let (began, mut last) = (Instant::now(), None);
+fn carry_out(
+    storage: &mut Storage,
+    jobs: Vec<Job>,
+    is_slow: &mut bool,
+    fsync: &Histogram,
+) -> Result<Option<WriteId>, Error> {
+    let (began, mut last, mut overrun) = (Instant::now(), None, None);
     for job in &jobs {
         for (id, write) in &job.writes {
+            if *is_slow || began.elapsed() >= SLOW {
+                overrun.get_or_insert_with(|| overrun_for(&jobs));
+            }
+            storage.allow_overrun(overrun.unwrap_or(0));
             storage.write(write)?;
             last = Some(*id);
         }
@@ -95,7 +102,9 @@ fn carry_out(storage: &mut Storage, jobs: Vec<Job>, fsync: &Histogram) -> Result
     }
     if last.is_some() {
         storage.sync()?;
-        fsync.observe_duration(began.elapsed());
+        let took = began.elapsed();
+        fsync.observe_duration(took);
+        *is_slow = took >= SLOW;
     }
     Ok(last)
 }
