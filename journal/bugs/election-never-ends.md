@@ -19,4 +19,4 @@ waited for up to 2.1 s beside 1 MB, 5.4 s beside 5 MB, 7.0 s beside 40 MB and **
 
 **Cost.** After a failed fetch, a member stands about a third of a lease period later. A leader whose own link is blocked takes longer to notice
 that, if others have just failed with the same large entries. The entry may cross a link twice: in the scripts a failover took at most
-7.6 s with 140 MB at 40 MB/s, but up to 18.8 s at 20 MB/s. Only a lower limit on a transaction would mend that.
+7.6 s with 140 MB at 40 MB/s, but up to 18.8 s at 20 MB/s. That and the 18.9 s are [mended since](large-entry-crosses-twice.md).

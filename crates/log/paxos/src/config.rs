@@ -125,6 +125,11 @@ impl Config {
         self.slice_bytes.max(1 << 10)
     }
 
+    /// Whether a message of this size may be late on a poor link.
+    pub(crate) fn is_large(&self, bytes: usize) -> bool {
+        Self::transfer_time(bytes) >= self.late_after()
+    }
+
     /// How long a message of this size may take on a poor link (40 MB/s).
     pub(crate) fn transfer_time(bytes: usize) -> Duration {
         Duration::from_nanos(25 * bytes as u64)

@@ -128,7 +128,7 @@ impl Core {
                 }
                 self.handle_survey(now, from);
             }
-            Message::Fetch { epoch, hint } => self.handle_fetch(from, epoch, hint),
+            Message::Fetch { epoch, hint } => self.handle_fetch(now, from, epoch, hint),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
                 self.handle_surveyed(from, promised, summary, unverified);
             }

@@ -48,7 +48,7 @@ impl Adoption {
 }
 
 impl Core {
-    pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
+    pub(crate) fn handle_fetch(&mut self, now: Time, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
         if self.local.promised <= epoch && self.local.may_send_entries() {
             let Local { log, config, .. } = &self.local;
@@ -59,8 +59,25 @@ impl Core {
                 true => log.slice_after_base(config.in_flight_bytes),
                 false => log.slice(common, config.in_flight_bytes),
             };
+            // A large entry would miss the candidate's deadline, and then be in the way when this node sends it again.
+            let is_large = slice.entries.iter().any(|entry| config.is_large(entry.bytes()));
+            if is_candidate && is_large && self.would_rather_lead() {
+                return self.campaign(now);
+            }
             self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
         }
+    }
+
+    /// Whether this node should stand in place of a candidate that lacks its log. It does so once for each chosen point,
+    /// since it may be unable to lead.
+    fn would_rather_lead(&mut self) -> bool {
+        let Local { log, me, health, disk, .. } = &self.local;
+        matches!(self.state, State::Follower)
+            && log.membership().is_voter(me.node)
+            && !log.membership().candidacy(me.node.member).is_barred()
+            && !health.is_sick(me.node.member)
+            && disk.is_idle()
+            && self.election_timer.stood_in_at.replace(log.chosen()) != Some(log.chosen())
     }
 
     pub(crate) fn handle_fetched(&mut self, now: Time, from: Witness, epoch: Epoch, slice: LogSlice) {

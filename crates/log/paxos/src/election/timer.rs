@@ -14,6 +14,8 @@ use crate::{Config, Core, Time};
 pub(crate) struct ElectionTimer {
     /// The highest epoch that anyone is known to have promised or prepared.
     pub highest_seen: Epoch,
+    /// The chosen point at which this node last stood in place of a candidate that lacked a large entry.
+    pub stood_in_at: Option<Slot>,
     not_before: Time,
     /// Elections seen since the last one that gave a leader.
     failures: u32,
@@ -28,7 +30,15 @@ pub(crate) struct ElectionTimer {
 impl ElectionTimer {
     pub fn new(not_before: Time) -> Self {
         let (highest_seen, chosen_elsewhere, wanted) = Default::default();
-        Self { highest_seen, not_before, failures: 0, chosen_elsewhere, wanted, yields_to_the_sick: false }
+        Self {
+            highest_seen,
+            stood_in_at: None,
+            not_before,
+            failures: 0,
+            chosen_elsewhere,
+            wanted,
+            yields_to_the_sick: false,
+        }
     }
 
     /// Notes that this node begins to fetch a log of that height. That counts against it only until every member

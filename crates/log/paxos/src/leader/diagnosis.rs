@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use synod_types::{NodeId, Symptom};
+use synod_types::{Entry, NodeId, Record, Symptom};
 
 use super::Leader;
 use super::progress::Progress;
@@ -86,9 +86,29 @@ impl Leader {
         let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
         // The proof is of one slice in a quarter of that time. No forbearance excuses a slower pace than that.
         let slices = local.log.unchosen_bytes() / local.config.slice_bytes;
-        let factor = self.forbearance(local).pow(2).min(1 + (slices / 4) as u32);
-        self.stall(local, now) >= delay.length * factor
-            && self.is_true_of_a_majority(local, now, |peer| peer.would_do_better(delay, now, &local.config))
+        // Its own failures do not make a leader more patient here, for it may be the only one whose links are bad.
+        let forbearance = if self.has_another_failed(local) { self.forbearance(local) } else { 1 };
+        let stall = self.stall(local, now);
+        if stall < delay.length * forbearance.pow(2).min(1 + (slices / 4) as u32) {
+            return false;
+        }
+        // A large entry shows nothing until it has arrived, so it gets half as long again as a follower would need.
+        let largest = local.log.unchosen().map(Entry::bytes).filter(|&it| local.config.is_large(it)).max();
+        let crossing = |peer: &Progress| {
+            let round = peer.vitals.rehearsed.unwrap_or_default().max(local.config.sick_delay() / 4);
+            round.saturating_mul((largest.unwrap_or(0) / local.config.slice_bytes * 3 / 2) as u32)
+        };
+        self.is_true_of_a_majority(local, now, |peer| {
+            peer.would_do_better(delay, now, &local.config) && stall - delay.length >= crossing(peer)
+        })
+    }
+
+    /// Whether another member has led with the entries that are still unchosen.
+    fn has_another_failed(&self, local: &Local) -> bool {
+        let opened_by_another = |entry: &Entry| {
+            matches!(entry.record, Record::Epoch { .. }) && entry.epoch.proposer() != Some(local.member())
+        };
+        local.log.unchosen().any(opened_by_another)
     }
 
     /// Names this member as sick to the followers, so that it stands last in the election that follows.

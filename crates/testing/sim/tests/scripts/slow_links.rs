@@ -115,9 +115,8 @@ fn a_failover_ends_though_the_last_entry_outlasts_the_patience_of_the_first_lead
     }
 }
 
-/// A known issue: the entry may cross twice.
+/// There is no time for the entry to cross twice.
 #[test]
-#[should_panic = "hold the entry: Some("]
 fn a_failover_ends_in_time_though_one_crossing_of_the_last_entry_takes_most_of_it() {
     assert_every_failover_ends(140, 20, 10 * LEASE);
 }
@@ -138,9 +137,8 @@ fn a_leader_whose_links_are_blocked_hands_over_soon_though_it_has_failed_before(
     }
 }
 
-/// A known issue: beside such an entry, a blocked link looks like a slow one for too long.
+/// Beside such an entry, a blocked link looks like a slow one for a long time.
 #[test]
-#[should_panic = "writes still wait"]
 fn a_leader_whose_links_are_blocked_hands_over_in_time_beside_the_largest_entry() {
     for seconds_down in [30, 100] {
         let mut cluster = crash_in_a_commit(3, &[B], 140);
