@@ -18,6 +18,7 @@ mod depth;
 mod failing_disks;
 mod fulltext;
 mod generated;
+mod holdups;
 mod hostile;
 mod id_owners;
 mod ids;

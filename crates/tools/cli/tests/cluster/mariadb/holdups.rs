@@ -1,0 +1,114 @@
+//! Whatever a session holds, and whatever it does, the log waits for it only for seconds.
+
+use synod_mysql_protocol::client::Connection;
+use tokio::time::timeout;
+
+use super::schema::assert_no_rows_were_replaced;
+use super::write_sets::play;
+use super::{ask, error_of, mariadb};
+use crate::support::{Cluster, PATIENCE, store, wait_until};
+
+const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t VALUES (1, 0)";
+const TIMELESS: &str = "SET idle_transaction_timeout = 0, net_write_timeout = 1000";
+/// Far more than a socket's buffers take.
+const FLOOD: &str = "SELECT REPEAT('x', 1000000) FROM seq_1_to_1000";
+/// One call of a function that takes many minutes, during which the server does not look for a `KILL`.
+const DEAF: &str = "SELECT LOCATE(CONCAT(REPEAT('a', 4000000 + id), 'b'), REPEAT('a', 16000000)) FROM t";
+
+/// Opens a session that plays `script`, sends `request` if there is one, and reads nothing more.
+async fn holder(cluster: &Cluster, member: u8, script: &str, request: &str, state: &str) -> Connection {
+    let (mut session, mut watcher) = (cluster.connect(member).await, cluster.connect(member).await);
+    play(&mut session, &format!("{TIMELESS} | {script}")).await;
+    if !request.is_empty() {
+        session.send(request);
+        session.flush().await.unwrap();
+        let id = session.greeting().connection_id;
+        let shown = format!(
+            "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE ID = {id} AND STATE = '{state}' AND TIME_MS > 300"
+        );
+        wait_until(request, async || ask(&mut watcher, &shown).await == "1").await;
+    }
+    session
+}
+
+async fn wait_for_value(cluster: &Cluster, member: u8, value: &str) {
+    wait_until("the replica to go on", async || {
+        let Ok(mut session) = Connection::open(&cluster.options(member)).await else { return false };
+        session.query("SELECT v FROM t").await.is_ok_and(|it| it.text() == [[value]])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_session_whose_row_lock_holds_up_a_replica_is_closed_and_no_other() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let mut bystander = cluster.connect(replica).await;
+    for (value, script, request) in [
+        ("1", "SET autocommit = 0 | SET @v = (SELECT SUM(v) FROM t)", ""),
+        ("2", "BEGIN | SELECT * FROM t LOCK IN SHARE MODE", FLOOD),
+    ] {
+        let _holder = holder(&cluster, replica, script, request, "Writing to net").await;
+        cluster.write(&format!("UPDATE t SET v = {value}")).await;
+        wait_for_value(&cluster, replica, value).await;
+    }
+    bystander.ping().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_session_that_holds_up_a_schema_change_is_closed_and_no_other() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(&format!("{TABLE}; CREATE TABLE u LIKE t; CREATE PROCEDURE p() IF EXISTS (SELECT 1 FROM t) THEN DO 0; END IF")).await;
+    let (mut changer, mut bystander) = (cluster.connect(1).await, cluster.connect(1).await);
+    play(&mut bystander, "LOCK TABLES u READ").await;
+    for (script, request) in [
+        ("SET autocommit = 0 | CALL p()", ""),
+        // A request that has committed is otherwise left to finish.
+        (
+            "DO 0",
+            &format!("UPDATE t SET v = v + 1; LOCK TABLES t READ; {FLOOD}")
+                .replace("FROM seq_1_to_1000", &", REPEAT('x', 1000000)".repeat(60)),
+        ),
+    ] {
+        let _holder = holder(&cluster, 1, script, request, "Writing to net").await;
+        timeout(PATIENCE, changer.query("ALTER TABLE t COMMENT 'new'")).await.expect(script).unwrap();
+    }
+    bystander.ping().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    let primary = cluster.primary().await;
+    let (replica, mut changer) = (cluster.others(primary)[0], cluster.connect(primary).await);
+
+    let _deaf = holder(&cluster, replica, "DO 0", DEAF, "Sending data").await;
+    play(&mut changer, "ALTER TABLE t ADD a INT | UPDATE t SET v = 1").await;
+    wait_for_value(&cluster, replica, "1").await;
+    assert!(cluster.output(store(replica)).contains("holds up the log, and does not end"));
+
+    let _deaf = holder(&cluster, primary, "DO 0", DEAF, "Sending data").await;
+    for change in ["ALTER TABLE t ADD b INT", "DROP TABLE t"] {
+        assert_eq!(timeout(PATIENCE, error_of(&mut changer, change)).await.expect(change), Some(1205));
+    }
+    play(&mut changer, "UPDATE t SET v = 2 | 1054 SELECT b FROM t").await;
+    wait_for_value(&cluster, replica, "2").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
+
+/// The statement answers with two rows for each table that it lacks, and sends them while all writes wait.
+#[tokio::test]
+async fn a_schema_change_does_not_wait_for_its_own_client_to_read() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    let primary = cluster.primary().await;
+    let tables = Vec::from_iter((0..8_000).map(|it| format!("{it:x>60}.{it:x>60}"))).join(",");
+    let analysis = format!("ANALYZE TABLE {tables};").repeat(4);
+    let _changer = holder(&cluster, primary, "DO 0", &analysis, "Writing to net").await;
+    timeout(PATIENCE, cluster.connect(primary).await.query("UPDATE t SET v = 1")).await.unwrap().unwrap();
+    wait_for_value(&cluster, cluster.others(primary)[0], "1").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
