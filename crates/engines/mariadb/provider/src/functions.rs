@@ -76,7 +76,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
             return Err(Failure::new(failure::BAD_ARGUMENT, "call synod_snapshot right after BEGIN"));
         }
         session::with(thread, |local| local.session.admission(member))?;
-        let hold = member.order.hold(None).expect("a hold without a position is never refused");
+        let hold = member.order.hold_in_turn();
         let began = Instant::now();
         let late =
             || Failure::new(failure::TIMED_OUT, "a schema change or a large commit is under way; try again");

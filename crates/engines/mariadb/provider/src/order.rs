@@ -25,6 +25,8 @@ pub struct Order {
 struct State {
     tip: Tip,
     claimed: Position,
+    /// The last position that a claim has asked for, though a hold may have kept it back.
+    wanted: Position,
     holds: Vec<Position>,
     /// By the position that each waits for, and then by arrival.
     waiters: BTreeMap<(Position, u64), Waker>,
@@ -33,8 +35,14 @@ struct State {
 
 impl Order {
     pub fn new(tip: Tip) -> Self {
-        let state =
-            State { tip, claimed: tip.position, holds: Vec::new(), waiters: BTreeMap::new(), arrivals: 0 };
+        let state = State {
+            tip,
+            claimed: tip.position,
+            wanted: tip.position,
+            holds: Vec::new(),
+            waiters: BTreeMap::new(),
+            arrivals: 0,
+        };
         Self { position: tip.position.0.into(), state: Mutex::new(state), released: Condvar::new() }
     }
 
@@ -89,7 +97,7 @@ impl Order {
     pub fn give_up_claim(&self, position: Position) {
         let mut state = self.state.lock();
         assert_eq!(state.claimed, position, "nothing is claimed beyond a schema change that runs");
-        state.claimed = position.previous();
+        (state.claimed, state.wanted) = (position.previous(), position.previous());
     }
 
     /// Whether everything that was claimed is committed.
@@ -121,6 +129,14 @@ impl Order {
         state.holds.push(position);
         Some(Hold { order: self, position })
     }
+
+    /// Holds behind the claims that wait. Holds that overlap could otherwise keep those waiting for ever.
+    pub fn hold_in_turn(&self) -> Hold<'_> {
+        let mut state = self.state.lock();
+        let position = state.wanted;
+        state.holds.push(position);
+        Hold { order: self, position }
+    }
 }
 
 impl State {
@@ -131,6 +147,7 @@ impl State {
     }
 
     fn claim(&mut self, first: Position, last: Position) -> Option<Position> {
+        self.wanted = self.wanted.max(last);
         let last =
             Some(self.holds.iter().copied().fold(last, Position::min)).filter(|&last| last >= first)?;
         self.claimed = self.claimed.max(last);

@@ -112,3 +112,28 @@ async fn a_schema_change_does_not_wait_for_its_own_client_to_read() {
     wait_for_value(&cluster, cluster.others(primary)[0], "1").await;
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
+
+#[tokio::test]
+async fn sessions_that_take_snapshots_without_a_pause_let_commits_through() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    let (primary, mut readers) = (cluster.primary().await, Vec::new());
+    let snapshots = "SELECT SUM(synod_snapshot() + seq) FROM seq_1_to_100000000000";
+    for member in cluster.members().repeat(16) {
+        let mut reader = cluster.connect(member).await;
+        reader.query("BEGIN").await.unwrap();
+        readers.push(reader);
+    }
+    let mut writer = cluster.connect(primary).await;
+    for reader in &mut readers {
+        reader.send(snapshots);
+        reader.flush().await.unwrap();
+    }
+    let updates = async {
+        for _ in 0..100 {
+            writer.query("UPDATE t SET v = v + 1").await.unwrap();
+        }
+    };
+    timeout(PATIENCE, updates).await.expect("commits go on");
+    wait_for_value(&cluster, cluster.others(primary)[0], "100").await;
+}
