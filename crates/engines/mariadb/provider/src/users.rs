@@ -58,3 +58,10 @@ fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), Fai
     };
     Err(Failure::new(failure::DENIED, why))
 }
+
+/// Checks a read that asks for row locks.
+pub fn check_locking(thread: &Thread) -> Result<(), Failure> {
+    let why = "a read-only user cannot lock rows; leave out FOR UPDATE and LOCK IN SHARE MODE, and use REPEATABLE READ";
+    let is_reader = crate::session::with(thread, |local| local.session.is_reader());
+    if is_reader { Err(Failure::new(failure::DENIED, why)) } else { Ok(()) }
+}

@@ -55,6 +55,8 @@ pub enum Step<'a> {
     /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`. The names of the table's database and
     /// of itself each end in a zero. A temporary table has none.
     Upserting(Option<&'a [u8]>),
+    /// Lock the rows that it reads, as its client has asked with a clause or with `SERIALIZABLE`.
+    LockingRows,
 }
 
 /// A table as a statement would leave it.

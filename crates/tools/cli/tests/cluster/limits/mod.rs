@@ -13,7 +13,7 @@ use crate::sql::ask;
 use crate::support::*;
 
 /// A cluster with the users `app`, `other`, `report` and `dba`, in whose table `t` rows 1 and 2 hold 0.
-async fn start(setup: Setup) -> Cluster {
+pub async fn start(setup: Setup) -> Cluster {
     let cluster = setup.create();
     let users = [
         ("app", Access::ReadWrite),
@@ -33,7 +33,7 @@ async fn start(setup: Setup) -> Cluster {
     cluster
 }
 
-async fn log_in(cluster: &Cluster, member: u8, user: &str) -> Connection {
+pub async fn log_in(cluster: &Cluster, member: u8, user: &str) -> Connection {
     Connection::open(&Options { user: user.into(), ..cluster.options(member) }).await.unwrap()
 }
 

@@ -38,6 +38,7 @@ mod snapshots;
 mod software;
 mod sums;
 mod traps;
+mod users;
 mod views;
 mod write_sets;
 
