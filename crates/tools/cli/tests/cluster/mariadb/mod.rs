@@ -36,6 +36,7 @@ mod sessions;
 mod settings;
 mod snapshots;
 mod software;
+mod stops;
 mod sums;
 mod traps;
 mod users;
