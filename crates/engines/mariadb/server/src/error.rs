@@ -30,6 +30,9 @@ pub enum Error {
     /// The folder has the other engine's rows.
     #[error("{} is not a MariaDB data directory; correct `engine` in the configuration", .0.display())]
     NotMariaDb(PathBuf),
+    /// The server has no room to recover in.
+    #[error("the disk of {} is full; make room, and start the store again", .0.display())]
+    DiskFull(PathBuf),
     /// The server ran and failed.
     #[error("mariadbd could not {task}:\n{output}")]
     Server {

@@ -63,7 +63,7 @@ impl SmallDisk {
     }
 
     /// Leaves no room at all, though the process may be writing too.
-    fn take_all_room(&self) {
+    pub fn take_all_room(&self) {
         let full = std::io::copy(&mut std::io::repeat(1), &mut self.ballast()).unwrap_err();
         assert_eq!(full.kind(), std::io::ErrorKind::StorageFull);
     }

@@ -1,7 +1,8 @@
 //! A store that cannot go on, or is told not to, ends.
 
 use super::{behind_the_logs_back, mariadb};
-use crate::support::store;
+use crate::filling_disks::SmallDisk;
+use crate::support::{DATABASE, store};
 
 /// The store waits for half a lease period before it starts over, and the signal comes meanwhile.
 #[tokio::test]
@@ -15,4 +16,25 @@ async fn a_store_that_is_stopped_just_after_a_record_has_failed_ends() {
     cluster.write("UPDATE t SET v = v + 1").await;
     cluster.wait_for_output(store(replica), "trying the records again").await;
     cluster.stop(store(replica)).await;
+}
+
+#[tokio::test]
+async fn a_store_that_starts_on_a_full_disk_says_so_and_ends() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let cluster = mariadb(1).set("store.disk_reserve=8MiB").create();
+    let disk = SmallDisk::mount(cluster.data(store(1)), 400 << 20).await;
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.write(&format!("CREATE DATABASE IF NOT EXISTS {DATABASE}")).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
+    cluster.kill(store(1));
+    disk.take_all_room();
+    cluster.spawn(store(1));
+    assert!(!cluster.exit_status(store(1)).await.success());
+    assert!(cluster.output(store(1)).contains("is full; make room"));
+
+    disk.make_room();
+    cluster.spawn(store(1));
+    assert_eq!(cluster.write("UPDATE t SET id = 2; SELECT id FROM t").await.text(), [["2"]]);
 }
