@@ -24,6 +24,17 @@ async fn the_router_leaves_a_frozen_primary_and_closes_its_sessions() {
 }
 
 #[tokio::test]
+async fn the_router_closes_a_session_to_a_frozen_primary_though_no_other_can_be_elected() {
+    let cluster = Cluster::start().await;
+    let (primary, mut session) =
+        (cluster.primary().await, Connection::open(&cluster.router_options()).await.unwrap());
+    cluster.kill(log(cluster.others(primary)[0]));
+    cluster.freeze_member(primary);
+    let answer = tokio::time::timeout(PATIENCE, session.query("SELECT 1")).await.expect("it is closed");
+    assert_eq!(answer.unwrap_err().code(), None);
+}
+
+#[tokio::test]
 async fn without_a_majority_the_router_says_so() {
     let cluster = Cluster::start().await;
     let primary = cluster.primary().await;
