@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::Path;
 
-use synod_config::Config;
+use synod_config::{Config, Descriptors};
 
 use crate::programs::LIBRARY;
 
@@ -128,6 +128,11 @@ pub(crate) fn objection(option: &str) -> Option<&'static str> {
     by_value.map(|&(.., why)| why).or(by_name.map(|&(_, why)| why))
 }
 
+/// How many connections the server takes beside its sessions, for the clients that have not logged in yet.
+pub fn room_for_logins() -> usize {
+    Descriptors::of_this_process().logins.min(8192)
+}
+
 /// The server's option file, for a store whose folder is `dir`.
 pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     let store = &config.store;
@@ -182,7 +187,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     // Nothing needs a statement's text beside its rows, and it may hold a key, as `AES_ENCRYPT` does.
     set("binlog_annotate_row_events", &0);
     set("log_bin_trust_function_creators", &1);
-    set("max_connections", &store.max_connections.min(100_000));
+    // The provider counts the sessions.
+    set("max_connections", &store.max_connections.saturating_add(room_for_logins()).min(100_000));
     set("back_log", &4096);
     // All clients come from the router's address, which must never be blocked for the faults of some.
     set("max_connect_errors", &u32::MAX);

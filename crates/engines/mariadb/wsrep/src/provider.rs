@@ -189,6 +189,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// The same for any part of an answer, of which this `is_last` or not. It may wait.
     fn may_send(&self, thread: &Thread, is_last: bool) -> bool;
 
+    /// A client that came over TCP has given a password, which `is_right` or not. It has no answer until this returns.
+    fn check_login(&self, thread: &Thread, is_right: bool) -> Result<(), Refusal>;
+
     /// The thread has got a fatal signal, and is in its handler. The process ends when this returns, or after a few seconds.
     fn before_crash(&self, thread: &Thread);
 

@@ -1,0 +1,165 @@
+//! Keeps strangers and greedy users from locking anybody out, and slows those who guess passwords, as the row store does.
+//!
+//! The server counts a connection from the moment at which it is accepted, whoever's it is. So its own limit is higher, and
+//! sessions are counted here, once their passwords are right.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use synod_config::Access;
+use synod_mariadb_server::settings::room_for_logins;
+use synod_runtime::Role;
+use synod_telemetry::{Counter, Metrics};
+use tokio::sync::Semaphore;
+use wsrep::{Event, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::park::block_on_unless;
+use crate::session;
+
+/// The server's errors for a wrong name or password.
+const DENIALS: [u32; 2] = [1045, 1698];
+const DELAY: Duration = Duration::from_millis(500);
+/// A stranger must not be able to fill the disk, or push other lines out of the log's queue.
+const LINES_A_SECOND: u32 = 10;
+
+/// A hundred wrong passwords a second, for each name and address. Those are hashed into so many queues, with a secret seed.
+const GUESSES: usize = 10;
+const GUESS_PERIOD: Duration = Duration::from_millis(100);
+const QUEUES: usize = 1024;
+
+/// How long a login may take, and how long once half of the room for logins is taken.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Logins {
+    seats: Mutex<Seats>,
+    queues: Vec<Arc<Semaphore>>,
+    hasher: RandomState,
+    denied: Counter,
+    /// When the current second began, and the denials in it.
+    recent: Mutex<(Instant, u32)>,
+}
+
+/// The sessions that came over TCP.
+#[derive(Default)]
+struct Seats {
+    taken: HashMap<u64, Access>,
+    read_only: usize,
+    admins: usize,
+}
+
+impl Seats {
+    fn take(&mut self, connection: u64, access: Access) {
+        self.taken.insert(connection, access);
+        self.read_only += usize::from(access == Access::ReadOnly);
+        self.admins += usize::from(access == Access::Admin);
+    }
+
+    fn leave(&mut self, connection: u64) -> Option<Access> {
+        let access = self.taken.remove(&connection)?;
+        self.read_only -= usize::from(access == Access::ReadOnly);
+        self.admins -= usize::from(access == Access::Admin);
+        Some(access)
+    }
+}
+
+impl Logins {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            seats: Mutex::default(),
+            queues: (0..QUEUES).map(|_| Semaphore::new(GUESSES).into()).collect(),
+            hasher: RandomState::new(),
+            denied: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
+            recent: Mutex::new((Instant::now(), 0)),
+        }
+    }
+
+    /// A right password queues like a wrong one, since a guesser would otherwise take any delay for a no.
+    pub fn check(&self, member: &Member, thread: &Thread, is_right: bool) -> Result<(), Failure> {
+        let key = self.hasher.hash_one((thread.user(), thread.address()));
+        let turn = self.queues[key as usize % QUEUES].clone().acquire_owned();
+        let is_over = || (thread.is_interrupted() || thread.has_lost_client()).then(Failure::interrupted);
+        let turn = block_on_unless(turn, is_over)?;
+        if is_right {
+            return self.seat(member, thread);
+        }
+        member.tasks.spawn(async move {
+            tokio::time::sleep(GUESS_PERIOD).await;
+            drop(turn);
+        });
+        Ok(())
+    }
+
+    /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
+    fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
+        let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
+        let otherwise = if users.is_empty() { Access::Admin } else { Access::ReadWrite };
+        let access = users.iter().find(|user| user.name == name).map_or(otherwise, |user| user.access);
+        let is_replica = member.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);
+        let mut seats = self.seats.lock();
+        let former = seats.leave(thread.connection());
+        let has_room = seats.taken.len() < limit
+            && (access == Access::Admin
+                || seats.taken.len() - seats.admins < (limit - limit.div_ceil(100)).max(1))
+            && (access != Access::ReadOnly || is_replica || seats.read_only < limit.div_ceil(2));
+        if let Some(access) = has_room.then_some(access).or(former) {
+            seats.take(thread.connection(), access);
+        }
+        let why = "Too many connections; close some, or raise store.max_connections";
+        if has_room { Ok(()) } else { Err(Failure::new(failure::UNAVAILABLE, why)) }
+    }
+
+    pub fn observe(&self, member: &Member, thread: &Thread, event: Event) {
+        match event {
+            Event::Failing(code)
+                if DENIALS.contains(&code) && thread.is_logging_in() && thread.is_remote() =>
+            {
+                self.deny(thread)
+            }
+            // An account with another method of logging in has had its answer already.
+            Event::Connected if thread.is_remote() => {
+                let is_seated = self.seats.lock().taken.contains_key(&thread.connection());
+                if !is_seated && self.seat(member, thread).is_err() {
+                    session::with(thread, |local| local.session.evict());
+                    member.keeper.wake();
+                }
+            }
+            Event::Disconnected => drop(self.seats.lock().leave(thread.connection())),
+            _ => {}
+        }
+    }
+
+    /// Counts and logs a failed login, and returns when its client may be told.
+    fn deny(&self, thread: &Thread) {
+        self.denied.inc();
+        let mut recent = self.recent.lock();
+        if recent.0.elapsed() >= Duration::from_secs(1) {
+            *recent = (Instant::now(), 0);
+        }
+        recent.1 += 1;
+        if recent.1 <= LINES_A_SECOND {
+            let (user, host) = (String::from_iter(thread.user().chars().take(64)), thread.address());
+            tracing::warn!(
+                "login denied for user {user:?} from {host} ({} denied so far)",
+                self.denied.get()
+            );
+        }
+        drop(recent);
+        // A guesser that hangs up must not leave a thread and a connection behind.
+        let began = Instant::now();
+        let is_over = || (began.elapsed() >= DELAY || thread.has_lost_client()).then_some(());
+        let _ = block_on_unless(std::future::pending::<()>(), is_over);
+    }
+}
+
+/// The server's own limit is on each read, so a client could draw its login out.
+pub fn end_slow_ones() {
+    wsrep::end_slow_logins(
+        |count| if count >= room_for_logins() / 2 { CROWDED_TIMEOUT } else { LOGIN_TIMEOUT },
+    );
+}
