@@ -41,7 +41,7 @@ impl Scene {
         let mut client = TcpStream::connect(self.address).await.unwrap();
         let (mut server, greeting) = greet(store, Greeting::PRIMARY).await;
         expect(&mut client, &greeting).await;
-        say(&mut client, &mut server, b"login").await;
+        say(&mut client, &mut server, b"\x05\0\0\x01login").await;
         say(&mut server, &mut client, b"ok").await;
         (client, server)
     }

@@ -107,7 +107,7 @@ async fn open(
     let client = Client { shared, admission, host, id, challenge: Challenge::random() };
     let (mut link, login, handshake) = client.greet(link).await?;
     let capabilities = login.capabilities;
-    let admitted = client.log_in(&mut link, login).await.and_then(|session| {
+    let admitted = client.log_in(&mut link, login, handshake.as_ref()).await.and_then(|session| {
         call.trust();
         if let Some(handshake) = handshake {
             handshake.refund();
@@ -246,7 +246,7 @@ impl Connection {
             // Asks again with a fresh challenge: clients disagree on which old one to answer.
             login.method.clear();
         }
-        self.session = self.client.log_in(&mut self.link, login).await?;
+        self.session = self.client.log_in(&mut self.link, login, None).await?;
         Ok(())
     }
 

@@ -71,7 +71,12 @@ impl Client {
     }
 
     /// Checks the password, and opens a session in the database that the login names.
-    pub async fn log_in(&self, link: &mut Link, mut login: Login) -> Result<Session, End> {
+    pub async fn log_in(
+        &self,
+        link: &mut Link,
+        mut login: Login,
+        handshake: Option<&Attempt>,
+    ) -> Result<Session, End> {
         let tls = matches!(link.stream, Stream::Tls(_));
         if self.shared.require_tls && !tls {
             return Err(errors::tls_required().into());
@@ -83,7 +88,10 @@ impl Client {
             link.flush().await?;
             login.proof = link.receive().await?.payload.into();
         }
+        // A router cannot see this queue through TLS. So it backs up into that for handshakes, which a router can see.
+        let prolonged = handshake.and_then(Attempt::prolong);
         let attempt = self.shared.denials.attempt(&login.user, self.host, link.stream.socket()).await;
+        drop(prolonged);
         let attempt = attempt.ok_or(End::Gone)?;
         let Some(access) = self.authenticate(&login, challenge) else {
             self.shared.denials.deny(&login.user, self.host).await;

@@ -5,12 +5,12 @@
 //! shares its key with an attacker waits only for the connections that the attacker has open ahead of it.
 
 use std::hash::{BuildHasher, Hash, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ pub struct Throttle {
 }
 
 /// An attempt, which counts as a failure unless it is [refunded](Self::refund).
-pub struct Attempt(AbortHandle);
+pub struct Attempt(AbortHandle, Weak<OwnedSemaphorePermit>);
 
 impl Throttle {
     /// Allows each key so many `failures` in any `period`.
@@ -43,16 +43,22 @@ impl Throttle {
             // Unlike `READABLE`, this wakes for the end of the stream but not for bytes that are unread.
             _ = caller.ready(Interest::PRIORITY) => return None,
         };
-        let period = sleep(self.period);
+        let (permit, period) = (Arc::new(permit), sleep(self.period));
+        let weak = Arc::downgrade(&permit);
         let holder = tokio::spawn(async move {
             period.await;
             drop(permit);
         });
-        Some(Attempt(holder.abort_handle()))
+        Some(Attempt(holder.abort_handle(), weak))
     }
 }
 
 impl Attempt {
+    /// Keeps its permit, if it still has that, for as long as the result lives.
+    pub fn prolong(&self) -> Option<Arc<OwnedSemaphorePermit>> {
+        self.1.upgrade()
+    }
+
     /// The attempt has succeeded, so the next need not wait.
     pub fn refund(self) {
         self.0.abort();

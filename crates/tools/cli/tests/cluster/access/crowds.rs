@@ -158,3 +158,41 @@ async fn a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in
     let ca = cluster.folder.path().join("tls/admin/ca.pem");
     wait_until("a login", async || logs_in_trusting(&cluster, &ca).await).await;
 }
+
+/// Gives wrong passwords for the application's user from an address of its own, and waits for each answer.
+async fn guess(router: SocketAddr, greeted: Arc<AtomicU64>) {
+    let mut login = Outbox::default();
+    login.set_sequence(1);
+    login.packet(|out| {
+        Login::encode_preamble(capability::USUAL, out);
+        out.extend([USER.as_bytes(), b"\0\x14", &[7; 20], b"mysql_native_password\0"].concat());
+    });
+    loop {
+        let attempt = async {
+            let socket = tokio::net::TcpSocket::new_v4()?;
+            socket.bind(([127, 0, 0, 66], 0).into())?;
+            let mut stream = socket.connect(router).await?;
+            stream.read_u8().await?;
+            stream.write_all(login.bytes()).await?;
+            greeted.fetch_add(1, Relaxed);
+            stream.read_to_end(&mut Vec::new()).await
+        };
+        let _ = tokio::join!(attempt, tokio::time::sleep(Duration::from_millis(100)));
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out() {
+    crate::support::raise_file_limit();
+    for engine in ["rowstore", "mariadb"] {
+        let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
+        let (greeted, mut strangers) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
+        (0..800).for_each(|_| drop(strangers.spawn(guess(cluster.ports.router(), greeted.clone()))));
+        wait_until("the crowd", async || greeted.load(Relaxed) >= 800).await;
+        let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
+        let before = denied().await;
+        synod_mysql_protocol::client::Connection::open(&cluster.router_options()).await.unwrap();
+        assert!(denied().await - before < 400.0, "on {engine}, the login has waited behind the crowd");
+        wait_until("the guesses to be checked", async || denied().await > before).await;
+    }
+}

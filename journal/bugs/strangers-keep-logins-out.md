@@ -1,0 +1,12 @@
+# Strangers kept logins out
+
+**How it showed.** Some thousands of connections through the router guessed at the application's password, or began TLS handshakes. Up to 27 of 30 honest logins failed.
+
+**Cause.** The store queues both by address, and all of a router's clients have the router's.
+
+**Fix.** The router lets each client address have 32 logins waiting for the store, each until its answer or for half a second. The rest wait at the router, in that address's own queue.
+A guess within TLS is hidden from the router, so on the row store its wait holds back further handshakes, which the router does see.
+
+**Test.** `access::crowds::a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out`, on both engines. It guesses without TLS.
+
+**Cost.** While the store takes over half a second to answer, an address gets 64 logins a second. Nothing was measured.
