@@ -105,8 +105,8 @@ async fn a_schema_change_does_not_wait_for_its_own_client_to_read() {
     let cluster = mariadb(2).start().await;
     cluster.write(TABLE).await;
     let primary = cluster.primary().await;
-    let tables = Vec::from_iter((0..8_000).map(|it| format!("{it:x>60}.{it:x>60}"))).join(",");
-    let analysis = format!("ANALYZE TABLE t, {tables};").repeat(4);
+    let tables = Vec::from_iter((0..20_000).map(|it| format!("{it:x>60}.{it:x>60}"))).join(",");
+    let analysis = format!("ANALYZE TABLE t, {tables}");
     let _changer = holder(&cluster, primary, "DO 0", &analysis, "Writing to net").await;
     timeout(PATIENCE, cluster.connect(primary).await.query("UPDATE t SET v = 1")).await.unwrap().unwrap();
     wait_for_value(&cluster, cluster.others(primary)[0], "1").await;
