@@ -6,7 +6,9 @@
 
 **Fix.** The router lets each client address have 32 logins waiting for the store, each until its answer or for half a second. The rest wait at the router, in that address's own queue.
 A guess within TLS is hidden from the router, so on the row store its wait holds back further handshakes, which the router does see.
+And for two seconds after the store has refused an address, each of its TLS logins takes the whole half second. MariaDB needs that, since it now [queues guesses](password-guesses-unslowed.md) too.
+A crowd that comes all at once, before its first refusal, can still fill that queue for the ten seconds that a login may take.
 
-**Test.** `access::crowds::a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out`, on both engines. It guesses without TLS.
+**Tests.** `access::crowds::a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out` and `nor_does_one_that_guesses_within_tls`, on both engines.
 
-**Cost.** While the store takes over half a second to answer, an address gets 64 logins a second. Nothing was measured.
+**Cost.** While the store takes over half a second to answer, an address gets 64 logins a second. So it does over TLS while any of its logins are being refused. Nothing was measured.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use synod_client::Client;
+use synod_mysql_protocol::client::{Connection, Options, Tls};
 use synod_mysql_protocol::{Login, Outbox, capability};
 use synod_net::frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -159,6 +160,12 @@ async fn a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in
     wait_until("a login", async || logs_in_trusting(&cluster, &ca).await).await;
 }
 
+async fn connect_from_elsewhere(address: SocketAddr) -> std::io::Result<TcpStream> {
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.bind(([127, 0, 0, 66], 0).into())?;
+    socket.connect(address).await
+}
+
 /// Gives wrong passwords for the application's user from an address of its own, and waits for each answer.
 async fn guess(router: SocketAddr, greeted: Arc<AtomicU64>) {
     let mut login = Outbox::default();
@@ -169,9 +176,7 @@ async fn guess(router: SocketAddr, greeted: Arc<AtomicU64>) {
     });
     loop {
         let attempt = async {
-            let socket = tokio::net::TcpSocket::new_v4()?;
-            socket.bind(([127, 0, 0, 66], 0).into())?;
-            let mut stream = socket.connect(router).await?;
+            let mut stream = connect_from_elsewhere(router).await?;
             stream.read_u8().await?;
             stream.write_all(login.bytes()).await?;
             greeted.fetch_add(1, Relaxed);
@@ -191,8 +196,45 @@ async fn a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_
         wait_until("the crowd", async || greeted.load(Relaxed) >= 800).await;
         let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
         let before = denied().await;
-        synod_mysql_protocol::client::Connection::open(&cluster.router_options()).await.unwrap();
+        Connection::open(&cluster.router_options()).await.unwrap();
         assert!(denied().await - before < 400.0, "on {engine}, the login has waited behind the crowd");
         wait_until("the guesses to be checked", async || denied().await > before).await;
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_that_guesses_within_tls() {
+    crate::support::raise_file_limit();
+    for engine in ["mariadb", "rowstore"] {
+        let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
+        let ca = std::fs::read(cluster.folder.path().join("tls/admin/ca.pem")).unwrap();
+        let right = cluster.router_options().tls(Tls::trusting(&ca).unwrap());
+        let wrong = Options { password: "guess".into(), ..right.clone() };
+        assert_eq!(Connection::open(&wrong).await.unwrap_err().code(), Some(1045));
+        let mut tasks = JoinSet::new();
+        for wrong in vec![wrong; 800] {
+            tasks.spawn(async move {
+                loop {
+                    let _ = tokio::join!(
+                        Connection::open(&wrong),
+                        tokio::time::sleep(Duration::from_millis(100))
+                    );
+                }
+            });
+        }
+        let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
+        wait_until("the crowd", async || denied().await > 300.0).await;
+
+        let (relay, router) =
+            (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.ports.router());
+        let right = Options { address: relay.local_addr().unwrap().to_string(), ..right };
+        tasks.spawn(async move {
+            let (mut client, mut router) =
+                (relay.accept().await.unwrap().0, connect_from_elsewhere(router).await.unwrap());
+            let _ = tokio::io::copy_bidirectional(&mut client, &mut router).await;
+        });
+        let before = denied().await;
+        Connection::open(&right).await.unwrap();
+        assert!(denied().await - before < 400.0, "on {engine}, the login has waited behind the crowd");
     }
 }
