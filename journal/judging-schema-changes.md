@@ -33,7 +33,7 @@ The first rehearsal put another name into the user's text. That was a mistake, s
 we found the wrong `TABLE`, and it dropped the real table on the primary alone. A comment of version 99997, which only a replicated session runs, hid a
 `SELECT` of a user's function from the real statement and not from the rehearsal. Now it begins with our own `CREATE TABLE name`, and is stopped as soon as any engine is given a table.
 
-Whether a prepared statement was parsed under another `sql_mode` is read from the server's `Prepared_statement`. A map of texts missed those that stored programs prepare.
+Whether a prepared statement was parsed under another `sql_mode` is [noted as the server prepares it](bugs/replicas-parse-it-otherwise.md). A map of texts missed those that stored programs prepare.
 
 ## What is still read from the text
 

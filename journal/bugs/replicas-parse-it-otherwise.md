@@ -1,14 +1,16 @@
 # Replicas parsed a schema change under other settings
 
-**One of its four forms is still open.**
-
 `SET STATEMENT explicit_defaults_for_timestamp = 0 FOR ALTER ...` stopped all writes, and so did `old_mode` there, and a setting before `CREATE VIEW`. The primary parses a statement
 before its own settings hold, and replicas afterwards. The server logs a view without them. [The list of what may be set](set-statement-crashes-replicas.md) ends these three.
 Their test is `mariadb::rights::a_schema_change_sets_only_listed_variables`.
 
-The fourth is a statement that is prepared under one `collation_connection`, and executed under another. A prepared statement remembers only its `sql_mode` and its character set, so
-the provider would have to note the other settings at each `PREPARE`, and at each first use of a procedure. No fix was tried.
-`mariadb::rights::a_change_that_was_prepared_under_another_collation_is_the_same_everywhere_or_refused` shows it, and is expected to fail.
+So did a statement that was prepared under one `collation_connection` and executed under another, and a block that ran in another `sql_mode` than it was parsed in.
+The server remembers only a prepared statement's mode and character set, and nothing of a block's.
 
-A fifth form is open too: a block such as `BEGIN NOT ATOMIC` that runs in another `sql_mode` than it was parsed in, so that `REAL` means another type. The server does not remember the first mode.
-`mariadb::rights::a_change_in_a_block_is_logged_with_the_mode_in_which_it_was_parsed_or_refused` shows it, and is expected to fail. Such a block can [no longer hide text](block-hides-a-statement.md).
+Now `wsrep/src/parsing.rs` notes the five settings that the parser reads: as a statement is prepared, as a routine is loaded, and as each run of a program starts. A schema change
+is logged only if they are the same now. A block must not follow `SET STATEMENT`. The parser also dates the first partition of an `INTERVAL`, so that must be parsed as it runs.
+This replaces the search for two fields of `Prepared_statement`, and a guess at a program's first mode which an inner call could mislead.
+
+The tests are `mariadb::parsing::a_prepared_change_runs_only_under_the_settings_of_its_preparation` and `a_change_in_a_program_runs_only_under_the_settings_in_which_that_was_parsed`.
+
+It costs those refusals, for which `EXECUTE IMMEDIATE` serves, and one more replaced method of the server's. Each instruction of a stored program does a little more, which was not measured.

@@ -4,7 +4,7 @@
 //! any other variable must have its global value, unless it is known to be harmless or the text itself sets it.
 
 use synod_mariadb_server::tokens;
-use wsrep::{Dialect, Subject, Thread};
+use wsrep::{Parsing, Subject, Thread};
 
 use crate::expressions::is_listed;
 use crate::failure::Failure;
@@ -42,6 +42,9 @@ const SETTABLE: &str = "alter_algorithm check_constraint_checks column_compressi
 /// The words that it may give them. Any other could be a variable of a stored program.
 const WORDS: &str = "copy default error false inplace instant keep nocopy off on true";
 
+/// The words with which a block begins.
+const BLOCKS: &str = "begin case declare for if loop repeat while";
+
 /// The fewest seconds for which a statement's text may have it wait for a lock. A replica frees any well within that.
 const SHORTEST_WAIT: u64 = 60;
 
@@ -69,7 +72,14 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     }
     if was_read_otherwise(thread) {
         return Err(Failure::unrepeatable(
-            "sql_mode or the character set has changed since it was parsed; use EXECUTE IMMEDIATE",
+            "a mode or a character set may have changed since it was parsed; use EXECUTE IMMEDIATE",
+        ));
+    }
+    // The server then reads a field of each column that it has not set, and by that gives a `TIMESTAMP` a default or none.
+    let rebuilds = thread.is_altering_table() || thread.is_dropping_index() || thread.is_rebuilding_tables();
+    if rebuilds && !thread.has_explicit_timestamps() {
+        return Err(Failure::unrepeatable(
+            "some members might give a TIMESTAMP a default; first SET explicit_defaults_for_timestamp = ON",
         ));
     }
     let names_its_database =
@@ -150,49 +160,37 @@ fn is_constant(value: &[u8]) -> bool {
     value.iter().all(u8::is_ascii_digit) || is_listed(WORDS, value) || (value[0] == b'\'' && value.is_ascii())
 }
 
-/// Notices a stored program that changes its own dialect or database. The server has parsed all of its statements by then, and logs
-/// each with the dialect under which it runs.
+/// Notices a stored program that changes its own database. The server has looked up the names of all of its statements by
+/// then, and would log each with the database in which it runs.
 #[derive(Default)]
 pub struct Program {
-    /// The dialect in which its current statement has begun.
-    current: Option<Dialect>,
-    /// The one that it has first left.
-    original: Option<Dialect>,
     /// The default database in which its current statement has begun.
     database: Option<Vec<u8>>,
-    /// The server has looked up its names in one database, and would log them with another.
     has_left_database: bool,
 }
 
 impl Program {
     pub fn begin_statement(&mut self, thread: &Thread) {
-        self.current = thread.nested_dialect();
         self.database = thread.nested_database();
     }
 
     pub fn end_statement(&mut self, thread: &Thread) {
-        let before = self.current.take();
-        self.has_left_database |= self.database.take().is_some_and(|it| Some(it) != thread.nested_database());
-        match thread.nested_dialect() {
-            None => {
-                *self = Self::default();
-                thread.leave_block();
-            }
-            now if now != before => self.original = self.original.or(before),
-            Some(_) => {}
-        }
+        let Some(now) = thread.nested_database() else {
+            *self = Self::default();
+            return thread.leave_programs();
+        };
+        self.has_left_database |= self.database.take().is_some_and(|it| it != now);
     }
 }
 
-/// Whether the server has parsed the current statement in another dialect than the one that it logs with it.
+/// Whether the server may have parsed the current statement under other settings than those that it logs with it.
 fn was_read_otherwise(thread: &Thread) -> bool {
-    let Some(now) = thread.nested_dialect() else { return false };
-    let parsed_in =
-        thread.prepared_dialect().or_else(|| session::with(thread, |local| local.program.original));
-    parsed_in.is_some_and(|dialect| dialect != now)
+    // A `SET STATEMENT` before a block holds only once all of that has been parsed.
+    let is_bare = |block: &[u8]| tokens(block).next().is_some_and(|it| is_listed(BLOCKS, it));
+    thread.parsing() == Parsing::Otherwise || thread.with_block(is_bare) == Some(false)
 }
 
 /// A prepared statement runs in the database in which it was prepared.
 fn has_left_database(thread: &Thread) -> bool {
-    thread.prepared_dialect().is_none() && session::with(thread, |local| local.program.has_left_database)
+    thread.is_part_of_program() && session::with(thread, |local| local.program.has_left_database)
 }

@@ -27,7 +27,7 @@ pub fn are_repeatable(tokens: &[&[u8]]) -> bool {
         let is_called = tokens.get(at + 1).is_some_and(|next| *next == b"(");
         let is_character_set = at > 0 && is_listed("charset collate using", tokens[at - 1]);
         match token[0] {
-            b'@' | b'?' => false,
+            b'@' | b'?' | b':' => false,
             // A function's name may be quoted too.
             b'`' | b'"' => !is_called,
             // A number, or the character set of the text that follows.

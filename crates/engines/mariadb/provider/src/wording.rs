@@ -3,7 +3,7 @@
 //! No parsed result shows these faults, since they lie in how the server words a statement for its replicas.
 
 use synod_mariadb_server::{are_comments_run_everywhere, are_comments_set_apart, tokens};
-use wsrep::{Subject, Thread};
+use wsrep::{Parsing, Subject, Thread};
 
 use crate::expressions::{UNITS, are_repeatable, is_listed};
 use crate::failure::Failure;
@@ -23,7 +23,7 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         why
     } else if logged != typed && !thread.with_query(are_comments_set_apart) {
         "the server would join what is on both sides of a versioned comment's mark; take the SQL out of the comment"
-    } else if logged.contains(&&b"?"[..]) {
+    } else if has_parameters(thread, &logged) {
         "replicas would not get the parameters; put their values in the statement"
     } else if is_view && logged.first() == Some(&&b"alter"[..]) {
         "replicas would not keep the view's options; use CREATE OR REPLACE VIEW"
@@ -37,8 +37,15 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         "replicas would misread what is not ASCII; first SET NAMES utf8mb4"
     } else if thread.is_defining_event() && !is_schedule_repeatable(&logged) {
         "replicas would work out the event's schedule anew; give it as constants"
+    } else if thread.is_defining_event() && thread.is_part_of_program() && has(&logged, "on schedule") {
+        "replicas would lack any variable in the event's schedule; use EXECUTE IMMEDIATE"
     } else if thread.subject() == Some(Subject::Tables) && !is_interval_constant(&logged) {
         "replicas would work out the partitions' INTERVAL anew; give it as a constant"
+    } else if thread.subject() == Some(Subject::Tables)
+        && thread.parsing() != Parsing::Now
+        && has(&logged, "system_time interval")
+    {
+        "the server has dated the first partition as it parsed the statement; use EXECUTE IMMEDIATE"
     } else if thread.is_altering_table() && thread.has_temporary_tables() && has(&logged, "convert table") {
         "the server crashes if that table is a temporary one; drop this session's temporary tables first"
     } else if thread.subject() == Some(Subject::StoredProgram) && has_gained_escapes(thread, &typed, &logged)
@@ -75,7 +82,7 @@ pub fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
         Some("a character outside quotes may count as a blank; quote the name, or first SET NAMES utf8mb4")
     } else if tokens(text).any(|token| token == b"[") {
         Some("Synod cannot read a name in square brackets; put it in backquotes")
-    } else if thread.may_be_in_block() && depends_on_dialect(text) {
+    } else if thread.with_block(|_| ()).is_some() && depends_on_dialect(text) {
         Some("its block may have been parsed in another sql_mode or character set; use EXECUTE IMMEDIATE")
     } else if tokens(text).any(runs_past_its_end) {
         Some("this sql_mode changes the meaning of a backslash before a quote; use the default one")
@@ -84,6 +91,12 @@ pub fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
     } else {
         None
     }
+}
+
+/// In `ORACLE` mode a parameter may begin with a colon. The body of a program has other uses for that, and no parameters.
+fn has_parameters(thread: &Thread, tokens: &[&[u8]]) -> bool {
+    let may_have_body = matches!(thread.subject(), Some(Subject::ViewOrTrigger | Subject::StoredProgram));
+    has(tokens, "?") || (!may_have_body && tokens.windows(2).any(|it| it[0] == b":" && it[1] != b"="))
 }
 
 /// Whether some `sql_mode` or character set has the quotes or comments of `text` end elsewhere than another.

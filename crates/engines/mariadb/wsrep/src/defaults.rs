@@ -16,6 +16,8 @@ const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
 static FOR_PREPARING: OnceLock<[Variable; 2]> = OnceLock::new();
 /// Those that it reads each time that it computes one.
 static FOR_COMPUTING: OnceLock<[Variable; 5]> = OnceLock::new();
+/// Those that its parser reads.
+static FOR_PARSING: OnceLock<[Variable; 4]> = OnceLock::new();
 
 /// A variable whose value is one word.
 #[derive(Clone, Copy)]
@@ -56,12 +58,21 @@ pub(crate) fn find() -> Result<(), String> {
         Variable { kept: STRICTNESS, ..Variable::find("sql_mode")? },
         Variable { added: ZERO_DATE_TIME_CAST, ..Variable::find("old_mode")? },
     ];
+    let [mode, client, connection, old_mode] =
+        ["sql_mode", "character_set_client", "collation_connection", "old_mode"].map(Variable::find);
+    let _ = FOR_PARSING.set([mode?, client?, connection?, old_mode?]);
     let _ = FOR_PREPARING.set(preparing);
     let _ = FOR_COMPUTING.set(computing);
     Ok(())
 }
 
-/// Where a session has the variables that were replaced, and its own values of them.
+/// The session's `sql_mode`, `character_set_client`, `collation_connection` and `old_mode`, as bits or as addresses.
+pub(crate) fn for_parsing(thread: &Thread) -> [u64; 4] {
+    // SAFETY: only this thread changes its session's values.
+    FOR_PARSING.get().expect("they are found first").map(|it| unsafe { *thread.0.byte_add(it.place).cast() })
+}
+
+/// Where a session has the variables that were replaced, its own values of them, and the bits that have stayed its own.
 #[derive(Clone, Copy)]
 #[must_use]
 pub(crate) struct Replaced<const N: usize>([(*mut u64, u64); N]);

@@ -5,7 +5,6 @@
 //!
 //! A program runs only through the virtual `execute` of its instructions, and all of those lead here.
 
-use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
@@ -13,8 +12,7 @@ use std::time::Duration;
 
 use crate::abi::Opaque;
 use crate::snapshot::{HEADER, place_in, replace_method, words_of};
-use crate::symbols::symbols;
-use crate::{Pass, Thread, fields, guarded};
+use crate::{Pass, Thread, fields, guarded, parsing};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
 const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \
@@ -22,14 +20,6 @@ const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_str
 
 /// How long a session's schema change may spend in functions. All writes wait meanwhile, and no `KILL` reaches it.
 const LIMIT: Duration = Duration::from_secs(5);
-
-/// `BEGIN NOT ATOMIC`, or an `IF` or a loop outside of a stored program.
-const BLOCK: i32 = 142;
-
-thread_local! {
-    /// The connection whose current statement has begun such a block.
-    static IN_BLOCK: Cell<Option<u64>> = const { Cell::new(None) };
-}
 
 type Execute = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int;
 
@@ -51,26 +41,9 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     Ok(())
 }
 
-impl Thread {
-    /// Whether the current statement may have been parsed as a part of an anonymous block. The server runs that in the
-    /// dialect of the moment, and does not remember the one in which it has parsed it.
-    pub fn may_be_in_block(&self) -> bool {
-        IN_BLOCK.get() == Some(self.connection()) && self.prepared_dialect().is_none()
-    }
-
-    /// Call this at the end of a statement that is not within another.
-    pub fn leave_block(&self) {
-        IN_BLOCK.set(IN_BLOCK.get().filter(|&connection| connection != self.connection()));
-    }
-}
-
 fn begin_instruction(thread: &Thread) {
     if thread.is_changing_schema() {
         thread.limit_pass(Pass::Rebuild, LIMIT);
-    }
-    // SAFETY: a `Thread` is alive for as long as it is lent. At a block's first instruction, the block is still current.
-    if unsafe { (symbols().thd_sql_command)(thread.0) } == BLOCK {
-        IN_BLOCK.set(Some(thread.connection()));
     }
 }
 
@@ -81,13 +54,16 @@ fn may_run_programs(thread: &Thread) -> bool {
 
 unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: Opaque) -> c_int {
     // SAFETY: the server passes the current thread, and an instruction of one of the listed classes.
-    let own = guarded(|| unsafe {
+    guarded(|| unsafe {
         let class = instruction.cast::<usize>().read();
         let found = OWN.get().and_then(|all| all.iter().find(|(table, _)| *table == class));
         let own = transmute::<usize, Execute>(found.expect("only the listed classes lead here").1);
-        let thread = Thread::new(thread);
-        may_run_programs(&thread).then_some(own).inspect(|_| begin_instruction(&thread))
-    });
-    // SAFETY: it is the method that the server meant to call.
-    own.map_or(-1, |own| unsafe { own(instruction, thread, next) })
+        let lent = Thread::new(thread);
+        if !may_run_programs(&lent) {
+            return -1;
+        }
+        begin_instruction(&lent);
+        // The number of the next instruction is a local variable of the program's run.
+        parsing::run_instruction(&lent, next.addr(), || own(instruction, thread, next))
+    })
 }

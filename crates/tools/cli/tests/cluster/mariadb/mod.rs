@@ -25,6 +25,7 @@ mod ids;
 mod kills;
 mod last_copy;
 mod outcomes;
+mod parsing;
 mod power_cuts;
 mod private_state;
 mod provisional;

@@ -5,7 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, mariadb};
-use crate::support::{Cluster, DATABASE, store, wait_until};
+use crate::support::{Cluster, DATABASE};
 
 const HARMLESS: &str = "CREATE DATABASE IF NOT EXISTS synod";
 
@@ -28,7 +28,7 @@ fn login(cluster: &Cluster, user: &str) -> Options {
 }
 
 /// Sends `request` in a new session. It must end in `error`, and log nothing.
-async fn assert_refused(cluster: &Cluster, options: &Options, request: &str, error: u16) {
+pub async fn assert_refused(cluster: &Cluster, options: &Options, request: &str, error: u16) {
     let position = async || ask(&mut cluster.connect_primary().await, "SELECT synod_position()").await;
     let before = position().await;
     let answer = Connection::open(options).await.unwrap().query(request).await;
@@ -36,7 +36,7 @@ async fn assert_refused(cluster: &Cluster, options: &Options, request: &str, err
     assert_eq!(position().await, before, "{request} is in the log");
 }
 
-async fn assert_members_agree(cluster: &Cluster) {
+pub async fn assert_members_agree(cluster: &Cluster) {
     cluster.write("INSERT IGNORE INTO t (id) VALUES (1)").await;
     cluster.wait_until_settled().await;
     assert_no_rows_were_replaced(cluster, &cluster.members()).await;
@@ -289,41 +289,4 @@ async fn no_replica_dates_a_schema_change_by_its_own_clock() {
     cluster.write(&format!("SET timestamp = 1; {}; SET timestamp = 0; {}", add("a"), add("b"))).await;
     cluster.write(&format!("PREPARE s FROM '{}'; SET STATEMENT timestamp = 0 FOR EXECUTE s", add("c"))).await;
     assert_members_agree(&cluster).await;
-}
-
-/// This is among the known issues: only `sql_mode` and the client's character set are held against those at `PREPARE`.
-#[tokio::test]
-#[should_panic(expected = "the replica has parsed it otherwise")]
-async fn a_change_that_was_prepared_under_another_collation_is_the_same_everywhere_or_refused() {
-    let cluster = start().await;
-    let replica = cluster.others(cluster.primary().await)[0];
-    let request = "PREPARE s FROM 'ALTER TABLE t ADD w VARCHAR(11) AS (CAST(v AS CHAR))';
-        SET collation_connection = latin1_bin; EXECUTE s";
-    let then_write = format!("{request}; INSERT INTO t (id) VALUES (1)");
-    if cluster.connect_primary().await.query(then_write).await.is_err_and(|it| it.code() == Some(1235)) {
-        return;
-    }
-    let has_stopped = || cluster.output(store(replica)).contains("the schema change at position");
-    let has_gone_on = async || {
-        let Ok(mut session) = Connection::open(&cluster.options(replica)).await else { return false };
-        session.query("SELECT id FROM t").await.is_ok_and(|reply| !reply.rows.is_empty())
-    };
-    wait_until("the replica to stop or to go on", async || has_stopped() || has_gone_on().await).await;
-    assert!(!has_stopped(), "the replica has parsed it otherwise");
-}
-
-/// This is among the known issues: the server does not remember the `sql_mode` in which it has parsed a block.
-#[tokio::test]
-#[should_panic(expected = "the block's change was logged with another sql_mode")]
-async fn a_change_in_a_block_is_logged_with_the_mode_in_which_it_was_parsed_or_refused() {
-    let cluster = mariadb(1).start().await;
-    let request = "CREATE TABLE t (id INT KEY);
-        SET STATEMENT sql_mode = REAL_AS_FLOAT FOR BEGIN NOT ATOMIC ALTER TABLE t ADD r REAL; END";
-    let mut session = cluster.connect_primary().await;
-    if session.query(request).await.is_err_and(|it| it.code() == Some(1235)) {
-        return;
-    }
-    let kind =
-        "SELECT data_type FROM information_schema.columns WHERE table_schema = 'synod' AND column_name = 'r'";
-    assert_eq!(ask(&mut session, kind).await, "float", "the block's change was logged with another sql_mode");
 }

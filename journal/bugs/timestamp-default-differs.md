@@ -1,0 +1,8 @@
+# An ALTER gave a TIMESTAMP a default on some members only
+
+With `explicit_defaults_for_timestamp = 0`, any `ALTER TABLE` or `DROP INDEX` gave a `TIMESTAMP NOT NULL` column `DEFAULT NOW() ON UPDATE NOW()`, or did not. One member was rebuilt, or all writes stopped.
+A stock server does the same at random, which suggests that it reads memory that it has not set.
+
+Whatever defines an existing table anew is now refused while that variable is off. `CREATE TABLE` still works. An options file may still turn it off, so that such a member starts and its backups restore.
+
+The test is `mariadb::parsing::no_table_is_altered_without_explicit_defaults_for_timestamps`. A cluster that has it off must turn it on in the sessions of its migrations, and of the dumps that it loads.
