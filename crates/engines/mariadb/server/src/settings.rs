@@ -122,6 +122,10 @@ pub(crate) fn objection(option: &str) -> Option<&'static str> {
         let is_the_same = normal == format!("{}={}", it.name, it.value.to_lowercase());
         return (!is_the_same).then_some(it.why);
     }
+    // The server takes a number for a value too.
+    if names("secure_timestamp") && !["no", "super"].contains(&value) {
+        return Some("an applier would then use its own clock; use NO or SUPER");
+    }
     let has_value = |bad: &str| !value.is_empty() && bad.to_lowercase().starts_with(value);
     let by_value = FORBIDDEN_VALUES.iter().find(|(known, bad, _)| names(known) && has_value(bad));
     let by_name = FORBIDDEN.iter().find(|(known, _)| names(known) && !HARMLESS.contains(&name));

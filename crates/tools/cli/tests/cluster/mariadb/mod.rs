@@ -40,6 +40,7 @@ mod software;
 mod stops;
 mod sums;
 mod traps;
+mod unrepeatable;
 mod users;
 mod views;
 mod write_sets;
