@@ -370,6 +370,14 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.thread.raise(NOT_SUPPORTED, why);
         return FAILED;
     }
+    if let Change::Insert(new) = change
+        // SAFETY: as above.
+        && unsafe { crate::history::starts_at_zero(table, new) }
+    {
+        let why = "this cannot be replicated: replicas would date a row anew whose row_start is zero; give it a real time";
+        session.thread.raise(NOT_SUPPORTED, why);
+        return FAILED;
+    }
     let row = Row { session: &session, table, name };
     let unlogged = row.unlogged_insert(handler, change);
     // Replicas never hear of such a row, so its deletion must neither cascade nor fail for the children of another.

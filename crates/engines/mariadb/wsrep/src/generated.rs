@@ -30,9 +30,9 @@ use crate::{Sql, Thread, guarded, images};
 
 // The places of fields in the server's classes. `prove_generated_columns` tries them out.
 pub(crate) const TABLE_RECORDS: usize = 72;
-const TABLE_GENERATED_COLUMNS: usize = 176;
-const FIELD_VALUE: usize = 8;
-const FIELD_TABLE: usize = 24;
+pub(crate) const TABLE_GENERATED_COLUMNS: usize = 176;
+pub(crate) const FIELD_VALUE: usize = 8;
+pub(crate) const FIELD_TABLE: usize = 24;
 const FIELD_GENERATOR: usize = 176;
 const GENERATOR_IS_STORED: usize = 13;
 const GENERATOR_EXPRESSION: usize = 24;

@@ -21,3 +21,27 @@ async fn no_option_gives_an_applier_its_own_clock() {
     cluster.restart(store(1)).await;
     assert_eq!(ask(&mut cluster.connect_primary().await, "SELECT @@secure_timestamp").await, "SUPER");
 }
+
+#[tokio::test]
+async fn no_versioned_row_starts_at_zero() {
+    let cluster = start().await;
+    let tables = "CREATE TABLE v (id INT KEY, n INT) WITH SYSTEM VERSIONING;
+        CREATE TABLE p (id INT KEY, n INT) WITH SYSTEM VERSIONING PARTITION BY HASH (id) PARTITIONS 2";
+    cluster.write(tables).await;
+    let history = "SET system_versioning_insert_history = 1, time_zone = '+00:00'";
+    for table in ["v", "p"] {
+        let refused: [&str; _] = [
+            &format!("{history}; INSERT {table} (id, row_start) VALUES (1, 0)"),
+            &format!("{history}; INSERT IGNORE {table} (id, row_start) VALUES (1, 'never')"),
+            &format!("{history}; INSERT {table} (id, row_start) SELECT 1, 0"),
+        ];
+        assert_all_refused(&cluster, &refused).await;
+        let rows = "(1, '1970-01-01 00:00:00.000001'), (2, '2020-01-01')";
+        cluster
+            .write(&format!(
+                "{history}; INSERT {table} (id, row_start) VALUES {rows}; UPDATE {table} SET n = 2"
+            ))
+            .await;
+    }
+    assert_members_agree(&cluster).await;
+}
