@@ -55,7 +55,7 @@ const TABLES: &str = "SELECT name, space FROM information_schema.innodb_sys_tabl
 /// nothing if a schema change ran meanwhile.
 pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
     let Some(missing) = first_missing_file(sql, datadir)? else { return Ok(None) };
-    // `OPTIMIZE LOCAL TABLE` renames files too, for a moment, and is no schema change.
+    // An `OPTIMIZE TABLE` with `wsrep_on` off renames files too, for a moment, and is no schema change.
     for _ in 0..REREADS {
         std::thread::sleep(REREAD_AFTER);
         if first_missing_file(sql, datadir)?.as_ref() != Some(&missing) {

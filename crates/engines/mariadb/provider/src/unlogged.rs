@@ -99,9 +99,15 @@ pub fn after_creation(thread: &Thread) {
     }
 }
 
-/// The thread is about to alter a table. The server does not log `DISCARD TABLESPACE` and `IMPORT TABLESPACE`.
+/// The thread is about to alter a table. The server does not log `DISCARD TABLESPACE` and `IMPORT TABLESPACE`, nor
+/// an `OPTIMIZE` that says `LOCAL`. A rebuilt table allows other instant changes than one that is not.
 pub fn before_alter(thread: &Thread) {
-    if is_changing_tables(thread) && thread.is_remote() {
+    if thread.subject() == Some(Subject::Maintenance)
+        && thread.is_replicated()
+        && !thread.is_changing_schema()
+    {
+        stop(thread, Failure::unrepeatable("it would rebuild the table on one member; leave out LOCAL"));
+    } else if is_changing_tables(thread) && thread.is_remote() {
         stop(thread, Failure::unrepeatable("it works on the files of one member"));
     }
 }

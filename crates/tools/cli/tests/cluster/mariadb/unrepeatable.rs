@@ -45,3 +45,30 @@ async fn no_versioned_row_starts_at_zero() {
     }
     assert_members_agree(&cluster).await;
 }
+
+#[tokio::test]
+async fn no_table_is_rebuilt_on_the_primary_alone() {
+    let cluster = start().await;
+    cluster.write("CREATE TABLE p (id INT KEY) PARTITION BY HASH (id) PARTITIONS 2").await;
+    let primary = cluster.primary().await;
+    let numbers = "SELECT GROUP_CONCAT(table_id ORDER BY name) FROM information_schema.innodb_sys_tables";
+    let before = super::as_owner(&cluster, primary, numbers).await.ok();
+    for request in [
+        "OPTIMIZE LOCAL TABLE t",
+        "OPTIMIZE NO_WRITE_TO_BINLOG TABLE p, t",
+        "LOCK TABLES t WRITE; OPTIMIZE LOCAL TABLE t",
+        "SET alter_algorithm = COPY; OPTIMIZE LOCAL TABLE t",
+        "EXECUTE IMMEDIATE 'OPTIMIZE LOCAL TABLE t'",
+        "ALTER TABLE p OPTIMIZE PARTITION LOCAL p0",
+    ] {
+        let said = match cluster.connect_primary().await.query(request).await {
+            Ok(reply) => reply.text().concat().concat(),
+            Err(error) => error.to_string(),
+        };
+        assert!(said.contains("cannot be replicated"), "{request}: {said}");
+        assert_eq!(super::as_owner(&cluster, primary, numbers).await.ok(), before, "{request}");
+    }
+    let allowed = "CREATE TEMPORARY TABLE own (id INT); OPTIMIZE LOCAL TABLE own; ANALYZE LOCAL TABLE t; OPTIMIZE TABLE t";
+    assert!(cluster.write(allowed).await.text().concat().concat().ends_with("statusOK"));
+    assert_members_agree(&cluster).await;
+}
