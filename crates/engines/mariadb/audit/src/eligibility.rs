@@ -120,6 +120,12 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
                 "each member would begin a partition at another row; partition by INTERVAL, and without AUTO",
             );
         }
+        if definition.iter().any(|[_, text]| text.contains(" WITHOUT OVERLAPS)")) {
+            note(
+                table.join("."),
+                "replicas would misjudge its key WITHOUT OVERLAPS; use ALTER TABLE ... REMOVE PARTITIONING",
+            );
+        }
     }
     let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
     let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";

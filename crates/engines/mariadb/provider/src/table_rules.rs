@@ -46,6 +46,11 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",
         ));
     }
+    if definition.has_period_key && !definition.partitioning.is_empty() {
+        return Err(Failure::unrepeatable(
+            "replicas would misjudge a key WITHOUT OVERLAPS in a partitioned table; do without the partitions",
+        ));
+    }
     let names_sequence = |(_, default): &(usize, Vec<u8>)| {
         tokens(default).any(|token| is_listed("lastval nextval setval", token))
     };

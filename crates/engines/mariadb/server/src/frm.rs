@@ -12,6 +12,8 @@ const EXPRESSIONS_GAP: usize = 16;
 
 /// The tag of the extension that names the columns of `SYSTEM_TIME`.
 const SYSTEM_TIME: usize = 4;
+/// That of the one which counts the keys `WITHOUT OVERLAPS`, and then lists them.
+const WITHOUT_OVERLAPS: usize = 131;
 const BIGINT: usize = 8;
 /// The server's `HA_KEY_ALG_LONG_HASH`.
 const LONG_HASH: usize = 5;
@@ -27,6 +29,8 @@ pub struct Definition {
     pub has_primary_key: bool,
     /// Whether it has a unique key that the server checks by a hash, as for `USING HASH` or on a `BLOB`.
     pub has_hashed_key: bool,
+    /// Whether it has a key `WITHOUT OVERLAPS`.
+    pub has_period_key: bool,
     /// Whether it has a `FULLTEXT` index.
     pub has_fulltext_key: bool,
     /// Whether it has a column `FTS_DOC_ID`, from which InnoDB takes a row's number in a `FULLTEXT` index.
@@ -75,6 +79,8 @@ impl Definition {
         Some(Self {
             has_primary_key: key_names.starts_with(b"\xffPRIMARY\xff"),
             has_hashed_key: kinds.iter().any(|&[_, algorithm]| algorithm == LONG_HASH),
+            has_period_key: extension(extensions, WITHOUT_OVERLAPS)
+                .is_some_and(|it| number(it, 0, 2) != Some(0)),
             has_fulltext_key: kinds.iter().any(|&[flags, _]| flags & FULLTEXT != 0),
             has_document_id: names.split(|&byte| byte == 255).any(|name| name == b"FTS_DOC_ID"),
             is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,

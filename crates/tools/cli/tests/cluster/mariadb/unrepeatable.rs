@@ -72,3 +72,26 @@ async fn no_table_is_rebuilt_on_the_primary_alone() {
     assert!(cluster.write(allowed).await.text().concat().concat().ends_with("statusOK"));
     assert_members_agree(&cluster).await;
 }
+
+const STAYS: &str = "(id INT, s DATE, e DATE, PERIOD FOR p (s, e), PRIMARY KEY (id, p WITHOUT OVERLAPS))";
+const HALVES: &str = "PARTITION BY HASH (id) PARTITIONS 2";
+
+#[tokio::test]
+async fn a_key_without_overlaps_is_not_partitioned() {
+    let cluster = start().await;
+    assert_all_refused(&cluster, &[&format!("CREATE TABLE s {STAYS} {HALVES}")]).await;
+    let mut session = cluster.connect_primary().await;
+    let allowed = format!(
+        "CREATE TABLE s {STAYS}; CREATE TABLE p (id INT KEY, s DATE, e DATE, PERIOD FOR p (s, e)) {HALVES}"
+    );
+    session.query(allowed).await.unwrap();
+    for change in [&format!("ALTER TABLE s {HALVES}"), "ALTER TABLE p ADD UNIQUE (id, p WITHOUT OVERLAPS)"] {
+        assert_eq!(error_of(&mut session, change).await, Some(1235), "{change}");
+    }
+    assert_members_agree(&cluster).await;
+
+    let script = format!("CREATE DATABASE d; CREATE TABLE d.s {STAYS} {HALVES}; CREATE TABLE d.a {STAYS}");
+    let server = OrdinaryServer::start(&script).await;
+    let check = synod(&format!("check --server {} --user root", server.options().address)).await;
+    assert!(check.fails(1, "cannot be adopted").stdout.starts_with("d.s: replicas would misjudge"));
+}

@@ -1,0 +1,7 @@
+# Two inserts into a partitioned table stopped all writes
+
+The table had a key `WITHOUT OVERLAPS`. Both replicas called the second row a duplicate, though they did not have it. The server's check of overlaps is wrong in an applier on partitions.
+
+A table can no longer have both, and `synod check` and adoption name one that does.
+
+The test is `mariadb::unrepeatable::a_key_without_overlaps_is_not_partitioned`. It costs such tables. One that an earlier build has made stays as dangerous as it was, until `ALTER TABLE ... REMOVE PARTITIONING`.
