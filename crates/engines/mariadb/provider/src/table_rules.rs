@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use synod_mariadb_server::{Definition, Versioning, tokens};
-use wsrep::{NewTable, Sql, SqlError};
+use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::expressions::{is_listed, is_repeatable};
 use crate::failure::{self, Failure};
@@ -73,6 +73,23 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
         Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
         _ => Ok(()),
     }
+}
+
+/// A virtual column's constants are in the server's time zone, but an `ALTER TABLE` would fill its index in the session's.
+pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    let is_of_constant = |call: &[&[u8]]| call[0] == b"unix_timestamp" && call[2][0] != b'`';
+    let reads_zone =
+        |(_, text): &(usize, Vec<u8>)| Vec::from_iter(tokens(text)).windows(3).any(is_of_constant);
+    if thread.is_altering_table()
+        && !table.is_instant
+        && Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(reads_zone))
+        && thread.overridden_variables().iter().any(|it| it == "time_zone")
+    {
+        return Err(Failure::unrepeatable(
+            "a virtual column's constant would be read in this time zone; first SET time_zone = DEFAULT",
+        ));
+    }
+    Ok(())
 }
 
 /// The server's own variables have two `@`.

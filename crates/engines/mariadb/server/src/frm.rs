@@ -19,7 +19,8 @@ const BIGINT: usize = 8;
 const LONG_HASH: usize = 5;
 /// The server's `HA_FULLTEXT`, among a key's flags.
 const FULLTEXT: usize = 128;
-/// The kind of an expression that is a column's default.
+/// The kinds of expression that are a virtual column, and a column's default.
+const VIRTUAL: usize = 0;
 const DEFAULT: usize = 2;
 
 /// What Synod needs to know of a table's definition.
@@ -43,6 +44,8 @@ pub struct Definition {
     pub partitioning: Vec<u8>,
     /// Each default that is not stored as a value: the column's index, and the expression as the server prints it.
     pub defaults: Vec<(usize, Vec<u8>)>,
+    /// The same for each virtual column.
+    pub virtual_columns: Vec<(usize, Vec<u8>)>,
 }
 
 /// What a system-versioned table marks its rows with.
@@ -86,7 +89,8 @@ impl Definition {
             is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,
             versioning,
             partitioning: partitioning(file)?.to_vec(),
-            defaults: defaults(expressions)?,
+            defaults: of_kind(expressions, DEFAULT)?,
+            virtual_columns: of_kind(expressions, VIRTUAL)?,
         })
     }
 }
@@ -135,13 +139,13 @@ fn partitioning(file: &[u8]) -> Option<&[u8]> {
     part(file, at + 4, number(file, at, 4)?)
 }
 
-fn defaults(expressions: &[u8]) -> Option<Vec<(usize, Vec<u8>)>> {
+fn of_kind(expressions: &[u8], kind: usize) -> Option<Vec<(usize, Vec<u8>)>> {
     let mut expressions = expressions.get(EXPRESSIONS_GAP..).unwrap_or_default();
     let mut found = Vec::new();
     while !expressions.is_empty() {
         let start = 6 + number(expressions, 5, 1)?;
         let text = part(expressions, start, number(expressions, 3, 2)?)?;
-        if number(expressions, 0, 1)? == DEFAULT {
+        if number(expressions, 0, 1)? == kind {
             found.push((number(expressions, 1, 2)?, text.to_vec()));
         }
         expressions = &expressions[start + text.len()..];

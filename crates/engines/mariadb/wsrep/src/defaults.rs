@@ -9,11 +9,14 @@ use crate::symbols::symbols;
 /// The bits of `sql_mode` that only decide whether a bad value is an error: both strict modes, and
 /// `ERROR_FOR_DIVISION_BY_ZERO`.
 const STRICTNESS: u64 = 1 << 21 | 1 << 22 | 1 << 26;
+/// Those that bear on the value of a constant: `NO_UNSIGNED_SUBTRACTION`, the three on dates, and `TIME_ROUND_FRACTIONAL`.
+const VALUES: u64 = 1 << 6 | 1 << 23 | 1 << 24 | 1 << 25 | 1 << 34;
 /// Without this bit of `old_mode`, a `TIME` that is used as a `DATETIME` gets the current date.
 const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
 
-/// The variables that the server reads once, as it opens a table and prepares its expressions.
-static FOR_PREPARING: OnceLock<[Variable; 2]> = OnceLock::new();
+/// The variables that the server reads once, as it opens a table and prepares its expressions. It works out the
+/// constants of an `IN` then.
+static FOR_PREPARING: OnceLock<[Variable; 5]> = OnceLock::new();
 /// Those that it reads each time that it computes one.
 static FOR_COMPUTING: OnceLock<[Variable; 5]> = OnceLock::new();
 /// Those that its parser reads.
@@ -50,7 +53,13 @@ impl Variable {
 
 /// Looks the variables up. Nothing else here may be used before that.
 pub(crate) fn find() -> Result<(), String> {
-    let preparing = [Variable::find("div_precision_increment")?, Variable::find("default_regex_flags")?];
+    let preparing = [
+        Variable::find("time_zone")?,
+        Variable::find("div_precision_increment")?,
+        Variable::find("default_regex_flags")?,
+        Variable { kept: !VALUES, ..Variable::find("sql_mode")? },
+        Variable { kept: !ZERO_DATE_TIME_CAST, added: ZERO_DATE_TIME_CAST, ..Variable::find("old_mode")? },
+    ];
     let computing = [
         Variable::find("time_zone")?,
         Variable::find("lc_time_names")?,
@@ -75,11 +84,15 @@ pub(crate) fn for_parsing(thread: &Thread) -> [u64; 4] {
 /// Where a session has the variables that were replaced, its own values of them, and the bits that have stayed its own.
 #[derive(Clone, Copy)]
 #[must_use]
-pub(crate) struct Replaced<const N: usize>([(*mut u64, u64); N]);
+pub(crate) struct Replaced<const N: usize>([(*mut u64, u64, u64); N]);
 
 /// Replaces those that matter while an expression is prepared.
-pub(crate) fn for_preparing(thread: &Thread) -> Replaced<2> {
-    replace(thread, FOR_PREPARING.get().expect("they are found first"))
+pub(crate) fn for_preparing(thread: &Thread, keeps_time_zone: bool) -> Replaced<5> {
+    let mut variables = *FOR_PREPARING.get().expect("they are found first");
+    if keeps_time_zone {
+        variables[0].kept = !0;
+    }
+    replace(thread, &variables)
 }
 
 /// Replaces those that matter while an expression is computed.
@@ -93,7 +106,11 @@ fn replace<const N: usize>(thread: &Thread, variables: &[Variable; N]) -> Replac
     Replaced(variables.map(|variable| unsafe {
         let word = thread.0.byte_add(variable.place).cast::<u64>();
         let global = std::ptr::with_exposed_provenance::<u64>(variable.global).read_volatile();
-        (word, word.replace((*word & variable.kept) | (global & !variable.kept) | variable.added))
+        (
+            word,
+            word.replace((*word & variable.kept) | (global & !variable.kept) | variable.added),
+            variable.kept,
+        )
     }))
 }
 
@@ -103,9 +120,9 @@ impl<const N: usize> Replaced<N> {
     /// # Safety
     /// The session must still be in the statement in which they were replaced.
     pub unsafe fn restore(self) {
-        for (word, own) in self.0 {
+        for (word, own, kept) in self.0 {
             // SAFETY: the caller vouches for the session.
-            unsafe { *word = own };
+            unsafe { *word = (*word & kept) | (own & !kept) };
         }
     }
 }

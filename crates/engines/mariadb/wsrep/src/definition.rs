@@ -16,7 +16,7 @@ use crate::{Refusal, Sql, SqlError, Thread, guarded};
 
 // The places of fields in the server's classes. `prove_definitions` tries them out.
 const TABLE_SHARE: usize = 0;
-const SHARE_PATH: usize = 640;
+pub(crate) const SHARE_PATH: usize = 640;
 const CREATE_INFO_DATA_DIRECTORY: usize = 136;
 const CREATE_INFO_ALTER_INFO: usize = 568;
 const ALTER_INFO_NAME: usize = 0;

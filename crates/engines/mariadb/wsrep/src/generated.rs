@@ -19,10 +19,10 @@ use std::mem::transmute;
 use std::ptr::null;
 use std::sync::{Mutex, OnceLock};
 
-use crate::abi::Opaque;
+use crate::abi::{Buffer, Opaque};
 use crate::changes::Change;
 use crate::defaults::{self, Replaced};
-use crate::definition::{FIELD_FLAGS, field};
+use crate::definition::{FIELD_FLAGS, SHARE_PATH, field};
 use crate::fields::Fields;
 use crate::snapshot::{HEADER, place_in, words_of};
 use crate::symbols::symbols;
@@ -62,8 +62,8 @@ struct Methods {
 static METHODS: OnceLock<Methods> = OnceLock::new();
 
 thread_local! {
-    /// The session's own settings, while the server opens a table for it.
-    static OPENING: Cell<Option<Replaced<2>>> = const { Cell::new(None) };
+    /// The session's own settings while the server opens a table for it, and that table's share.
+    static OPENING: Cell<Option<(Replaced<5>, Opaque)>> = const { Cell::new(None) };
 }
 
 pub(crate) fn install() -> Result<(), String> {
@@ -99,17 +99,30 @@ pub fn prove_generated_columns(sql: &mut Sql) -> Result<(), String> {
 }
 
 /// The server has made a handler for a table, and may now prepare the table's expressions. Other sessions will use them.
-pub(crate) fn begin_opening() {
+///
+/// # Safety
+/// `share` must be that table's `TABLE_SHARE`.
+pub(crate) unsafe fn begin_opening(share: Opaque) {
     if let Some(thread) = Thread::current_if_any()
         && OPENING.get().is_none()
     {
-        OPENING.set(Some(defaults::for_preparing(&thread)));
+        // SAFETY: the caller vouches for the share.
+        let is_draft =
+            || unsafe { field::<Buffer>(share, SHARE_PATH).bytes().windows(5).any(|it| it == b"/#sql") };
+        // An `ALTER TABLE` also works out the defaults of its new columns before we hear of it again.
+        let keeps_time_zone = thread.is_altering_table() && is_draft();
+        OPENING.set(Some((defaults::for_preparing(&thread, keeps_time_zone), share)));
     }
+}
+
+/// The `TABLE_SHARE` of the table whose expressions the server may be preparing.
+pub(crate) fn share_being_opened() -> Option<Opaque> {
+    OPENING.get().map(|(_, share)| share)
 }
 
 /// The server has done that, since it opens, makes or alters the table, or destroys the handler, or ends the statement.
 pub(crate) fn end_opening() {
-    if let Some(replaced) = OPENING.take() {
+    if let Some((replaced, _)) = OPENING.take() {
         // SAFETY: this is called at the end of each statement at the latest.
         unsafe { replaced.restore() };
     }

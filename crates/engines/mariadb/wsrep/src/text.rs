@@ -5,20 +5,28 @@
 //! as a built-in one, which stands for `CAST(function(...) AS CHAR CHARACTER SET ascii)`. ASCII is the one character
 //! set that the server compares with a column of any collation.
 //!
+//! The server stores a table's default with that cast, and parses it again at each opening. So each `ALTER TABLE` adds a cast,
+//! up to a limit.
+//!
 //! The entries take effect in two steps. The parser reads its tables without a lock, so they are entered before it
 //! first runs. `CREATE FUNCTION` refuses the name of a built-in function, so they get their builder only after the
 //! server's `init_file` has run.
 
-use std::ffi::c_ulonglong;
+use std::ffi::{OsStr, c_ulonglong};
+use std::os::unix::ffi::OsStrExt;
 use std::ptr::{from_ref, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 use crate::abi::{Buffer, Opaque};
+use crate::definition::{SHARE_PATH, field};
 use crate::symbols::symbols;
-use crate::{Sql, Thread, guarded};
+use crate::{Sql, Thread, generated, guarded};
 
 const ER_FUNCTION_NOT_DEFINED: u32 = 1128;
+
+/// One would do. But earlier builds have no limit, and members must give a table the same definition during an upgrade.
+const MOST_CASTS: usize = 200;
 
 /// The server's `Native_func_registry`. The parser passes over one that has no builder.
 #[repr(C)]
@@ -80,6 +88,16 @@ pub fn return_text(sql: &mut Sql, call: &str) -> Result<(), String> {
     }
 }
 
+/// Whether the server is parsing the definition of a table that has reached the limit.
+fn has_enough_casts() -> bool {
+    let Some(share) = generated::share_being_opened() else { return false };
+    // SAFETY: a share outlives the opening of its table.
+    let path = unsafe { [field::<Buffer>(share, SHARE_PATH).bytes(), b".frm"].concat() };
+    let casts = "cast(".repeat(MOST_CASTS) + "synod_";
+    let definition = std::fs::read(OsStr::from_bytes(&path)).unwrap_or_default();
+    definition.windows(casts.len()).any(|it| it == casts.as_bytes())
+}
+
 /// `Create_func::create_func`. It returns the expression, or null after raising an error.
 unsafe extern "C" fn build(_: Opaque, thread: Opaque, name: &Buffer, arguments: Opaque) -> Opaque {
     let server = symbols();
@@ -94,8 +112,8 @@ unsafe extern "C" fn build(_: Opaque, thread: Opaque, name: &Buffer, arguments: 
         }
         let builder = server.loaded_function_builder.as_ptr().cast();
         let call = (server.call_loaded_function)(builder, thread, function, arguments);
-        if call.is_null() {
-            return null_mut();
+        if call.is_null() || has_enough_casts() {
+            return call;
         }
         let character_set = (server.get_charset_by_name)(c"ascii_general_ci".as_ptr(), 0);
         let cast = Cast { character_set, _length_and_decimals: [0; 2], _are_specified: [false; 2] };

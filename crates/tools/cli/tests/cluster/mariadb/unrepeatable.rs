@@ -95,3 +95,67 @@ async fn a_key_without_overlaps_is_not_partitioned() {
     let check = synod(&format!("check --server {} --user root", server.options().address)).await;
     assert!(check.fails(1, "cannot be adopted").stdout.starts_with("d.s: replicas would misjudge"));
 }
+
+#[tokio::test]
+async fn a_default_that_calls_a_function_of_synods_stops_growing() {
+    let cluster = start().await;
+    // This is what 197 changes leave.
+    let role = format!("{}synod_role(){}", "CAST(".repeat(197), " AS CHAR CHARSET ascii)".repeat(197));
+    let mut session = cluster.connect_primary().await;
+    let table =
+        format!("CREATE TABLE r (id INT KEY, role TEXT DEFAULT ({role}), txn TEXT DEFAULT (synod_txn_id()))");
+    session.query(table).await.unwrap();
+    let mut definitions = Vec::new();
+    for _ in 0..2 {
+        session
+            .query("ALTER TABLE r FORCE; ALTER TABLE r COMMENT ''; ALTER TABLE r COMMENT 'a'")
+            .await
+            .unwrap();
+        definitions.push(session.query("SHOW CREATE TABLE r").await.unwrap().text());
+    }
+    assert!(definitions[0] == definitions[1], "it has grown");
+    assert_eq!(ask(&mut session, "INSERT r (id) VALUES (1) RETURNING role").await, "primary");
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let modes = "ANSI_QUOTES,NO_ZERO_IN_DATE";
+    session.query(format!("SET time_zone = '+05:00', sql_mode = '{modes}'")).await.unwrap();
+    for (column, partitions) in [
+        ("UNIX_TIMESTAMP(at) IN (UNIX_TIMESTAMP('2020-01-01 00:00:00'), 5)", ""),
+        ("UNIX_TIMESTAMP(at) IN (UNIX_TIMESTAMP('2020-01-01 00:00:00'), 5)", HALVES),
+        ("id IN (MONTH(CAST('2020-01-00' AS DATE)), 5)", ""),
+    ] {
+        let table = format!(
+            "CREATE OR REPLACE TABLE t (id INT KEY, at TIMESTAMP DEFAULT '2020-01-01 05:00:00', v INT AS ({column}), KEY (v))"
+        );
+        // A handler uses up a copy of the table that another session has opened.
+        session.query(format!("{table} {partitions}")).await.unwrap();
+        session.query(String::from_iter((0..4).map(|n| format!("HANDLER t OPEN AS h{n};")))).await.unwrap();
+        session.query("INSERT t (id) VALUES (1)").await.unwrap();
+        let count = "SELECT COUNT(*) FROM t FORCE INDEX (v) WHERE v = 1";
+        assert_eq!(ask(&mut session, count).await, "1", "{column}");
+        session.query(String::from_iter((0..4).map(|n| format!("HANDLER h{n} CLOSE;")))).await.unwrap();
+
+        for rebuild in ["OPTIMIZE TABLE t", "ALTER TABLE t FORCE", "ALTER TABLE t FORCE, ALGORITHM = COPY"] {
+            let error = session.query(rebuild).await.err().and_then(|it| it.code());
+            assert_eq!(error, (rebuild.starts_with("ALTER") && column.contains("UNIX")).then_some(1235));
+            assert_eq!(ask(&mut session, count).await, "1", "{column}: {rebuild}");
+        }
+        let own = "SELECT CONCAT(column_default, @@time_zone, @@sql_mode) FROM information_schema.columns
+            WHERE table_name = 't' AND column_name = 'at'";
+        assert_eq!(ask(&mut session, own).await, format!("'2020-01-01 05:00:00'+05:00{modes}"));
+    }
+    // A new column is still filled in the session's zone.
+    for (n, algorithm) in ["INSTANT", "INPLACE, FORCE", "COPY"].into_iter().enumerate() {
+        let request = format!(
+            "CREATE TABLE u{n} (id INT KEY); INSERT u{n} VALUES (1); SET timestamp = 3600;
+             ALTER TABLE u{n} ADD a DATETIME DEFAULT NOW(), ADD b INT DEFAULT (UNIX_TIMESTAMP('1970-01-01 05:00:07')),
+             ALGORITHM = {algorithm}; SELECT CONCAT(a, ' ', b) FROM u{n}"
+        );
+        assert_eq!(ask(&mut session, &request).await, "1970-01-01 06:00:00 7", "{algorithm}");
+    }
+}
