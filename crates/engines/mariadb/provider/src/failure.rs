@@ -90,6 +90,15 @@ impl Failure {
         )
     }
 
+    pub fn outlived(id: TxnId) -> Self {
+        let why =
+            format!("transaction {id} has ended without a commit, and its ID cannot speak for a later one");
+        Self::new(
+            NOT_SUPPORTED,
+            format!("{why}; nothing was committed. Make this call without an ID, and settle it by key"),
+        )
+    }
+
     pub fn not_admitted(why: NotAdmitted) -> Self {
         Self::new(UNAVAILABLE, format!("{why}, so nothing was committed"))
     }

@@ -58,7 +58,7 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("DECLINE; ID | PAY", "committed"),
         ("MANUAL | DECLINE | COMMIT; ID | BEGIN | PAY | COMMIT", "committed"),
         ("CALL next_id() | PAY", "committed"),
-        ("ID | CALL second_try()", "committed"),
+        ("ID | 1235 CALL second_try()", "aborted"),
     ] {
         let steps = script.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
         let steps = steps.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999");
@@ -105,6 +105,78 @@ async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_trans
         play(&mut session, &steps).await;
         if ask(&mut session, "SELECT synod_txn_status(@id)").await != status {
             wrong.push(script);
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
+/// `committed` would stand for a note that the payment has failed, and `aborted` would deny a second try.
+#[tokio::test]
+async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE note (id SERIAL PRIMARY KEY);
+        INSERT t VALUES (1, 0); CREATE SEQUENCE s NOCACHE;
+        CREATE FUNCTION swallow() RETURNS INT BEGIN
+            DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO 0;
+            DELETE FROM note WHERE id = 0; INSERT note VALUES ('x'); INSERT note VALUES (); RETURN 1;
+        END";
+    cluster.write(schema).await;
+    let mut wrong = Vec::new();
+    for (script, body, outcome) in [
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; NOTE", "1235 aborted 0"),
+        (
+            "ID | CALL p()",
+            "START TRANSACTION; FAIL; ROLLBACK; START TRANSACTION; PAY; COMMIT",
+            "1235 aborted 0",
+        ),
+        ("ID | CALL p()", "START TRANSACTION; SELECT n INTO @n FROM t; ROLLBACK; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK AND CHAIN; NOTE; COMMIT", "1235 aborted 0"),
+        ("ID | CALL p()", "FAIL; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "INSERT nowhere VALUES (1); NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "EXECUTE IMMEDIATE 'FAIL'; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "DECLINE; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "FAIL; TRUNCATE note", "1235 aborted 0"),
+        ("ID | CALL p()", "FAIL; FOR i IN 1..3 DO NOTE; END FOR", "1235 aborted 0"),
+        ("ID | BEGIN NOT ATOMIC DECLINE; NOTE; END", "DO 0", "1235 aborted 0"),
+        ("MANUAL | ID | CALL p()", "PAY; ROLLBACK; NOTE; COMMIT", "1235 aborted 0"),
+        ("MANUAL | ID | CALL p()", "DECLINE; START TRANSACTION; NOTE; COMMIT", "1235 aborted 0"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE", "1235 aborted 0"),
+        ("MANUAL | ID | CALL p() | ROLLBACK | NOTE | COMMIT", "PAY; ROLLBACK; NOTE", "0 aborted 1"),
+        ("MANUAL | ID | CALL p() | ID | COMMIT", "PAY; ROLLBACK; NOTE", "0 committed 1"),
+        ("CALL p()", "START TRANSACTION; ID; PAY; ROLLBACK; NOTE", "0 aborted 1"),
+        ("ID | CALL p()", "START TRANSACTION; FAIL; DECLINE; PAY; COMMIT; NOTE", "0 committed 2"),
+        ("ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
+        ("ID | CALL p()", "SELECT NEXTVAL(s) INTO @n; PAY", "0 committed 1"),
+        ("ID | CALL p()", "UPDATE t SET n = swallow()", "0 committed 2"),
+        ("ID | UPDATE t SET n = swallow()", "DO 0", "0 committed 2"),
+        (
+            "MANUAL | ID | CALL p()",
+            "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT",
+            "0 committed 1",
+        ),
+        ("MANUAL | ID | CALL p() | COMMIT", "FAIL; DECLINE; PAY", "0 committed 1"),
+    ] {
+        let spell = |text: &str| {
+            let text = text.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
+            let text = text.replace("PAY", "UPDATE t SET n = n + 1").replace("FAIL", "UPDATE t SET n = -1");
+            text.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999")
+                .replace("NOTE", "INSERT note VALUES ()")
+        };
+        let opening = "CREATE OR REPLACE PROCEDURE p() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO 0";
+        cluster
+            .write(&format!("DELETE FROM note; UPDATE t SET n = 0; {opening}; {}; END", spell(body)))
+            .await;
+        let (mut session, mut error) = (cluster.connect_primary().await, 0);
+        for step in spell(script).split('|') {
+            error = error.max(session.query(step).await.map_or_else(|it| it.code().unwrap(), |_| 0));
+        }
+        // The session goes on, and its ID does not.
+        session.query("INSERT t VALUES (2, 0); DELETE FROM t WHERE id = 2; COMMIT").await.unwrap();
+        let changes = "SELECT CONCAT(synod_txn_status(@id), ' ', n + (SELECT COUNT(*) FROM note)) FROM t";
+        let found = format!("{error} {}", ask(&mut session, changes).await);
+        if found != outcome {
+            wrong.push(format!("{script}, {body}: {found}"));
         }
     }
     assert_eq!(wrong, [""; 0]);

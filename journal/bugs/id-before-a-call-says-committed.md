@@ -1,0 +1,14 @@
+# An ID from before a CALL read `committed` for a failed payment
+
+**How it showed.** On MariaDB, a procedure rolled its payment back, and its handler noted the failure. The ID that the client had taken for the payment read `committed`.
+After a failed `EXECUTE IMMEDIATE` in a procedure it read `aborted` instead, though the call went on to commit.
+
+**Cause.** The ID went to the call's first commit, since `aborted` would be false of a handler that tries again. A note and a second try look the same from outside.
+
+**Fix.** The ID belongs to the first transaction of the call that tries to write, fails or is rolled back. If that ends without a commit, every later commit of the call
+is refused before it is logged, and the program is stopped. So is the client's commit of what the call has left open.
+
+**Test.** `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed`. Four cases of older tests expected `committed` for such a call, and now expect 1235 and `aborted`.
+
+**Cost.** With an ID from outside a transaction, a procedure can no longer try again, note a failure, or begin with a transaction that changes no lasting row. It gets 1235, and works
+without an ID. A status of its own for such IDs would refuse nothing, but needs a change to the log's outcomes, and was not tried. Speed was not measured.
