@@ -207,7 +207,7 @@ impl Session {
             if is_empty { Err(Error::empty_query()) } else { Ok(Parser::new(sql)) }
         };
         let mut parser = work::step(start).await.inspect_err(|error| {
-            self.fail_unparsed(error, &Parser::new(&sql[..sql.len().min(PEEK_BYTES)]))
+            self.fail_unparsed(error, Parser::new(&sql[..sql.len().min(PEEK_BYTES)]).is_at_begin())
         })?;
         if parser.is_finished() {
             // Nothing but comments, as in a dump made for another server.
@@ -220,21 +220,24 @@ impl Session {
                 Ok((if multi_statements { ahead.next_few() } else { vec![ahead.only_statement()] }, ahead))
             };
             let ((statements, ahead), _charge) =
-                work::build(parse).await.inspect_err(|error| self.fail_unparsed(error, &parser))?;
+                work::build(parse).await.inspect_err(|error| self.fail_unparsed(error, parser.is_at_begin()))?;
             parser = ahead;
             // Only the last of them can be malformed.
             let malformed = statements.last().and_then(|last| last.as_ref().err());
             let parsed: Vec<_> = statements.iter().flatten().map(Planned::without_plan).collect();
             let more_follow = malformed.is_some() || !parser.is_finished();
             self.run_each(&parsed, &Parameters::NONE, more_follow, sink).await?;
-            malformed.cloned().map_or(Ok(()), Err)?;
+            if let Some(error) = malformed {
+                self.fail_unparsed(error, parser.is_in_begin());
+                return Err(error.clone());
+            }
         }
         Ok(())
     }
 
-    /// Applies the consequences of an error that kept `parser`'s next statement from being parsed.
-    fn fail_unparsed(&mut self, error: &Error, parser: &Parser<'_>) {
-        self.fail(error, if parser.is_at_begin() { AtRisk::Begin } else { self.at_risk() });
+    /// Applies the consequences of an error that kept a statement from being parsed.
+    fn fail_unparsed(&mut self, error: &Error, is_begin: bool) {
+        self.fail(error, if is_begin { AtRisk::Begin } else { self.at_risk() });
     }
 
     async fn run_each(

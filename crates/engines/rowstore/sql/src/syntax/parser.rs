@@ -77,6 +77,11 @@ impl<'a> Parser<'a> {
         self.at(BEGIN) || self.at(START)
     }
 
+    /// Whether the statement that was last attempted starts a transaction.
+    pub fn is_in_begin(&self) -> bool {
+        matches!(self.verb.kind, TokenKind::Keyword(BEGIN | START))
+    }
+
     /// The next statement, with the `;` after it.
     pub fn statement(&mut self) -> Result<Statement<'a>> {
         (self.nodes, self.verb) = (0, self.token);

@@ -149,3 +149,14 @@ async fn the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_f
     assert_eq!(waiting.await, "2 100");
     loser.expect(&[("COMMIT", "error 1213")]).await;
 }
+
+#[tokio::test]
+async fn statements_sent_behind_a_malformed_begin_do_not_commit() {
+    let server = Server::start().await;
+    let mut payer = server.client().await;
+    for begin in ["START TRANSACTION READ WRTE", "SELECT 1; BEGIN WROK", "BEGIN 'open"] {
+        payer.expect(&[(begin, "error 1064"), (DEBIT, "error 1064"), ("ROLLBACK", OK), (TOTAL, "300")]).await;
+    }
+    // Any other malformed statement leaves the transaction as it is.
+    payer.expect(&[("BEGIN; SELCT 1", "error 1064"), (TOTAL, "300"), ("COMMIT", OK)]).await;
+}
