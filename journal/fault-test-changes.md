@@ -1367,3 +1367,10 @@ This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go 
 [a bug](bugs/restore-keeps-revoked-right.md). It now demands that there is none. All else is the same.
 
 *Check: pending*
+
+### The comparison with MariaDB strips its index hint
+
+`random_statements_give_what_mariadb_gives` sent both servers `/*M! IGNORE INDEX (PRIMARY) */`, and counted on the row store to skip it. That was a bug: such a comment can hold a condition.
+The row store now runs it, so the test leaves the hint out for the row store alone. Seeds, statements and assertions are the same.
+
+*Check: pending*

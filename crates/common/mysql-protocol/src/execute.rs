@@ -38,7 +38,8 @@ impl Prepared {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ParameterType {
     kind: u8,
-    unsigned: bool,
+    /// Whether it is an integer without a sign.
+    pub unsigned: bool,
 }
 
 /// A request to run a prepared statement. Its values can be read only with that statement at hand.

@@ -28,4 +28,4 @@ pub use packet::{Inbox, MAX_PACKET_BYTES, Mark, Outbox, Packet, TooLarge};
 pub use password::Challenge;
 pub use reply::{BINARY, Column, Done, POSITION_VARIABLE, ServerError, UTF8MB4};
 pub use stream::Stream;
-pub use value::{RowFormat, Value, ValueRef};
+pub use value::{RowFormat, UNSIGNED_TOO_LARGE, Value, ValueRef};

@@ -120,7 +120,7 @@ impl<'a> ValueRef<'a> {
             return match unsigned {
                 false => Ok(Self::Int(bytes::Buf::get_int_le(&mut bytes, width))),
                 true => (bytes::Buf::get_uint_le(&mut bytes, width).try_into().map(Self::Int))
-                    .map_err(|_| Malformed("an unsigned integer is beyond the range of BIGINT")),
+                    .map_err(|_| Malformed(UNSIGNED_TOO_LARGE)),
             };
         }
         match kind {
@@ -135,6 +135,9 @@ impl<'a> ValueRef<'a> {
         }
     }
 }
+
+/// Why a well-formed integer is not read.
+pub const UNSIGNED_TOO_LARGE: &str = "an unsigned integer is beyond the range of BIGINT";
 
 fn integer_width(kind: u8) -> Option<usize> {
     match kind {

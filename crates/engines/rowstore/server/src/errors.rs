@@ -37,6 +37,10 @@ pub fn too_large(packet: TooLarge) -> ServerError {
     ServerError::new(1153, "08S01", format!("Got a packet bigger than {} bytes", packet.limit))
 }
 
+pub fn unsupported(why: &str) -> ServerError {
+    ServerError::new(1235, "42000", format!("Synod doesn't support this: {why}; send it as a decimal"))
+}
+
 pub fn bad_arguments(why: &str) -> ServerError {
     ServerError::new(1210, "HY000", format!("Incorrect arguments to a prepared statement: {why}"))
 }

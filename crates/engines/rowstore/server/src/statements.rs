@@ -110,11 +110,17 @@ impl Statements {
         if let Some(fault) = long_data.fault {
             return Err(fault);
         }
-        decoded.map_err(|why| errors::bad_arguments(why.0))?;
+        decoded.map_err(|why| match why.0 {
+            wire::UNSIGNED_TOO_LARGE => errors::unsupported(why.0),
+            _ => errors::bad_arguments(why.0),
+        })?;
         if values.len() < count {
             return Err(errors::bad_arguments("a number is malformed or out of range"));
         }
-        session.execute(&statement.prepared, &values, answer).await;
+        let is_unsigned =
+            |&index: &usize| statement.types[index].unsigned && matches!(values[index], Value::Int(_));
+        let unsigned = Vec::from_iter((0..count).filter(is_unsigned));
+        session.execute_with_unsigned(&statement.prepared, &values, &unsigned, answer).await;
         Ok(())
     }
 

@@ -6,12 +6,15 @@ use synod_transactions::Table;
 
 use super::expr::{Written, order_of_like};
 use super::types::{Class, Typed};
-use super::{Binding, Context, Expr, NAME_COMPARISON, same_column};
+use super::{Binding, Context, Expr, NAME_COMPARISON, Scope, same_column};
 use crate::error::{Error, Result};
 use crate::limits::work;
-use crate::syntax::ast::{self, Aggregate, ColumnName, ExprKind, Function, Listed, TableName, Unary};
+use crate::syntax::Parameters;
+use crate::syntax::ast::{
+    self, Aggregate, ColumnName, Comparison, ExprKind, Function, Listed, TableName, Unary,
+};
 use crate::value::{Number, Strictness};
-use crate::{ColumnType, Value};
+use crate::{ColumnType, Decimal, Value};
 
 /// The most parameters in an `IN` list of a plan for any values. They are compared one by one, whereas
 /// constants are sorted and searched.
@@ -41,6 +44,8 @@ pub struct Binder<'c, 'q> {
     pub registers: Vec<Register<'q>>,
     /// The number that follows the last parameter bound.
     next_parameter: usize,
+    /// Whether a literal has named its character set, and so that set's usual collation.
+    saw_introducer: bool,
 }
 
 impl<'c, 'q> Binder<'c, 'q> {
@@ -55,13 +60,18 @@ impl<'c, 'q> Binder<'c, 'q> {
             width: 0,
             registers,
             next_parameter: 0,
+            saw_introducer: false,
         }
     }
 
     pub fn bind(&mut self, expr: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
         work::allocate(2 * size_of::<Typed<'_>>())?;
         match &expr.kind {
-            ExprKind::Literal(value) => Ok(Typed::constant(value.borrowed())),
+            ExprKind::Literal(value) => {
+                let first = expr.text.iter().find(|byte| !b"( ".contains(byte));
+                self.saw_introducer |= matches!((value, first), (Value::Bytes(_), Some(b'N' | b'n' | b'_')));
+                Ok(Typed::constant(value.borrowed()))
+            }
             ExprKind::Binary(bytes) => Ok(Typed {
                 expr: Expr::Constant(Value::Bytes(Cow::Borrowed(bytes))),
                 kind: ColumnType::VarBinary(bytes.len() as u32),
@@ -76,9 +86,10 @@ impl<'c, 'q> Binder<'c, 'q> {
             }
             ExprKind::Column(name) => self.resolve(name).map(|index| self.column(index)),
             ExprKind::Default => Err(Error::unsupported("DEFAULT here")),
+            ExprKind::Unary(Unary::Negate, operand) => self.negation(operand),
             ExprKind::Unary(operator, operand) => unary(*operator, self.bind(operand)?),
             ExprKind::Arithmetic(operator, pair) => {
-                let (left, right) = (self.bind(&pair[0])?, self.bind(&pair[1])?);
+                let (left, right) = (self.operand(&pair[0])?, self.operand(&pair[1])?);
                 let kind = ColumnType::arithmetic(*operator, left.kind, right.kind)?;
                 let written = Written { text: expr.text, next_parameter: self.next_parameter };
                 Ok(Typed {
@@ -86,17 +97,103 @@ impl<'c, 'q> Binder<'c, 'q> {
                     kind,
                 })
             }
-            ExprKind::Compare(comparison, pair) => {
-                let (left, right) = (self.bind(&pair[0])?, self.bind(&pair[1])?);
-                left.kind.meets(right.kind)?;
-                Ok(logical(Expr::Compare(*comparison, Box::new([left.shown(), right.shown()]))))
+            ExprKind::Compare(comparison, pair) => self.comparison(*comparison, &pair[0], &pair[1]),
+            ExprKind::List(Listed::In, list) if let [left, right] = &list[..] => {
+                self.comparison(Comparison::Equal, left, right)
+            }
+            ExprKind::List(Listed::Coalesce, list) if list.iter().any(calculates_with_null) => {
+                Err(Error::unsupported("arithmetic on the literal NULL inside COALESCE; write NULL alone"))
             }
             ExprKind::List(operator, list) => {
-                listed(*operator, list.iter().map(|item| self.bind(item)).collect::<Result<_>>()?)
+                let list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+                if matches!(operator, Listed::In | Listed::Between) {
+                    list[1..].iter().try_for_each(|item| self.check_constants(&list[0], item))?;
+                }
+                listed(*operator, list)
             }
             ExprKind::Call(function, arguments) => self.call(*function, arguments.first()),
             ExprKind::Aggregate(aggregate, argument) => self.aggregate(*aggregate, argument.as_deref()),
         }
+    }
+
+    /// Binds an operand of arithmetic. A parameter that is `NULL` must not make the result approximate, as the literal does.
+    fn operand(&mut self, expr: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
+        let mut typed = self.bind(expr)?;
+        let has_value = !matches!(self.context.parameters, Binding::Unknown);
+        if has_value && typed.kind == ColumnType::Null && matches!(expr.kind, ExprKind::Parameter(_)) {
+            typed.kind = ColumnType::BigInt;
+        }
+        Ok(typed)
+    }
+
+    /// The negative of a constant that is computed and below zero is a decimal, so that it cannot overflow.
+    fn negation(&mut self, operand: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
+        let before = (self.registers.len(), self.next_parameter);
+        let mut typed = self.operand(operand)?;
+        let is_computed = matches!(typed.expr, Expr::Arithmetic(..)) && typed.expr.is_constant();
+        if is_computed && typed.kind.class() == Class::Int && self.registers.len() == before.0 {
+            if matches!(self.context.parameters, Binding::TypesOf(_)) && self.next_parameter != before.1 {
+                return Err(needs_values());
+            }
+            let scope = Scope::new(&Parameters::NONE, &[], Strictness::Lenient);
+            if let Ok(Value::Int(int @ ..0)) = typed.expr.evaluate(scope) {
+                typed = Typed::constant(Value::Decimal(Decimal::new(int.into(), 0)));
+            }
+        }
+        unary(Unary::Negate, typed)
+    }
+
+    fn comparison(
+        &mut self,
+        comparison: Comparison,
+        left: &'q ast::Expr<'q>,
+        right: &'q ast::Expr<'q>,
+    ) -> Result<Typed<'q>> {
+        let pair = [self.bind(left)?, self.bind(right)?];
+        pair[0].kind.meets(pair[1].kind)?;
+        self.check_constants(&pair[0], &pair[1])?;
+        // Only exact numbers are compared without a quotient's spare digits.
+        let is_approximate = pair.iter().any(|it| it.kind.class() == Class::Double);
+        let compared = |typed: Typed<'q>| match typed.expr {
+            Expr::Constant(_) | Expr::Parameter(_) => typed.expr,
+            _ if is_approximate => typed.expr,
+            _ => typed.shown(),
+        };
+        Ok(logical(Expr::Compare(comparison, Box::new(pair.map(compared)))))
+    }
+
+    /// Refuses a comparison that MariaDB, with no column to go by, would make by other rules than the store's.
+    fn check_constants(&self, left: &Typed<'_>, right: &Typed<'_>) -> Result<()> {
+        let classes = [left.kind.class(), right.kind.class()];
+        let is_doubtful = classes.contains(&Class::Text)
+            && classes.iter().all(|class| matches!(class, Class::Text | Class::Decimal));
+        if !is_doubtful || !left.expr.is_constant() || !right.expr.is_constant() {
+            return Ok(());
+        }
+        if matches!(self.context.parameters, Binding::TypesOf(_)) {
+            return Err(needs_values());
+        }
+        let values = match (&left.expr, &right.expr) {
+            (Expr::Constant(left), Expr::Constant(right)) => Some([left, right]),
+            _ => None,
+        };
+        if classes == [Class::Text; 2] {
+            let is_collated = self.saw_introducer || self.context.variables.has_other_collation();
+            if is_collated && values.is_none_or(|[left, right]| left != right) {
+                return Err(Error::unsupported(
+                    "comparing two literals in a collation other than utf8mb4_bin",
+                ));
+            }
+        } else if let Some(values) = values
+            && let [Ok(Some(left)), Ok(Some(right))] = values.map(|it| Number::of(it, Strictness::Lenient))
+            && left.to_double() == right.to_double()
+            && left.compare(right)?.is_ne()
+        {
+            return Err(Error::unsupported(
+                "comparing so long a decimal with a string; send both as numbers",
+            ));
+        }
+        Ok(())
     }
 
     fn parameter(&mut self, index: usize) -> Typed<'q> {
@@ -184,6 +281,12 @@ impl<'c, 'q> Binder<'c, 'q> {
 /// Says that no one plan serves all values. Clients never see this error.
 fn needs_values() -> Error {
     Error::unsupported("a plan that depends on values")
+}
+
+/// MariaDB makes a double of that, and shows it with a fixed number of decimals.
+fn calculates_with_null(expr: &ast::Expr<'_>) -> bool {
+    let has_null = |it: &ast::Expr<'_>| it.kind == ExprKind::Literal(Value::Null) || calculates_with_null(it);
+    matches!(&expr.kind, ExprKind::Arithmetic(_, pair) if pair.iter().any(has_null))
 }
 
 fn logical(expr: Expr<'_>) -> Typed<'_> {

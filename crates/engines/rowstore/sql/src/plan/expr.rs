@@ -88,12 +88,16 @@ impl Expr<'_> {
             Self::Parameter(_) | Self::Column(_) => self.evaluate(scope),
             Self::Register(index) => Ok(scope.registers[*index].borrowed()),
             Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
-            Self::Arithmetic(operator, pair, written) => calculate(
-                *operator,
-                [&pair[0].evaluate(scope)?, &pair[1].evaluate(scope)?],
-                scope.strictness,
-                || scope.parameters.restore(written.text, written.next_parameter),
-            ),
+            Self::Arithmetic(operator, pair, Written { text, next_parameter }) => {
+                let operands = [&pair[0].evaluate(scope)?, &pair[1].evaluate(scope)?];
+                let written = || scope.parameters.restore(text, *next_parameter);
+                match calculate(*operator, operands, scope.strictness, written)? {
+                    Value::Int(..0) if scope.parameters.has_unsigned(text, *next_parameter) => Err(
+                        Error::unsupported("a negative result of an unsigned parameter; send it as signed"),
+                    ),
+                    result => Ok(result),
+                }
+            }
             Self::Compare(comparison, pair) => {
                 compare(*comparison, &pair[0].evaluate(scope)?, &pair[1], scope).map(logical)
             }

@@ -18,6 +18,10 @@ pub fn increments(
     filter: &Expr<'_>,
     scope: Scope<'_>,
 ) -> Option<Vec<Increment>> {
+    // Whether an unsigned amount leaves the sum below zero depends on who else commits.
+    if !scope.parameters.unsigned.is_empty() {
+        return None;
+    }
     let mut finder = Finder { table, scope, found: Vec::new() };
     for (at, (column, value)) in assignments.iter().enumerate() {
         if assignments[..at].iter().any(|(earlier, _)| earlier == column) {

@@ -32,6 +32,9 @@ use crate::syntax::ast::TableName;
 /// Where `@@name` gets its value.
 pub trait Variables: Sync {
     fn variable(&self, name: &str, global: bool) -> Result<Value<'static>>;
+
+    /// Whether MariaDB would compare the session's literals otherwise than as bytes.
+    fn has_other_collation(&self) -> bool;
 }
 
 /// What gives a statement's names their meaning. Plans borrow from `'q` only.

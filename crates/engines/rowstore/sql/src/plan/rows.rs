@@ -82,7 +82,7 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
     binder.allows_aggregates = false;
     let mut rows = rows(&mut binder, &select.selection, &columns, &outputs)?;
     if aggregated {
-        if mixed {
+        if mixed || !rows.order.is_empty() {
             return Err(Error::mixed_aggregate());
         }
         // Only the key can give an order without a sort, and a locking read visits every row anyway.
@@ -168,10 +168,16 @@ fn order_column<'q>(
             let output = outputs.get((*number as usize).wrapping_sub(1));
             Some(output.ok_or_else(|| Error::unknown_column(number, binder.clause))?)
         }
-        ExprKind::Column(name) if name.qualifier.is_none() => columns
-            .iter()
-            .position(|column| same_column(&column.name, &name.column))
-            .map(|index| &outputs[index]),
+        ExprKind::Column(name) if name.qualifier.is_none() => {
+            let mut named = columns.iter().zip(outputs).filter(|(it, _)| same_column(&it.name, &name.column));
+            let first = named.next().map(|(_, output)| output);
+            if named.any(
+                |(_, other)| !matches!((first, other), (Some(Expr::Column(a)), Expr::Column(b)) if a == b),
+            ) {
+                return Err(Error::unsupported("ORDER BY a name that two columns of the result have"));
+            }
+            first
+        }
         _ => None,
     };
     let bound = listed.is_none().then(|| binder.bind(by)).transpose()?;
@@ -201,6 +207,10 @@ pub fn change<'q>(context: &Context<'_, 'q>, change: &'q ast::Change<'q>) -> Res
         Action::Update { assignments, selection } => {
             let assignments = assignments.iter().map(|(name, value)| {
                 let column = binder.resolve(name)?;
+                let target = &table.columns[column];
+                if value.kind == ExprKind::Default && target.default.is_none() && !target.nullable {
+                    return Err(Error::no_default(&target.name));
+                }
                 Ok((column, assigned(&mut binder, table, column, value)?))
             });
             let assignments = assignments.collect::<Result<_>>()?;

@@ -81,8 +81,10 @@ impl Session {
         parameters: &Parameters<'_>,
     ) -> Result<Option<Position>> {
         let mut variables = self.variables.clone();
+        let mut commits = false;
         for setting in settings {
             consume_budget().await;
+            let was_manual = !variables.autocommit;
             match setting {
                 Setting::Variable { name, value } if value.kind == ExprKind::Default => {
                     variables.set_default(name)?
@@ -106,8 +108,8 @@ impl Session {
                 }
                 Setting::Access { read_only, .. } => variables.next_read_only = Some(*read_only),
             }
+            commits |= was_manual && variables.autocommit;
         }
-        let commits = variables.autocommit && !self.variables.autocommit;
         let position = if commits { self.commit_implicitly().await? } else { None };
         self.variables = variables;
         Ok(position)

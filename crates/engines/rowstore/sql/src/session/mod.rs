@@ -166,7 +166,7 @@ impl Session {
         if let Some(template) = self.template_of_query(sql, &mut values).await
             && (multi_statements || template.statements().len() == 1)
         {
-            let parameters = Parameters { values: &values, lifted_from: Some(sql) };
+            let parameters = Parameters { values: &values, unsigned: &[], lifted_from: Some(sql) };
             return self.run_each(template.statements(), &parameters, false, sink).await;
         }
         drop(values);
@@ -219,8 +219,9 @@ impl Session {
                 let mut ahead = parser.clone();
                 Ok((if multi_statements { ahead.next_few() } else { vec![ahead.only_statement()] }, ahead))
             };
-            let ((statements, ahead), _charge) =
-                work::build(parse).await.inspect_err(|error| self.fail_unparsed(error, parser.is_at_begin()))?;
+            let ((statements, ahead), _charge) = work::build(parse)
+                .await
+                .inspect_err(|error| self.fail_unparsed(error, parser.is_at_begin()))?;
             parser = ahead;
             // Only the last of them can be malformed.
             let malformed = statements.last().and_then(|last| last.as_ref().err());
@@ -305,8 +306,14 @@ impl Session {
             Statement::Begin { read_only, consistent_snapshot } => {
                 position = self.begin(*read_only, *consistent_snapshot).await?;
             }
-            Statement::Commit => position = self.commit().await?,
-            Statement::Rollback => self.roll_back(),
+            Statement::Commit => {
+                self.variables.next_read_only = None;
+                position = self.commit().await?;
+            }
+            Statement::Rollback => {
+                self.variables.next_read_only = None;
+                self.roll_back();
+            }
             Statement::Set(settings) => position = Box::pin(self.set(settings, call.parameters)).await?,
             Statement::Define(define) => {
                 let had_database = self.database.is_some();

@@ -94,14 +94,28 @@ impl Session {
 
     /// Runs a prepared statement.
     pub async fn execute(&mut self, prepared: &Prepared, parameters: &[Value<'_>], sink: &mut impl Sink) {
+        self.execute_with_unsigned(prepared, parameters, &[], sink).await;
+    }
+
+    /// The same, where the parameters with these numbers were sent as unsigned integers.
+    pub async fn execute_with_unsigned(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &[Value<'_>],
+        unsigned: &[usize],
+        sink: &mut impl Sink,
+    ) {
         let statement = prepared.parsed.borrow_dependent();
         let is_number = |value: &Value<'_>| !matches!(value, Value::Double(double) if !double.is_finite());
         let result = if parameters.len() == prepared.parameters && parameters.iter().all(is_number) {
             let moved = self.database != prepared.database && !matches!(statement, Statement::Use(_));
             let current = moved.then(|| std::mem::replace(&mut self.database, prepared.database.clone()));
             let text = prepared.parsed.borrow_owner();
-            let result =
-                self.control().clone().serve(text, pin!(self.run_prepared(prepared, parameters, sink))).await;
+            let result = self
+                .control()
+                .clone()
+                .serve(text, pin!(self.run_prepared(prepared, parameters, unsigned, sink)))
+                .await;
             if let Some(current) = current {
                 self.database = current;
             }
@@ -116,6 +130,7 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         values: &[Value<'_>],
+        unsigned: &[usize],
         sink: &mut impl Sink,
     ) -> Result<()> {
         let (text, mut template) = (prepared.parsed.borrow_owner(), None);
@@ -126,7 +141,7 @@ impl Session {
         }
         let own = Planned::without_plan(prepared.parsed.borrow_dependent());
         let planned = template.as_ref().map_or(&own, |template| &template.statements()[0]);
-        let parameters = &Parameters { values, lifted_from: None };
+        let parameters = &Parameters { values, unsigned, lifted_from: None };
         self.run(StatementCall { planned, parameters, sink, more_results: false }).await
     }
 

@@ -29,7 +29,9 @@ impl Session {
         let (rows, _charge) = work::build(|| self.shown_rows(show, &catalog, &processes)).await?;
         let status = self.status_in(&call);
         call.sink.columns(&self.shown_columns(show), status);
-        rows.iter().for_each(|row| call.sink.row(row));
+        let is_limited = !matches!(show, Show::Warnings | Show::Processlist);
+        let limit = if is_limited { self.variables.select_limit } else { u64::MAX };
+        rows.iter().take(limit as usize).for_each(|row| call.sink.row(row));
         call.sink.end(&Done { status, position, ..Done::default() });
         Ok(())
     }

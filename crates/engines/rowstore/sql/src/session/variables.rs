@@ -28,6 +28,9 @@ const IDLE_MODES: &str = "TRADITIONAL,NO_ZERO_DATE,NO_ZERO_IN_DATE,NO_AUTO_CREAT
 /// Character sets whose text is UTF-8 as it stands; nothing is ever converted.
 const CHARSETS: [&str; 5] = ["utf8mb4", "utf8mb3", "utf8", "ascii", "binary"];
 
+/// The first words of most of MariaDB's variables. One of those that the store lacks is unsupported, and not unknown.
+const FAMILIES: &str = "binlog default div group innodb lc lock max optimizer sql wsrep";
+
 #[derive(Clone, Copy)]
 enum VariableKind {
     Switch(fn(&Variables) -> bool, fn(&mut Variables, bool)),
@@ -155,7 +158,13 @@ fn is_sql_mode(modes: &str) -> bool {
 
 fn find(name: &str) -> Result<(&'static str, VariableKind)> {
     let found = VARIABLES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-    found.copied().ok_or_else(|| Error::unknown_variable(name))
+    found.copied().ok_or_else(|| {
+        let family = name.split_once('_').map_or("", |(family, _)| family);
+        match FAMILIES.split(' ').any(|it| it.eq_ignore_ascii_case(family)) {
+            true => Error::unsupported(format_args!("the variable {name}")),
+            false => Error::unknown_variable(name),
+        }
+    })
 }
 
 #[derive(Clone)]
@@ -175,6 +184,8 @@ pub struct Variables {
     /// Whether the next transaction alone is `READ ONLY`, if the client has said.
     pub next_read_only: Option<bool>,
     pub select_limit: u64,
+    /// Whether the client has named a collation for its literals that does not compare bytes.
+    has_other_collation: bool,
     kept: BTreeMap<&'static str, Value<'static>>,
 }
 
@@ -193,6 +204,7 @@ impl Variables {
             read_only: false,
             next_read_only: None,
             select_limit: u64::MAX,
+            has_other_collation: false,
             kept: BTreeMap::new(),
         }
     }
@@ -251,7 +263,11 @@ impl Variables {
             (SynodRead, "local") => self.read_latest = false,
             (Switch(..) | SynodRead, _) => return Err(bad()),
             (OnReplica | Fixed(_), _) => return Err(Error::read_only_variable(name)),
-            (Agreed(_, means_the_same), text) if means_the_same(text) => {}
+            (Agreed(_, means_the_same), text) if means_the_same(text) => {
+                if name == "collation_connection" {
+                    self.has_other_collation = !text.ends_with("_bin") && text != "binary";
+                }
+            }
             (Agreed(..), _) => return Err(Error::unsupported(format_args!("{name} = {}", quote(&given)))),
             (Kept(_), _) => drop(self.kept.insert(name, value.clone().into_owned())),
         }
@@ -274,5 +290,9 @@ impl plan::Variables for Variables {
     fn variable(&self, name: &str, global: bool) -> Result<Value<'static>> {
         let (name, kind) = find(name)?;
         Ok(if global { Self::new(self.on_primary).get(name, kind) } else { self.get(name, kind) })
+    }
+
+    fn has_other_collation(&self) -> bool {
+        self.has_other_collation
     }
 }

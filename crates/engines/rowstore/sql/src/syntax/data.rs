@@ -133,6 +133,9 @@ impl<'a> Parser<'a> {
     pub(super) fn delete(&mut self) -> Result<Statement<'a>> {
         self.expect(FROM)?;
         let source = self.source()?;
+        if source.alias.is_some() {
+            return Err(self.syntax_error());
+        }
         Ok(Statement::Change(Change { source, action: Action::Delete { selection: self.selection()? } }))
     }
 }

@@ -144,6 +144,9 @@ impl<'a> Parser<'a> {
             self.expect_mark(b'(')?;
             let mut arguments = self.list(Self::expr)?;
             self.expect_mark(b')')?;
+            if matches!(infix(self.token.kind), Some((_, Infix::Arithmetic(_)))) {
+                return Err(self.syntax_error());
+            }
             arguments.insert(0, subject);
             ExprKind::List(Listed::In, arguments)
         };
@@ -204,6 +207,7 @@ impl<'a> Parser<'a> {
             {
                 Err(self.unsupported())
             }
+            _ if self.is_at_unsupported_word() => Err(self.unsupported()),
             _ => {
                 let first = self.name()?;
                 if self.at_mark(b'(') {
@@ -212,6 +216,25 @@ impl<'a> Parser<'a> {
                     self.column_after(first).map(ExprKind::Column)
                 }
             }
+        }
+    }
+
+    /// Whether the token would pass for a column's name here, and is a literal, a function or an option in MariaDB.
+    fn is_at_unsupported_word(&self) -> bool {
+        const WORDS: &str = "current_date current_role current_time current_timestamp distinctrow localtime localtimestamp \
+            sql_big_result sql_buffer_result sql_cache sql_calc_found_rows sql_no_cache sql_small_result utc_date utc_time \
+            utc_timestamp";
+        let word = self.token_text();
+        match (self.token.kind, word) {
+            (TokenKind::Keyword(DATE | TIME | TIMESTAMP), _) => {
+                matches!(self.ahead(), [TokenKind::String { .. }])
+            }
+            (TokenKind::Word, [b'b' | b'B']) => self.text.get(self.token.end) == Some(&b'\''),
+            (TokenKind::Word, [b'0', b'b', bits @ ..]) => bits.iter().all(|bit| b"01".contains(bit)),
+            (TokenKind::Word, _) if word.len() >= "utc_date".len() => {
+                WORDS.split(' ').any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+            }
+            _ => false,
         }
     }
 

@@ -5,8 +5,10 @@ use std::borrow::Cow;
 use super::keyword::Keyword;
 use crate::Value;
 
-/// `/*!NNNNN ... */` is code for servers of at least this version, and a comment for older ones.
-const VERSION: u32 = 80036;
+/// `/*!NNNNN ... */` and `/*M!NNNNN ... */` are code for servers of at least that version. This is the last of MariaDB 10.11.
+const VERSION: u32 = 101_199;
+/// MariaDB skips what is meant for these versions of MySQL, unless the comment has the `M`.
+const LATER_MYSQL: std::ops::Range<u32> = 50_700..100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TokenKind {
@@ -194,12 +196,14 @@ impl<'a> Lexer<'a> {
 
     fn comment(&mut self) -> Option<TokenKind> {
         self.at += 2;
-        if self.peek() == Some(b'!') && !self.in_code_comment {
-            self.at += 1;
+        let is_for_mariadb = self.text[self.at..].starts_with(b"M!");
+        if (is_for_mariadb || self.peek() == Some(b'!')) && !self.in_code_comment {
+            self.at += 1 + usize::from(is_for_mariadb);
             let digits = self.text[self.at..].iter().take(6).take_while(|byte| byte.is_ascii_digit()).count();
             let digits = if digits < 5 { 0 } else { digits };
             let version = &self.text[self.at..self.at + digits];
-            if version.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')) <= VERSION {
+            let version = version.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
+            if version <= VERSION && (is_for_mariadb || !LATER_MYSQL.contains(&version)) {
                 (self.at, self.in_code_comment) = (self.at + digits, true);
                 return None;
             }

@@ -12,12 +12,21 @@ use crate::Value;
 #[derive(Clone, Copy)]
 pub struct Parameters<'v> {
     pub values: &'v [Value<'v>],
+    /// The numbers of those that were sent as unsigned integers.
+    pub unsigned: &'v [usize],
     /// The request in which the client wrote them as literals, if it did.
     pub lifted_from: Option<&'v [u8]>,
 }
 
 impl Parameters<'_> {
-    pub const NONE: Parameters<'static> = Parameters { values: &[], lifted_from: None };
+    pub const NONE: Parameters<'static> = Parameters { values: &[], unsigned: &[], lifted_from: None };
+
+    /// Whether `text`, which is as for [`Self::restore`], has an unsigned parameter.
+    pub fn has_unsigned(&self, text: &[u8], end: usize) -> bool {
+        let is_within =
+            |index: &usize| *index < end && end - index <= memchr::memchr_iter(b'?', text).count();
+        self.unsigned.iter().any(is_within)
+    }
 
     /// Gives `text` as the client wrote it. It is a part of a statement, whose last `?` is the one before
     /// parameter number `end`.

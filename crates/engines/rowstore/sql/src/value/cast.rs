@@ -29,11 +29,25 @@ fn convert(value: &Value<'_>, column: &Column, row: usize) -> Result<Stored> {
     stored.map_err(|misfit| match misfit {
         BadValue::Null => Error::null_in(&column.name),
         BadValue::OutOfRange => Error::out_of_range(&column.name, row),
+        // MariaDB cuts surplus tabs and line breaks as it does blanks.
+        BadValue::TooLong if fits_without_spacing(value, column) => {
+            Error::unsupported("text that fits its column only without its last line breaks or tabs; trim it")
+        }
         BadValue::TooLong => Error::too_long(&column.name, row),
         BadValue::NotUtf8 | BadValue::WrongType => {
             Error::incorrect_value("string", &quote(&value.text()), &column.name, row)
         }
     })
+}
+
+fn fits_without_spacing(value: &Value<'_>, column: &Column) -> bool {
+    let is_text = matches!(column.kind, ColumnType::Char(_) | ColumnType::VarChar(_) | ColumnType::Text(_));
+    is_text && column.check(&Stored::Bytes(Bytes::copy_from_slice(value.text().trim_ascii_end()))).is_ok()
+}
+
+/// MariaDB takes such a number for truncated, if it is meant for an integer.
+fn has_tiny_exponent(text: &str) -> bool {
+    text.split_once(['e', 'E']).is_some_and(|(_, power)| power.parse::<f64>().is_ok_and(|it| it <= -100.0))
 }
 
 fn number(value: &Value<'_>, wanted: &str, column: &Column, row: usize) -> Result<Number> {
@@ -43,6 +57,9 @@ fn number(value: &Value<'_>, wanted: &str, column: &Column, row: usize) -> Resul
         Value::Decimal(decimal) => Ok(Number::Decimal(*decimal)),
         Value::Double(double) => Ok(Number::Double(*double)),
         Value::Bytes(bytes) => match leading_number(bytes) {
+            Some((text, true)) if wanted == "integer" && has_tiny_exponent(text) => {
+                Err(Error::unsupported("a string with so small an exponent for an integer"))
+            }
             Some((text, true)) => Ok(Number::parse(text)),
             Some((_, false)) => Err(Error::truncated(&column.name, row)),
             None => Err(Error::incorrect_value(wanted, &quote(bytes), &column.name, row)),

@@ -6,6 +6,7 @@ mod failures;
 mod hot_rows;
 mod ids;
 mod interrupts;
+mod like_mariadb;
 mod lost_updates;
 mod plans;
 mod ranges;

@@ -148,8 +148,9 @@ impl Pair {
     }
 
     async fn both(&mut self, sql: &Sql, prepared: bool) -> Result<Answer, String> {
+        let plain = sql.without_hints();
         let (ours, theirs) =
-            tokio::join!(ask(&mut self.synod, sql, prepared), ask(&mut self.mariadb, sql, prepared));
+            tokio::join!(ask(&mut self.synod, &plain, prepared), ask(&mut self.mariadb, sql, prepared));
         let theirs = theirs.without_quirks();
         if ours != theirs {
             let form = if prepared { "prepared" } else { "text" };

@@ -18,6 +18,16 @@ macro_rules! sql {
 pub(super) use sql;
 
 impl Sql {
+    /// Without the comments that only steer MariaDB's plan. Synod would run them too, and has no index hints.
+    pub fn without_hints(&self) -> Self {
+        let strip = |text: &str| {
+            let mut parts = text.split("/*M!");
+            let start = parts.next().unwrap_or_default().to_owned();
+            parts.fold(start, |kept, part| kept + part.split_once("*/").unwrap().1)
+        };
+        Self { text: strip(&self.text), template: strip(&self.template), parameters: self.parameters.clone() }
+    }
+
     pub fn join(pieces: impl IntoIterator<Item = Self>, between: &str) -> Self {
         let mut whole = Self::default();
         for piece in pieces.into_iter().filter(|piece| !piece.text.is_empty()) {

@@ -1,0 +1,16 @@
+# The row store answered otherwise than MariaDB
+
+**How it showed.** Thirty-one small cases differed from MariaDB 10.11. In the worst, a comment with a version changed which rows a `DELETE` took, and
+`COALESCE(b + ?, b)` with a `NULL` parameter rounded a `BIGINT`.
+
+**Cause.** Comments were run as by MySQL 8.0, and a `NULL` parameter made arithmetic floating-point. Each of the others had its own.
+
+**Fix.** Twenty-nine now get MariaDB's answer, or 1235 or 1064.
+
+**Still open.** A table's `CHARSET=utf8mb4` or `COLLATE=utf8mb4_bin` is accepted, and its keys compare as bytes all the same. The reference promises that both are accepted,
+so they cannot be refused. Keeping them takes collations in the stored keys, which was not tried. [The script](../../tests/known-bugs/answers-differ-from-mariadb.py) has these two.
+
+**Tests.** `like_mariadb`, among the row store's session tests.
+
+**Cost.** [The reference](../../docs/sql.md#differences-from-mariadb) lists the new refusals. An update with an unsigned parameter shares no hot row, and a statement that compares
+two string constants is planned each time. Speed was not measured.
