@@ -8,7 +8,9 @@ After a failed `EXECUTE IMMEDIATE` in a procedure it read `aborted` instead, tho
 **Fix.** The ID belongs to the first transaction of the call that tries to write, fails or is rolled back. If that ends without a commit, every later commit of the call
 is refused before it is logged, and the program is stopped. So is the client's commit of what the call has left open.
 
+The first attempt gave 1235 after a deadlock too, which an older test showed to fail a procedure that tries again. It also counted nested statements, and the server reports their beginnings unevenly.
+
 **Test.** `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed`. Four cases of older tests expected `committed` for such a call, and now expect 1235 and `aborted`.
 
 **Cost.** With an ID from outside a transaction, a procedure can no longer try again, note a failure, or begin with a transaction that changes no lasting row. It gets 1235, and works
-without an ID. A status of its own for such IDs would refuse nothing, but needs a change to the log's outcomes, and was not tried. Speed was not measured.
+without an ID. After a deadlock or the like it gets 1213, so the client tries again in its place. A status of its own for such IDs would refuse nothing, but needs a change to the log's outcomes, and was not tried. Speed was not measured.

@@ -90,13 +90,15 @@ impl Failure {
         )
     }
 
-    pub fn outlived(id: TxnId) -> Self {
+    /// A stored program wants to commit, after the transaction of its caller's ID has ended without a commit.
+    pub fn outlived(id: TxnId, may_pass_next_time: bool) -> Self {
+        let (code, advice) = match may_pass_next_time {
+            true => (ABORTED, "Try again, with a new ID"),
+            false => (NOT_SUPPORTED, "Make this call without an ID, and settle it by key"),
+        };
         let why =
             format!("transaction {id} has ended without a commit, and its ID cannot speak for a later one");
-        Self::new(
-            NOT_SUPPORTED,
-            format!("{why}; nothing was committed. Make this call without an ID, and settle it by key"),
-        )
+        Self::new(code, format!("{why}; nothing was committed. {advice}"))
     }
 
     pub fn not_admitted(why: NotAdmitted) -> Self {

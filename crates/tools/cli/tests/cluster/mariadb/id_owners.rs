@@ -28,6 +28,8 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("ID | DELETE a FROM t a JOIN t b USING (id) WHERE b.n > 999 | PAY", "aborted"),
         ("ID | UPDATE t a JOIN t b USING (id) SET a.n = 0 WHERE b.n > 999 | PAY", "aborted"),
         ("ID | EXECUTE IMMEDIATE 'DECLINE' | PAY", "aborted"),
+        ("ID | EXECUTE IMMEDIATE 'DECLINE'; PAY", "aborted"),
+        ("ID | CALL decline(); PAY", "aborted"),
         ("ID | CALL decline() | PAY", "aborted"),
         ("ID | SELECT decline() | PAY", "aborted"),
         ("LOCK TABLES t WRITE | ID | DECLINE | PAY", "aborted"),
