@@ -11,7 +11,8 @@
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::failure::Failure;
+use crate::expressions::is_listed;
+use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::{reads, session};
 
@@ -83,11 +84,34 @@ fn names_objects_unasked(request: &[u8]) -> bool {
         let sets_own_variable = matches!(rest[..], [b"@", name, ..] if name != b"@");
         if has("wsrep_sync_wait") {
             return false;
-        } else if has("select") || has("call") || (sets_own_variable && has("(")) {
+        } else if has("select") || has("call") || (sets_own_variable && has("(")) || may_call_routine(&rest) {
             return true;
         }
     }
     false
+}
+
+/// Whether a `SET` calls anything but the built-in functions that drivers use there.
+fn may_call_routine(words: &[&[u8]]) -> bool {
+    const BUILT_IN: &str = "cast coalesce concat concat_ws convert find_in_set greatest if ifnull in instr least locate \
+        lower nullif replace trim upper = , ( + - * /";
+    words.windows(2).any(|pair| pair[1] == b"(" && !is_listed(BUILT_IN, pair[0]))
+}
+
+/// The server has looked for a client's default database without waiting, and found none. It is too late to look again, so
+/// unless the database is really missing, the client is told to try again.
+pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) -> Result<(), Failure> {
+    if !thread.is_remote() || !thread.wants_strong_reads() {
+        return Ok(());
+    }
+    let why = match reads::confirm(member, thread) {
+        Ok(_) if !member.server.has_database(name) => return Ok(()),
+        Ok(_) => "this member has only just made that database; try again",
+        Err(_) => {
+            "this member cannot tell yet whether that database exists; try again, or use another member"
+        }
+    };
+    Err(Failure::new(failure::UNAVAILABLE, why))
 }
 
 /// A statement is about to use a table.

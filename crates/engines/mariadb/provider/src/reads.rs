@@ -41,6 +41,13 @@ pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
 
 /// Waits until this member shows every commit that was acknowledged before the call.
 pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+    let position = confirm(member, thread)?;
+    session::with(thread, |local| local.freshness.note_wait());
+    Ok(position)
+}
+
+/// The same, where that does not count for the session's current request.
+pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, Failure> {
     let admission = session::with(thread, |local| local.session.admission(member))?;
     let (ticket, began) = (Ticket::new(), Instant::now());
     let mut waiting = member.reads.waiting.lock();
@@ -61,9 +68,7 @@ pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Fai
             .or_else(|| thread.is_interrupted().then(Failure::interrupted))
             .or_else(|| (began.elapsed() > WAIT).then(|| Failure::new(failure::TIMED_OUT, why)))
     })?;
-    role_changed().map_or(Ok(()), Err)?;
-    session::with(thread, |local| local.freshness.note_wait());
-    Ok(position)
+    role_changed().map_or(Ok(position), Err)
 }
 
 /// Whether `query` is a `SELECT` or a `DO` of nothing but variables, plain literals, and those of Synod's functions that read

@@ -54,6 +54,8 @@ pub enum Event<'a> {
     Began,
     /// The statement is about to fail with this error, unless the provider raises another first.
     Failing(u32),
+    /// A login, or the protocol's own request for a default database, is about to be told that there is none of this name.
+    MissingDatabase(&'a [u8]),
     /// A statement is over. This may be reported twice.
     StatementEnded {
         /// Whether it failed.

@@ -56,6 +56,12 @@ impl Server {
         symbols().abort_loop.load(SeqCst) != 0
     }
 
+    /// Whether it has a database of this name.
+    pub fn has_database(&self, name: &[u8]) -> bool {
+        // SAFETY: the name is a C string.
+        std::ffi::CString::new(name).is_ok_and(|name| !unsafe { (symbols().lacks_database)(name.as_ptr()) })
+    }
+
     /// Sets `@@read_only`. Unlike `SET GLOBAL`, this waits for no statement and no lock.
     pub fn set_read_only(&self, is_read_only: bool) {
         symbols().read_only.store(is_read_only.into(), SeqCst);

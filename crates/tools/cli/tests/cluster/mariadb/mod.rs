@@ -16,6 +16,7 @@ mod definitions;
 mod denials;
 mod depth;
 mod failing_disks;
+mod freshness;
 mod fulltext;
 mod generated;
 mod holdups;

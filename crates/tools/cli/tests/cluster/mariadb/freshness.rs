@@ -1,0 +1,77 @@
+//! Nothing that a member says is older than it claims: at a login, after a failed request, or beside a position.
+
+use std::time::Duration;
+
+use synod_mysql_protocol::client::Connection;
+
+use super::{as_owner, ask, mariadb};
+use crate::support::{Cluster, store, wait_until};
+
+/// Runs `work` while `member` commits nothing, and then lets it go on.
+async fn holding_commits<T>(cluster: &Cluster, member: u8, work: impl Future<Output = T>) -> T {
+    let holder = "SELECT ID FROM information_schema.PROCESSLIST WHERE INFO = 'DO SLEEP(600)'";
+    let hold = as_owner(cluster, member, "BACKUP STAGE START; BACKUP STAGE BLOCK_DDL; DO SLEEP(600)");
+    let work = async {
+        let mut id = String::new();
+        wait_until("the hold", async || {
+            id = as_owner(cluster, member, &format!("SET wsrep_sync_wait = 0; {holder}")).await.ok();
+            !id.trim().is_empty()
+        })
+        .await;
+        let result = work.await;
+        as_owner(cluster, member, &format!("KILL {id}")).await.ok();
+        result
+    };
+    tokio::join!(hold, work).1
+}
+
+async fn log_in(cluster: &Cluster, member: u8, database: &str) -> Result<(), Option<u16>> {
+    Connection::open(&cluster.options(member).database(database)).await.map(drop).map_err(|it| it.code())
+}
+
+#[tokio::test]
+async fn a_replica_that_is_behind_denies_no_database_and_no_function() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let (mut setter, mut mover) = (cluster.connect(replica).await, cluster.connect(replica).await);
+    cluster.write("CREATE FUNCTION seven() RETURNS INT RETURN 6").await;
+    assert_eq!(ask(&mut setter, "SELECT seven()").await, "6");
+    let behind = async {
+        cluster.write("CREATE DATABASE shop; CREATE OR REPLACE FUNCTION seven() RETURNS INT RETURN 7").await;
+        let set =
+            async { setter.query("SET sql_select_limit = seven()").await.err().and_then(|it| it.code()) };
+        let enter = async {
+            mover.send_command(synod_mysql_protocol::command::INIT_DB, b"shop");
+            mover.flush().await.unwrap();
+            mover.receive().await.unwrap().error.map(|it| it.code)
+        };
+        tokio::join!(log_in(&cluster, replica, "shop"), set, enter)
+    };
+    assert_eq!(holding_commits(&cluster, replica, behind).await, (Err(Some(1040)), Some(1205), Some(1040)));
+    assert_eq!(ask(&mut setter, "SET sql_select_limit = seven(); SELECT @@sql_select_limit").await, "7");
+    assert_eq!(log_in(&cluster, replica, "shop").await, Ok(()));
+    assert_eq!(log_in(&cluster, replica, "nowhere").await, Err(Some(1049)));
+}
+
+#[tokio::test]
+async fn a_member_that_is_being_rebuilt_denies_no_database_and_gives_text() {
+    const BINARY: u16 = 63;
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE DATABASE shop").await;
+    let member = cluster.others(cluster.primary().await)[0];
+    cluster.kill_member(member);
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+    // Without its log node, the store gets no rows.
+    cluster.spawn(store(member));
+    let mut anywhere = cluster.options(member);
+    anywhere.database = None;
+    let mut session = loop {
+        match Connection::open(&anywhere).await {
+            Ok(session) => break session,
+            Err(_) => tokio::time::sleep(Duration::from_millis(1)).await,
+        }
+    };
+    let kind = session.query("SELECT synod_role()").await.unwrap().columns[0].collation;
+    assert_eq!(log_in(&cluster, member, "shop").await, Err(Some(1040)));
+    assert_ne!(kind, BINARY);
+}
