@@ -75,3 +75,53 @@ async fn a_member_that_is_being_rebuilt_denies_no_database_and_gives_text() {
     assert_eq!(log_in(&cluster, member, "shop").await, Err(Some(1040)));
     assert_ne!(kind, BINARY);
 }
+
+/// Such a request asks the majority only at its end, and must not have taken a snapshot by then.
+#[tokio::test]
+async fn a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_committed_before_it() {
+    let cluster = mariadb(3).options(&["--lease", "10s"]).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0); CREATE TABLE paid (id SERIAL PRIMARY KEY);
+        CREATE TABLE other (id INT PRIMARY KEY); CREATE SEQUENCE s NOCACHE; DO NEXTVAL(s);
+        CREATE FUNCTION one() RETURNS INT RETURN (SELECT COUNT(*) FROM other)";
+    cluster.write(schema).await;
+    let primary = cluster.primary().await;
+    let mut witness = cluster.connect(cluster.others(primary)[0]).await;
+    let mut stale = Vec::new();
+    for (round, (setting, write)) in [
+        ("innodb_snapshot_isolation = ON", "UPDATE t SET n = n + 1"),
+        ("innodb_snapshot_isolation = ON, tx_isolation = 'SERIALIZABLE'", "UPDATE t SET n = n + 1"),
+        ("innodb_snapshot_isolation = ON", "UPDATE t SET n = one() + (SELECT COUNT(*) FROM s)"),
+        ("innodb_snapshot_isolation = OFF", "UPDATE t SET n = NEXTVAL(s)"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (mut payer, mut session) = (cluster.connect(primary).await, cluster.connect(primary).await);
+        session.query(format!("SET {setting}")).await.unwrap();
+        let (id, count) = (ask(&mut session, "SELECT CONNECTION_ID()").await, (round + 1).to_string());
+        let asleep = format!(
+            "SET wsrep_sync_wait = 0; DO SLEEP(0.2); SELECT COUNT(*) FROM information_schema.PROCESSLIST \
+             WHERE ID = {id} AND COMMAND = 'Query'"
+        );
+        holding_commits(&cluster, primary, async {
+            payer.send("INSERT paid VALUES ()");
+            payer.flush().await.unwrap();
+            wait_until("the commit", async || ask(&mut witness, "SELECT COUNT(*) FROM paid").await == count)
+                .await;
+            session.send(format!("BEGIN; {write}; INSERT t VALUES (1, 0); COMMIT"));
+            session.flush().await.unwrap();
+            wait_until("the wait", async || as_owner(&cluster, primary, &asleep).await.ok().trim() == "1")
+                .await;
+        })
+        .await;
+        assert_eq!(session.receive().await.unwrap().error.map(|it| it.code), Some(1062));
+        // This reads the snapshot at every level.
+        let seen = session.query("HANDLER paid OPEN; HANDLER paid READ `PRIMARY` FIRST LIMIT 9").await;
+        let seen = seen.map(|it| it.rows.len().to_string());
+        if seen.as_ref().ok() != Some(&count) {
+            stale.push(format!("{setting}, {write}: {seen:?}"));
+        }
+        session.close().await.unwrap();
+    }
+    assert_eq!(stale, [""; 0]);
+}
