@@ -56,11 +56,19 @@ fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     Ok(session::with(thread, |local| local.last_commit.0))
 }
 
+/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if the client will hear of it.
+pub fn asks_for_position(statement: &[u8]) -> bool {
+    const NAME: &[u8] = b"synod_position";
+    statement.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
+}
+
+/// That of the session's snapshot, or else the member's.
+///
 /// A member that is still recovering has no position to give: it might be below one that it gave before a crash.
 fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         session::with(thread, |local| local.session.admission(member))?;
-        Ok(member.order.position().0)
+        Ok(thread.snapshot_position().unwrap_or_else(|| member.order.position().0))
     })
 }
 

@@ -5,7 +5,7 @@
 //! since the snapshot is a prefix with it and without it.
 //!
 //! So a commit waits for the snapshots that were begun before the previous commit ended. Those have had the time between
-//! two commits, and are usually done. A reader never waits.
+//! two commits, and are usually done. A reader waits only if it wants to know its exact position.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,6 +22,17 @@ pub struct Snapshots {
     unfinished: [AtomicUsize; 2],
     sleep: Mutex<()>,
     finished: Condvar,
+    gap: Mutex<Gap>,
+    gap_changed: Condvar,
+}
+
+/// The time between two commits, in which a snapshot has an exact position.
+#[derive(Default)]
+struct Gap {
+    /// The commits whose rows InnoDB may show, and whose positions the order may lack.
+    committing: usize,
+    /// The readers that wait for that commit. The next one lets them go first, and nobody joins them meanwhile.
+    waiting: usize,
 }
 
 impl Snapshots {
@@ -40,6 +51,18 @@ impl Snapshots {
         self.finish(began);
     }
 
+    /// Runs `take` while no transaction commits.
+    pub fn between_commits(&self, take: impl FnOnce()) {
+        let mut gap = self.gap.lock();
+        gap.waiting += 1;
+        self.gap_changed.wait_while(&mut gap, |gap| gap.committing > 0);
+        take();
+        gap.waiting -= 1;
+        if gap.waiting == 0 {
+            self.gap_changed.notify_all();
+        }
+    }
+
     fn finish(&self, began: usize) {
         if self.unfinished[began % 2].fetch_sub(1, SeqCst) == 1 && self.commits.load(SeqCst) != began {
             let _sleep = self.sleep.lock();
@@ -49,6 +72,10 @@ impl Snapshots {
 
     /// For the thread whose turn it is in the commit order. Returns whether it had to sleep.
     pub fn before_commit(&self) -> bool {
+        let mut gap = self.gap.lock();
+        self.gap_changed.wait_while(&mut gap, |gap| gap.waiting > 0);
+        gap.committing += 1;
+        drop(gap);
         let older = &self.unfinished[(self.commits.load(SeqCst) + 1) % 2];
         for _ in 0..SPINS {
             if older.load(SeqCst) == 0 {
@@ -60,9 +87,12 @@ impl Snapshots {
         true
     }
 
-    /// For the same thread, before it ends its turn.
-    pub fn after_commit(&self) {
+    /// For the same thread, which ends its turn with `advance`.
+    pub fn after_commit(&self, advance: impl FnOnce()) {
         self.commits.fetch_add(1, SeqCst);
+        advance();
+        self.gap.lock().committing -= 1;
+        self.gap_changed.notify_all();
     }
 }
 
@@ -78,7 +108,7 @@ mod tests {
         let commit = || {
             snapshots.before_commit();
             visible.fetch_add(1, SeqCst);
-            snapshots.after_commit();
+            snapshots.after_commit(|| ());
         };
         snapshots.guard(commit);
         thread::scope(|threads| {

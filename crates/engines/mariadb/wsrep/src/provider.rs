@@ -176,7 +176,8 @@ pub trait Provider: Sized + Send + Sync + 'static {
     fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal>;
 
     /// Runs `take`, in which InnoDB takes a transaction's snapshot unless it has one. `take` waits for no row or table.
-    fn take_snapshot(&self, take: &mut dyn FnMut());
+    /// Returns a position that a new snapshot includes.
+    fn take_snapshot(&self, thread: &Thread, take: &mut dyn FnMut()) -> u64;
 
     /// Stops all commits, for a backup, and returns the last one.
     fn pause(&self) -> u64;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use synod_mysql_protocol::client::Connection;
 
+use super::write_sets::play;
 use super::{as_owner, ask, mariadb};
 use crate::support::{Cluster, store, wait_until};
 
@@ -124,4 +125,43 @@ async fn a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_co
         session.close().await.unwrap();
     }
     assert_eq!(stale, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_read_reports_the_position_of_its_own_snapshot() {
+    let cluster = mariadb(3).start().await;
+    let mut writer = cluster.connect_primary().await;
+    writer.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await.unwrap();
+    let start = ask(&mut writer, "SELECT synod_last_commit()").await;
+    let mut reader = cluster.connect(cluster.others(cluster.primary().await)[0]).await;
+    let lead = format!("SELECT synod_position() - {start} - n FROM t");
+    let add = "UPDATE t SET n = n + 1";
+    for opening in [
+        "BEGIN | SELECT * FROM t",
+        "SET autocommit = 0 | SAVEPOINT s | SELECT * FROM t | ROLLBACK TO s",
+        "SELECT * FROM t | COMMIT AND CHAIN",
+        "START TRANSACTION WITH CONSISTENT SNAPSHOT",
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN | SELECT * FROM t",
+    ] {
+        play(&mut reader, opening).await;
+        let position = ask(&mut writer, &format!("{add}; SELECT synod_last_commit()")).await;
+        reader.query(format!("DO synod_wait({position}, 60000)")).await.unwrap();
+        assert_eq!(ask(&mut reader, &lead).await, "0", "{opening}");
+        reader.query("COMMIT").await.expect(opening);
+    }
+
+    reader.query("SET autocommit = 1, wsrep_sync_wait = 0").await.unwrap();
+    let write = async {
+        loop {
+            writer.query(add).await.unwrap();
+        }
+    };
+    let read = async {
+        let before_rows = format!("SELECT synod_position() - {start} - SLEEP(0.001) - (SELECT n FROM t)");
+        for _ in 0..500 {
+            assert_eq!(ask(&mut reader, &lead).await, "0");
+            assert_eq!(ask(&mut reader, &before_rows).await, "0");
+        }
+    };
+    tokio::select! { () = write => {}, () = read => {} }
 }

@@ -1,0 +1,13 @@
+# A read's position was not its own
+
+**How it showed.** On MariaDB, `SELECT synod_position(), n FROM t` gave a position beyond its rows, if a commit had come since its snapshot. Only a call before the read was true, and only as a lower bound.
+
+**Cause.** The function gave the member's position, and nothing knew that of a snapshot.
+
+**Fix.** Each snapshot notes the position at which it is taken, and the function gives that until the snapshot ends. A `SELECT` whose text names the function takes its snapshot
+between two commits, so its position is exact. Any other may overlap one commit, so its position is a lower bound.
+
+**Test.** `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot`.
+
+**Cost.** Such a `SELECT` waits for the commit that is under way, and the next commit waits for it. Each commit takes one more mutex twice. Neither was measured.
+Within a transaction that has read, the function no longer follows the member: `synod_wait(0, 0)` does.
