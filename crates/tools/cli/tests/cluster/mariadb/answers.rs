@@ -176,3 +176,19 @@ async fn a_rollback_spends_the_id_of_a_transaction_that_failed_before_it_opened_
         assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, status);
     }
 }
+
+#[tokio::test]
+async fn each_statement_of_a_request_has_its_own_time() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH SYSTEM VERSIONING;
+        CREATE FUNCTION later() RETURNS DATETIME(6) BEGIN DO SLEEP(0.01); RETURN NOW(6); END";
+    session.query(schema).await.unwrap();
+    session.query("INSERT t VALUES (1, 100); UPDATE t SET n = 90; UPDATE t SET n = 80").await.unwrap();
+    let history =
+        "SELECT GROUP_CONCAT(n ORDER BY row_end) FROM t FOR SYSTEM_TIME ALL WHERE row_start < row_end";
+    assert_eq!(ask(&mut session, history).await, "100,90,80");
+    assert_eq!(ask(&mut session, "DO 0; SELECT NOW(6) = later()").await, "1");
+    assert_eq!(ask(&mut session, "SET timestamp = 77; DO 0; SELECT UNIX_TIMESTAMP()").await, "77");
+    assert_eq!(ask(&mut session, "SET timestamp = DEFAULT; SELECT UNIX_TIMESTAMP() > 77").await, "1");
+}
