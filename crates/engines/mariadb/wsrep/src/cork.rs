@@ -37,15 +37,20 @@ impl Thread {
 
     /// A copy of the session's network state, if that can be found.
     pub(crate) fn network(&self) -> Option<Connection> {
+        self.find_network().map(|(_, connection)| connection)
+    }
+
+    /// The same, after its address.
+    pub(crate) fn find_network(&self) -> Option<(Opaque, Connection)> {
         let mut shown = StatusVariable { name: null(), value: null_mut(), kind: 0 };
         // SAFETY: the function uses only its first two arguments. What is read lies within the server's large object for
         // the thread even if the layout is another, and then the check of `thread` fails.
-        let connection = unsafe {
+        let (start, connection) = unsafe {
             (*SHOW_COMPRESSION)?(self.0, &mut shown, null_mut(), null_mut(), 0);
             let start = shown.value.byte_sub(std::mem::offset_of!(Connection, is_compressed));
-            start.cast::<Connection>().read_unaligned()
+            (start, start.cast::<Connection>().read_unaligned())
         };
-        (connection.thread == self.0).then_some(connection)
+        (connection.thread == self.0).then_some((start, connection))
     }
 }
 

@@ -178,6 +178,45 @@ async fn a_rollback_spends_the_id_of_a_transaction_that_failed_before_it_opened_
 }
 
 #[tokio::test]
+async fn a_commit_that_releases_its_connection_is_answered_first() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    for (opening, end, rows) in [
+        ("BEGIN | INSERT t VALUES (1)", "COMMIT RELEASE", "1"),
+        ("DO 0", "BEGIN; INSERT t VALUES (1); COMMIT AND NO CHAIN RELEASE;", "1"),
+        ("SET completion_type = 'RELEASE', autocommit = 0 | INSERT t VALUES (1)", "COMMIT", "1"),
+        ("SET completion_type = 'RELEASE'", "BEGIN; INSERT t VALUES (1); COMMIT", "1"),
+        ("BEGIN | INSERT t VALUES (1)", "ROLLBACK RELEASE", "0"),
+        ("BEGIN | INSERT t VALUES (1)", "EXECUTE IMMEDIATE 'COMMIT RELEASE'", "1"),
+        ("DO 0", "COMMIT RELEASE", "0"),
+    ] {
+        for is_prepared in [false, true] {
+            let mut session = cluster.connect_primary().await;
+            play(&mut session, opening).await;
+            let answer = if is_prepared && !end.contains([';', '\'']) {
+                let statement = session.prepare(end).await.unwrap();
+                session.execute(statement, &[]).await
+            } else {
+                session.query(end).await
+            };
+            assert!(answer.is_ok(), "{end}, {is_prepared}: {:?}", answer.err());
+            assert_eq!(session.ping().await.unwrap_err().code(), None, "{end}");
+            let mut other = cluster.connect_primary().await;
+            assert_eq!(ask(&mut other, "SELECT COUNT(*) FROM t").await, rows, "{end}");
+            other.query("DELETE FROM t").await.unwrap();
+        }
+    }
+    // An OK would speak for the statement that never runs.
+    for request in [
+        "COMMIT RELEASE; DO 0",
+        "BEGIN NOT ATOMIC COMMIT RELEASE; DO 0; END",
+        "BEGIN NOT ATOMIC EXECUTE IMMEDIATE 'COMMIT RELEASE'; DO 0; END",
+    ] {
+        assert!(cluster.connect_primary().await.query(request).await.is_err(), "{request}");
+    }
+}
+
+#[tokio::test]
 async fn each_statement_of_a_request_has_its_own_time() {
     let cluster = mariadb(1).start().await;
     let mut session = cluster.connect_primary().await;
