@@ -1374,3 +1374,9 @@ This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go 
 The row store now runs it, so the test leaves the hint out for the row store alone. Seeds, statements and assertions are the same.
 
 *Check: pending*
+
+## Tables that only an earlier build can make
+
+Unfit foreign keys, and indexes on virtual columns under a cascade, are now refused. Three tests in `mariadb::generated`, two in `mariadb::private_state` and
+`mariadb::definitions::a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent` need them, and now make them on each member behind the log's back. Their checks are the same.
+`a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them` gives the replicas alone the child, since the primary would refuse the `ALTER` whatever its cache says. *Check: pending*

@@ -53,3 +53,4 @@ A primary opens children as a stock server does, so a bare deletion that goes on
 The mend has a flaw of its own, which the next reader reproduced. The server also opens the tables of such a child's triggers, so a trigger that cannot be opened fails a record on the
 replicas alone. We keep the mend, since that takes a trigger that is broken already, and the crash took only valid SQL. It should go if a child's kind is moved from `trg_event_map` to
 `slave_fk_event_map`, which follows foreign keys and no triggers. We have no hook at that point yet.
+Since then [the first option has won](bugs/broken-trigger-on-a-child-stops-writes.md), and the mend serves only tables from earlier builds.

@@ -10,38 +10,7 @@ import time
 
 from lib import CONTROL, attack, must, run
 
-CHAIN = ["CREATE TABLE p (id INT PRIMARY KEY)", "INSERT p VALUES (1)"]
 CASES = {
-    # A statement that has run once does not open a child that a migration has added since. A procedure is no different.
-    "new-child": CHAIN
-    + [
-        "CREATE TABLE older (id INT PRIMARY KEY, a INT, FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE)",
-        "PREPARE s FROM 'DELETE FROM p WHERE id = ?'",
-        "EXECUTE s USING 0",
-        "CREATE TABLE c (id INT PRIMARY KEY, a INT, v INT AS (id + 1), KEY (v), FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE)",
-        "INSERT c (id, a) VALUES (1, 1)",
-        "EXECUTE s USING 1",
-    ],
-    # The server has not opened `g`, whose virtual column InnoDB must compute.
-    "set-null": CHAIN
-    + [
-        "CREATE TABLE c (id INT PRIMARY KEY, a INT, KEY (a), FOREIGN KEY (a) REFERENCES p (id) ON DELETE SET NULL)",
-        "INSERT c VALUES (1, 1)",
-        "CREATE TABLE g (id INT PRIMARY KEY, a INT, b INT, v INT AS (b + 1), KEY (a), KEY (v, a), FOREIGN KEY (a) REFERENCES c (a) ON UPDATE CASCADE)",
-        "INSERT g (id, a, b) VALUES (1, 1, 1)",
-        "DELETE FROM p",
-    ],
-    # The cascade would put NULL in a primary key, and should fail with 1451.
-    "null-into-hashed": CHAIN
-    + [
-        "SET foreign_key_checks = 0",
-        "CREATE TABLE g (id INT PRIMARY KEY, n INT, UNIQUE (n) USING HASH, FOREIGN KEY (id) REFERENCES c (a) ON UPDATE CASCADE)",
-        "CREATE TABLE c (id INT PRIMARY KEY, a INT UNIQUE, FOREIGN KEY (a) REFERENCES p (id) ON UPDATE SET NULL)",
-        "SET foreign_key_checks = 1",
-        "INSERT c VALUES (1, 1)",
-        "INSERT g VALUES (1, 4)",
-        "UPDATE p SET id = 2",
-    ],
     "temporary-nextval": [
         "CREATE SEQUENCE q NOCACHE",
         "CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE s (id INT DEFAULT NEXTVAL(q)); INSERT s VALUES (); RETURN 1; END",

@@ -129,7 +129,15 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     }
     let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
     let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";
+    let virtual_keys = tables_with_virtual_keys(sql)?;
     for table in tables(sql, &format!("FROM ({keys} WHERE {CASCADES}) AS cascading WHERE TRUE"))? {
+        if virtual_keys.contains(&table) {
+            note(
+                table.join("."),
+                "a cascade into an index on a virtual column, or a hashed key, can crash the server; \
+                 make the column STORED, use an ordinary key, or do without the cascade",
+            );
+        }
         if versioned.binary_search(&table).is_ok() {
             note(
                 table.join("."),
@@ -144,6 +152,11 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
                 "a FULLTEXT index on a system-versioned table can crash the replicas; keep the text in a table of its own",
             );
         }
+    }
+    for [database, child, key] in unfit_keys(sql, &all)? {
+        let problem =
+            format!("its foreign key {key} does not fit its parent's columns or indexes; drop that key");
+        note(format!("{database}.{child}"), &problem);
     }
     for [database] in texts(sql, "SHOW DATABASES")? {
         if let Some(why) = objection_to_database(&database) {
@@ -188,6 +201,36 @@ fn objection_to_default(printed: &str) -> Option<&'static str> {
 fn begins_partitions_by_itself(definition: &str) -> bool {
     let clauses = definition.lines().filter(|line| line.starts_with(" PARTITION BY SYSTEM_TIME"));
     clauses.flat_map(str::split_whitespace).any(|word| word == "LIMIT" || word == "AUTO")
+}
+
+/// The tables that have an index on a virtual column, as a hashed key is.
+fn tables_with_virtual_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let is_users_table = is_users_table(sql)?;
+    let columns = |source: &str| {
+        format!(
+            "SELECT table_schema, table_name, column_name FROM information_schema.{source} AND {is_users_table}"
+        )
+    };
+    let computed: Vec<[String; 3]> = texts(sql, &columns("columns WHERE extra LIKE 'VIRTUAL%'"))?;
+    let indexed: Vec<[String; 3]> = texts(sql, &columns("statistics WHERE TRUE"))?;
+    let mut found = tables(sql, "FROM information_schema.statistics WHERE index_type = 'HASH'")?;
+    found.extend(
+        computed.into_iter().filter(|it| indexed.contains(it)).map(|[database, name, _]| [database, name]),
+    );
+    Ok(found)
+}
+
+/// The database, the table and the name of each foreign key for which InnoDB has found no index in a parent that exists.
+fn unfit_keys(sql: &mut dyn Session, all: &[[String; 2]]) -> io::Result<Vec<[String; 3]>> {
+    let unlinked = "SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema, referenced_table_name
+        FROM information_schema.referential_constraints WHERE unique_constraint_name IS NULL";
+    let mut unfit = Vec::new();
+    for [database, child, key, parent @ ..] in texts::<5>(sql, unlinked)? {
+        if all.binary_search(&parent).is_ok() {
+            unfit.push([database, child, key]);
+        }
+    }
+    Ok(unfit)
 }
 
 /// The users' tables that `source` names, sorted. Names that differ only in case are different tables, which

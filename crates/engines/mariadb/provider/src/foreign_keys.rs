@@ -1,20 +1,237 @@
-//! Keeps members alike beside a foreign key that does not fit its parent.
+//! Sees to it that no statement leaves a foreign key that does not fit its parent.
 //!
-//! InnoDB holds a change against the keys as they are in its cache. A session without `foreign_key_checks` can leave a key that
-//! does not fit its parent, and what the cache says of that depends on the member's past: a `TRUNCATE` makes it seem to fit.
+//! InnoDB enforces a key as its cache has it, and what that says of an unfit key depends on the member's past. So keys are judged
+//! by InnoDB's dictionary and the tables' definitions alone. A key whose parent does not exist is the same on all members, and
+//! dumps make those. It is judged when a table gets that name.
+//!
+//! Earlier builds have allowed unfit keys. Their tables are not rebuilt or emptied until the key is dropped.
 
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
 use synod_mariadb_record::without_foreign_key_checks;
+use synod_mariadb_server::{Indexes, tokens};
+use synod_types::Position;
+use wsrep::{NewTable, Sql, Thread};
 
-use crate::failure::Failure;
+use crate::expressions::is_listed;
+use crate::failure::{self, Failure};
+use crate::links::LISTED_LENGTH;
 use crate::member::Member;
 use crate::outcome::Ending;
-use crate::table_rules::may_find;
+use crate::table_rules::{innodb_name, look};
 
 /// The errors with which a key's definition stops a change. A row without a parent gives 1452, which is a true difference.
 const OBJECTIONS: [u32; 10] = [1005, 1025, 1215, 1217, 1451, 1553, 1701, 1832, 1833, 1834];
+/// The server's error for dropping an index that a key needs.
+const INDEX_IS_NEEDED: u32 = 1553;
 
-/// Has `run` run a change's `events`, and returns the errors. If a key stops what the primary has done, it runs them again
-/// without those checks. The digest then shows whether the definitions are the same.
+// The bits of a key's `TYPE` that stand for `CASCADE` or `SET NULL`, and for the latter.
+const CASCADES: u8 = 15;
+const SETS_NULL: u8 = 10;
+
+/// A foreign key in InnoDB's dictionary.
+struct Key {
+    name: String,
+    /// The child and the parent, as InnoDB names them.
+    tables: [String; 2],
+    /// The columns in each, in lower case.
+    columns: [Vec<String>; 2],
+    actions: u8,
+}
+
+/// Why a key does not fit.
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    Index,
+    Columns,
+}
+
+/// A table as it is about to be.
+struct Planned<'a> {
+    /// InnoDB's name for it.
+    name: &'a str,
+    indexes: &'a Indexes,
+    /// Each column's present name and its new one.
+    renamed: Vec<(String, &'a str)>,
+}
+
+impl Key {
+    fn is_of(&self, side: usize, table: &str) -> bool {
+        let listed = &self.tables[side];
+        listed == table || (listed.len() >= LISTED_LENGTH && table.starts_with(listed))
+    }
+
+    fn flaw(&self, planned: Option<&Planned>) -> Option<Flaw> {
+        let planned = [0, 1].map(|side| planned.filter(|it| self.is_of(side, it.name)));
+        let stored = [0, 1].map(|side| planned[side].is_none().then(|| stored(&self.tables[side])).flatten());
+        let [child, parent] = [0, 1].map(|side| planned[side].map(|it| it.indexes).or(stored[side].as_ref()));
+        let [own, theirs] = [0, 1].map(|side| {
+            let renamed = planned[side].map_or(&[][..], |it| &it.renamed);
+            let new_name = |name: &String| renamed.iter().find(|(old, _)| old == name).map(|it| it.1.into());
+            Vec::from_iter(self.columns[side].iter().map(|it| new_name(it).unwrap_or_else(|| it.clone())))
+        });
+        let child = child?;
+        if !child.has_index_on(&own) || parent.is_some_and(|it| !it.has_index_on(&theirs)) {
+            return Some(Flaw::Index);
+        }
+        let are_alike = parent.is_none_or(|it| child.are_like(&own, it, &theirs));
+        (!are_alike || (self.actions & SETS_NULL != 0 && !child.are_nullable(&own))).then_some(Flaw::Columns)
+    }
+
+    fn refusal(&self, flaw: Flaw) -> Failure {
+        let (name, [child, parent]) = (&self.name, &self.tables);
+        let what = if flaw == Flaw::Index { "lack an index" } else { "not fit its columns" };
+        Failure::unrepeatable(&format!(
+            "the foreign key {name} from {child} to {parent} would {what}; drop that key first"
+        ))
+    }
+}
+
+/// The definition of the table that InnoDB lists under `name`, if there is one.
+fn stored(name: &str) -> Option<Indexes> {
+    let mut path = PathBuf::from(format!("{name}.frm"));
+    if name.len() >= LISTED_LENGTH {
+        let mut files = std::fs::read_dir(path.parent()?).ok()?.filter_map(|it| Some(it.ok()?.path()));
+        path =
+            files.find(|it| innodb_name(it).starts_with(name) && it.extension() == Some("frm".as_ref()))?;
+    }
+    Indexes::parse(&std::fs::read(path).ok()?)
+}
+
+/// The keys that meet `condition`. This opens no table.
+fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
+    let list = move |sql: &mut Sql| {
+        let source = format!("FROM information_schema.INNODB_SYS_FOREIGN WHERE {condition}");
+        let keys = sql.cells(&format!("SELECT ID, FOR_NAME, REF_NAME, TYPE {source}"))?;
+        let columns = "SELECT ID, FOR_COL_NAME, REF_COL_NAME FROM information_schema.INNODB_SYS_FOREIGN_COLS";
+        let columns =
+            if keys.is_empty() { Vec::new() } else { sql.cells(&format!("{columns} ORDER BY POS"))? };
+        Ok((keys, columns))
+    };
+    let unreadable = || Failure::new(failure::UNAVAILABLE, "Synod cannot read the foreign keys; try again");
+    let (keys, columns) = look(member, list).ok_or_else(unreadable)?;
+    let key = |[id, child, parent, actions]: &[String; 4]| Key {
+        name: id.split_once('/').map_or(&**id, |(_, name)| name).into(),
+        tables: [child.clone(), parent.clone()],
+        columns: [1, 2]
+            .map(|at| columns.chunks(3).filter(|it| it[0] == *id).map(|it| it[at].to_lowercase()).collect()),
+        actions: actions.parse().unwrap_or_default(),
+    };
+    Ok(keys.as_chunks().0.iter().map(key).collect())
+}
+
+/// The keys from and to a table. The server has spelled out any quote in its name.
+fn keys_of(member: &Member, table: &str) -> Result<Vec<Key>, Failure> {
+    read(member, format!("BINARY LEFT('{table}', {LISTED_LENGTH}) IN (FOR_NAME, REF_NAME)"))
+}
+
+/// Judges the keys that refer to `name`, which a table with this definition is about to get. A table that it replaces takes its
+/// own keys along, and InnoDB judges those that the statement adds.
+pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Result<(), Failure> {
+    let Some(indexes) = Indexes::parse(definition) else { return Ok(()) };
+    let planned = Planned { name, indexes: &indexes, renamed: Vec::new() };
+    let keys = keys_of(member, name)?;
+    let mut children = keys.iter().filter(|key| !key.is_of(0, name));
+    children.try_for_each(|key| key.flaw(Some(&planned)).map_or(Ok(()), |flaw| Err(key.refusal(flaw))))
+}
+
+/// InnoDB is about to give a table another name. Its own keys and those of its children go along.
+pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Failure> {
+    match std::fs::read(from.with_extension("frm")) {
+        Ok(definition) => check_new_parent(member, &innodb_name(to), &definition),
+        Err(_) => Ok(()),
+    }
+}
+
+/// Judges the keys from and to the table that a statement is about to make or alter.
+pub fn check_table(member: &Member, table: &NewTable) -> Result<(), Failure> {
+    let Some(indexes) = Indexes::parse(&table.definition) else { return Ok(()) };
+    // InnoDB crashes if it cascades into such an index of a table that the server has not opened.
+    let virtual_key = Failure::new(
+        failure::NOT_SUPPORTED,
+        "a cascade into an index on a virtual column, or a hashed UNIQUE key, can crash the server; \
+         make the column STORED, use an ordinary key, or do without the cascade",
+    );
+    let Some(name) = table.original.as_deref().map(innodb_name) else {
+        if table.gains_cascade && indexes.has_virtual_key() {
+            return Err(virtual_key);
+        }
+        return check_new_parent(member, &innodb_name(&table.path), &table.definition);
+    };
+    let keys = keys_of(member, &name)?;
+    let cascades = |key: &Key| key.is_of(0, &name) && key.actions & CASCADES != 0;
+    // A table that has both from an earlier build may still be altered.
+    let had_both = keys.iter().any(cascades) && stored(&name).is_some_and(|it| it.has_virtual_key());
+    let gains_virtual_key = indexes.has_virtual_key() && !had_both;
+    if table.gains_cascade && gains_virtual_key {
+        return Err(virtual_key);
+    }
+    let former = table.former_names.iter().map(|it| it.to_lowercase());
+    let planned = Planned { name: &name, indexes: &indexes, renamed: former.zip(indexes.names()).collect() };
+    let drops_keys = !table.dropped_keys.is_empty() && (!table.is_made_anew || names_dropped_keys(table));
+    for key in &keys {
+        // InnoDB loads the keys again after a copy, or after a failed one, and forgets the rest after one that does not fit.
+        match key.flaw(None) {
+            Some(_) if drops_keys && !table.is_made_anew && table.is_instant => continue,
+            Some(flaw) => return Err(key.refusal(flaw)),
+            None => {}
+        }
+        let is_named = |it: &String| it.to_lowercase() == key.name.to_lowercase();
+        if drops_keys && key.is_of(0, &name) && table.dropped_keys.iter().any(is_named) {
+            continue;
+        }
+        if let Some(flaw) = key.flaw(Some(&planned)) {
+            let refusal = key.refusal(flaw);
+            return Err(if flaw == Flaw::Index {
+                Failure { code: INDEX_IS_NEEDED, ..refusal }
+            } else {
+                refusal
+            });
+        }
+        if gains_virtual_key && cascades(key) {
+            return Err(virtual_key);
+        }
+    }
+    Ok(())
+}
+
+/// For a copy, InnoDB looks in the statement's text for the keys to drop, and does not know `DROP CONSTRAINT`.
+fn names_dropped_keys(table: &NewTable) -> bool {
+    let words = Vec::from_iter(tokens(&table.statement));
+    let drops = words.windows(2).filter(|it| is_listed("drop", it[0]) && is_listed("foreign", it[1]));
+    drops.count() >= table.dropped_keys.len()
+}
+
+/// Refuses a `TRUNCATE`, an `OPTIMIZE` or a `REPAIR` of a table that has an unfit key already. No statement that comes before its
+/// turn can make one.
+pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) -> Result<(), Failure> {
+    // After a truncated table, the server names its parents.
+    let count = if thread.is_rebuilding_tables() { usize::MAX } else { thread.is_truncating_table().into() };
+    for &table in tables.iter().take(count) {
+        for key in keys_of(member, &wsrep::file_name(table))? {
+            if let Some(flaw) = key.flaw(None) {
+                return Err(key.refusal(flaw));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Call this before a write set is applied. It finds out whether an earlier build has left a cascade into a virtual column's index.
+pub fn prepare_cascades(member: &Member) {
+    static KNOWN_AT: Mutex<Option<Position>> = Mutex::new(None);
+    let (mut known_at, change) = (KNOWN_AT.lock(), member.schema.last_begun());
+    if *known_at != Some(change) {
+        let keys = read(member, format!("TYPE & {CASCADES}")).ok();
+        *known_at = keys.is_some().then_some(change);
+        let is_virtual = |key: &Key| stored(&key.tables[0]).is_none_or(|it| it.has_virtual_key());
+        wsrep::set_opens_children(keys.is_none_or(|keys| keys.iter().any(is_virtual)));
+    }
+}
+
+/// Has `run` run a change's `events`, and returns the errors. If a key stops what the primary has done, as an unfit one in an
+/// earlier build's log can, it runs them again without those checks. The digest then shows whether the definitions are the same.
 pub fn run_as_primary_did(
     events: &[u8],
     ending: Option<Ending>,
@@ -29,27 +246,4 @@ pub fn run_as_primary_did(
         "a schema change has met errors {errors:?} here, and is run again without foreign_key_checks"
     );
     without_foreign_key_checks(events).map_or(errors, |events| run(&events))
-}
-
-/// Refuses to truncate a table that surely has such a key, for which the primary would then take rows that replicas refuse. This
-/// comes before the statement is logged, since nobody can look at the table once that has locked it.
-pub fn check_truncation(member: &Member, names: [&[u8]; 2]) -> Result<(), Failure> {
-    let [database, table] =
-        names.map(|name| String::from_utf8_lossy(name).replace('\\', r"\\").replace('\'', "''"));
-    let unlinked = format!(
-        "information_schema.referential_constraints
-         WHERE constraint_schema = '{database}' AND table_name = '{table}' AND unique_constraint_name IS NULL"
-    );
-    // A parent that does not exist is no obstacle. The first query spares most statements the list of all tables.
-    let all_fit = format!(
-        "SELECT COUNT(*) AS unfit FROM {unlinked}
-         AND (unique_constraint_schema, referenced_table_name) IN (SELECT table_schema, table_name FROM information_schema.tables)
-         HAVING unfit = 0"
-    );
-    if may_find(member, format!("SELECT 1 FROM {unlinked}")) && !may_find(member, all_fit) {
-        return Err(Failure::unrepeatable(
-            "a foreign key of the table does not fit its parent's columns or indexes; drop that key first",
-        ));
-    }
-    Ok(())
 }

@@ -24,7 +24,7 @@ pub struct Link {
 }
 
 /// InnoDB's list of foreign keys cuts a table's path, or a key's, to this many characters.
-const LISTED_LENGTH: usize = 193;
+pub const LISTED_LENGTH: usize = 193;
 
 /// Opens no table, and so waits for no schema change. A path that was cut stands for all that begin so.
 pub fn read(member: &Member) -> Option<HashSet<Link>> {

@@ -125,12 +125,17 @@ fn run(
         let _ = sql.query_bytes(step);
     }
     let home = Home::of(sql, &creation.name)?;
+    let path = home.as_ref().map(|home| home.path_of(sql, &creation.name)).transpose()?;
     let plain =
         home.as_ref().map(|home| Creation { definition: home.unqualified(creation), ..creation.clone() });
     let creation = plain.as_ref().unwrap_or(creation);
     let mut rehearse_in = |prefix: &[u8], creation: &Creation| -> Result<_, SqlError> {
         let whole_name = [prefix, name.as_bytes()].concat();
-        let table = sql.rehearse(&creation.under(&whole_name))?;
+        let mut table = sql.rehearse(&creation.under(&whole_name))?;
+        // It is judged beside the children of the real one.
+        if let Some((table, path)) = table.as_mut().zip(path.as_ref()) {
+            table.path.clone_from(path);
+        }
         if table.is_none() {
             sql.query_bytes(&[b"DROP TABLE IF EXISTS ", &whole_name[..]].concat())?;
         }

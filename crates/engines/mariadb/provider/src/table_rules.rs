@@ -61,13 +61,7 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
         ));
     }
-    // InnoDB loads the foreign keys again after a copy, or after a failed one, and stops at the first that does not fit. It
-    // then knows none of the rest until it restarts, and so would allow what other members refuse.
-    if table.is_made_anew && has_unfit_foreign_key(member, table) {
-        return Err(Failure::unrepeatable(
-            "a foreign key from or to the table does not fit its parent's columns or indexes; drop that key first",
-        ));
-    }
+    crate::foreign_keys::check_table(member, table)?;
     check_versioning(member, table, &definition)?;
     match unrepeatable_filling(table, &definition) {
         Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
@@ -159,33 +153,6 @@ fn has_cascade(member: &Member, table: &NewTable) -> bool {
     let name = table.original.as_deref().map(innodb_name).unwrap_or_default();
     let keys = "information_schema.INNODB_SYS_FOREIGN";
     may_find(member, format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
-}
-
-/// A session without `foreign_key_checks` can make a parent that does not fit the children which it already has.
-fn has_unfit_foreign_key(member: &Member, table: &NewTable) -> bool {
-    let Some(name) = table.original.as_deref().map(innodb_name) else { return false };
-    let decoded = |path: &str, part: i8| {
-        format!(
-            "HEX(CONVERT(CONVERT(BINARY SUBSTRING_INDEX({path}, '/', {part}) USING filename) USING utf8mb3))"
-        )
-    };
-    // This opens no table. A parent that does not exist is no obstacle.
-    let relations = format!(
-        "SELECT {}, {}, {} FROM information_schema.INNODB_SYS_FOREIGN WHERE BINARY '{name}' IN (FOR_NAME, REF_NAME)
-         AND BINARY REF_NAME IN (SELECT NAME FROM information_schema.INNODB_SYS_TABLES)",
-        decoded("FOR_NAME", 1),
-        decoded("FOR_NAME", -1),
-        decoded("REF_NAME", -1),
-    );
-    let Some(cells) = look(member, move |sql| sql.cells(&relations)) else { return true };
-    cells.as_chunks().0.iter().any(|[database, child, parent]| {
-        let query = format!(
-            "SELECT 1 FROM information_schema.referential_constraints WHERE unique_constraint_name IS NULL
-             AND constraint_schema = _utf8mb3 x'{database}' AND table_name = _utf8mb3 x'{child}'
-             AND referenced_table_name = _utf8mb3 x'{parent}'"
-        );
-        may_find(member, query)
-    })
 }
 
 /// InnoDB names a table by its path, in which the server has spelled out any quote.

@@ -136,6 +136,16 @@ impl Home {
         [&definition, &text[copied..]].concat()
     }
 
+    /// Where the files of `table` will be.
+    pub fn path_of(&self, sql: &mut Sql, table: &Name) -> Result<std::path::PathBuf, SqlError> {
+        let [database, name] = [self.name.clone(), unquoted(&table.table)].map(|it| {
+            let name = literal(&self.character_set, &it);
+            format!("BINARY {}", if self.ignores_case { format!("LOWER({name})") } else { name })
+        });
+        let names = sql.cells(&format!("SELECT {database}, {name}"))?;
+        Ok(wsrep::file_name([0, 1].map(|at| names[at].as_bytes())).into())
+    }
+
     /// Whether `table` names no other database.
     fn has(&self, table: &Name) -> bool {
         table.database.strip_suffix(b".").is_none_or(|it| self.is_same(&unquoted(it), &self.name))

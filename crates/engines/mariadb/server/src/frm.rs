@@ -5,10 +5,10 @@
 use crate::definitions::{HEADER_BYTES, TABLE};
 
 /// The size of the block that precedes the columns, and that of each column after it.
-const SUMMARY_BYTES: usize = 288;
-const COLUMN_BYTES: usize = 17;
+pub(crate) const SUMMARY_BYTES: usize = 288;
+pub(crate) const COLUMN_BYTES: usize = 17;
 /// The blank bytes before the first expression.
-const EXPRESSIONS_GAP: usize = 16;
+pub(crate) const EXPRESSIONS_GAP: usize = 16;
 
 /// The tag of the extension that names the columns of `SYSTEM_TIME`.
 const SYSTEM_TIME: usize = 4;
@@ -16,9 +16,9 @@ const SYSTEM_TIME: usize = 4;
 const WITHOUT_OVERLAPS: usize = 131;
 const BIGINT: usize = 8;
 /// The server's `HA_KEY_ALG_LONG_HASH`.
-const LONG_HASH: usize = 5;
+pub(crate) const LONG_HASH: usize = 5;
 /// The server's `HA_FULLTEXT`, among a key's flags.
-const FULLTEXT: usize = 128;
+pub(crate) const FULLTEXT: usize = 128;
 /// The kinds of expression that are a virtual column, and a column's default.
 const VIRTUAL: usize = 0;
 const DEFAULT: usize = 2;
@@ -95,16 +95,16 @@ impl Definition {
     }
 }
 
-fn part(bytes: &[u8], start: usize, length: usize) -> Option<&[u8]> {
+pub(crate) fn part(bytes: &[u8], start: usize, length: usize) -> Option<&[u8]> {
     bytes.get(start..start + length)
 }
 
 /// A little-endian number.
-fn number(bytes: &[u8], start: usize, length: usize) -> Option<usize> {
+pub(crate) fn number(bytes: &[u8], start: usize, length: usize) -> Option<usize> {
     Some(part(bytes, start, length)?.iter().rev().fold(0, |sum, &byte| sum << 8 | usize::from(byte)))
 }
 
-fn extension(mut extensions: &[u8], wanted: usize) -> Option<&[u8]> {
+pub(crate) fn extension(mut extensions: &[u8], wanted: usize) -> Option<&[u8]> {
     loop {
         let (start, length) = match number(extensions, 1, 1)? {
             0 => (4, number(extensions, 2, 2)?),

@@ -20,11 +20,14 @@ pub(crate) const SHARE_PATH: usize = 640;
 const CREATE_INFO_DATA_DIRECTORY: usize = 136;
 const CREATE_INFO_ALTER_INFO: usize = 568;
 const ALTER_INFO_NAME: usize = 0;
+const ALTER_INFO_DROPS: usize = 32;
 const ALTER_INFO_KEYS: usize = 80;
 const ALTER_INFO_COLUMNS: usize = 128;
 const ALTER_INFO_ORIGINAL_TABLE: usize = 224;
 const CREATE_FIELD_FLAGS: usize = 104;
 const CREATE_FIELD_ORIGINAL: usize = 224;
+const DROP_TYPE: usize = 8;
+const FIELD_NAME: usize = 48;
 pub(crate) const FIELD_FLAGS: usize = 136;
 const KEY_TYPE: usize = 12;
 const FOREIGN_KEY_ACTIONS: usize = 224;
@@ -32,6 +35,7 @@ const FOREIGN_KEY_ACTIONS: usize = 224;
 const NOT_NULL: u32 = 1;
 const AUTO_INCREMENT: u32 = 512;
 const FOREIGN_KEY: u32 = 5;
+const DROPPED_FOREIGN_KEY: u32 = 2;
 /// `SET NULL` and `SET DEFAULT` follow it.
 const CASCADE: u32 = 3;
 
@@ -48,6 +52,8 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
+    /// Rename such a table, from the first path to the second.
+    Renaming([&'a Path; 2]),
     /// Drop such a table, or any partitioned one.
     Dropping,
     /// Read the rows of the table whose files have this path, as a part of a schema change.
@@ -64,12 +70,20 @@ pub enum Step<'a> {
 pub struct NewTable {
     /// Its database and its name, before any renaming.
     pub name: [String; 2],
+    /// The path of its files, without an extension. An `ALTER TABLE` has them under a passing name.
+    pub path: PathBuf,
     /// The contents of its `.frm` file.
     pub definition: Vec<u8>,
     /// For an `ALTER TABLE`, the path of the present table's files, without an extension.
     pub original: Option<PathBuf>,
     /// What becomes of each column, in the order of the definition.
     pub columns: Vec<ColumnChange>,
+    /// The name that each has had. It is empty for a new one.
+    pub former_names: Vec<String>,
+    /// The names of the foreign keys that it loses.
+    pub dropped_keys: Vec<String>,
+    /// The text of the statement.
+    pub statement: Vec<u8>,
     /// Whether it has a `DATA DIRECTORY`.
     pub has_data_directory: bool,
     /// Whether it gains a foreign key that changes or deletes its rows.
@@ -154,7 +168,12 @@ pub fn prove_definitions(sql: &mut Sql) -> Result<(), String> {
     ];
     let is_altered = altered.is_some_and(|it| {
         let has_original = it.original.is_some_and(|path| path.to_string_lossy().contains("#sql-temptable"));
-        has_original && it.name == ["mysql", "probe"] && it.columns == columns && it.gains_cascade
+        let has_names = it.former_names == ["a", "b", ""] && it.dropped_keys.is_empty();
+        has_original
+            && has_names
+            && it.name == ["mysql", "probe"]
+            && it.columns == columns
+            && it.gains_cascade
     });
     let is_created = created.is_some_and(|it| {
         let overrides = |name: &str| it.overrides.iter().any(|found| found == name);
@@ -219,6 +238,36 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, answer: c_i
     if is_allowed { answer } else { ALTER_ERROR }
 }
 
+/// Stands in for InnoDB's `rename_table`, which `own` calls.
+pub(crate) fn rename(paths: [&CStr; 2], own: impl FnOnce() -> c_int) -> c_int {
+    let paths = paths.map(|it| Path::new(OsStr::from_bytes(it.to_bytes())));
+    // The server puts a table aside under such a name, and takes it back after a failure.
+    let is_aside = paths.iter().any(|it| it.to_string_lossy().contains("/#sql-backup"));
+    if is_aside || Thread::current_if_any().is_none() || allows(Step::Renaming(paths)) {
+        own()
+    } else {
+        GENERIC_ERROR
+    }
+}
+
+/// The path of a table's files within the data directory, from the names of its database and of itself in UTF-8.
+pub fn file_name(names: [&[u8]; 2]) -> String {
+    let spell = |name: &[u8]| {
+        let mut spelled = vec![0; 5 * name.len() + 8];
+        // SAFETY: the server gets a C string, and room for five bytes a character.
+        let length = unsafe {
+            (symbols().tablename_to_filename)(
+                [name, b"\0"].concat().as_ptr(),
+                spelled.as_mut_ptr(),
+                spelled.len(),
+            )
+        };
+        // A name that begins with `#mysql50#` is not spelled out.
+        String::from_utf8_lossy(&spelled[..length as usize]).replace(['\'', '\\'], "?")
+    };
+    names.map(spell).join("/")
+}
+
 /// The current thread is about to scan `table`.
 ///
 /// # Safety
@@ -248,6 +297,16 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) ->
             definition: std::fs::read(path.with_extension("frm")).unwrap_or_default(),
             original: if original.is_null() { None } else { Some(path_of(original)) },
             columns: list(alter_info, ALTER_INFO_COLUMNS).into_iter().map(|it| column_change(it)).collect(),
+            former_names: list(alter_info, ALTER_INFO_COLUMNS)
+                .into_iter()
+                .map(|it| former_name(it))
+                .collect(),
+            dropped_keys: list(alter_info, ALTER_INFO_DROPS)
+                .into_iter()
+                .filter_map(|it| dropped_key(it))
+                .collect(),
+            statement: Thread::current().with_query(<[u8]>::to_vec),
+            path,
             has_data_directory: !field::<Opaque>(create_info, CREATE_INFO_DATA_DIRECTORY).is_null(),
             gains_cascade: list(alter_info, ALTER_INFO_KEYS).into_iter().any(|key| is_cascade(key)),
             overrides: Vec::new(),
@@ -299,6 +358,23 @@ unsafe fn column_change(column: Opaque) -> ColumnChange {
         is_new: original.is_null(),
         loses_nulls: gained & NOT_NULL != 0,
         gains_auto_increment: gained & AUTO_INCREMENT != 0,
+    }
+}
+
+unsafe fn former_name(column: Opaque) -> String {
+    // SAFETY: see above.
+    unsafe {
+        let original = field::<Opaque>(column, CREATE_FIELD_ORIGINAL);
+        let name = (!original.is_null()).then(|| field::<Buffer>(original, FIELD_NAME));
+        name.map(|name| String::from_utf8_lossy(name.bytes()).into()).unwrap_or_default()
+    }
+}
+
+unsafe fn dropped_key(drop: Opaque) -> Option<String> {
+    // SAFETY: see above. An `Alter_drop` begins with a name, which a foreign key always has.
+    unsafe {
+        let is_key = field::<u32>(drop, DROP_TYPE) == DROPPED_FOREIGN_KEY;
+        is_key.then(|| CStr::from_ptr(field(drop, 0)).to_string_lossy().into())
     }
 }
 

@@ -196,3 +196,19 @@ async fn a_check_names_each_table_that_cannot_be_replicated() {
     server.connect().await.query(mend).await.unwrap();
     assert!(check().await.ok().starts_with("All 8 tables"));
 }
+
+#[tokio::test]
+async fn a_check_names_unfit_foreign_keys_and_cascades_into_virtual_indexes() {
+    let script = "CREATE DATABASE shop; USE shop; SET foreign_key_checks = 0;
+        CREATE TABLE unfit (id BIGINT PRIMARY KEY REFERENCES p (id)); CREATE TABLE p (id INT PRIMARY KEY);
+        CREATE TABLE orphan (id INT PRIMARY KEY REFERENCES missing (id));
+        CREATE TABLE hashed (id INT PRIMARY KEY REFERENCES p (id) ON DELETE CASCADE, t TEXT UNIQUE);
+        CREATE TABLE indexed (id INT PRIMARY KEY REFERENCES p (id) ON DELETE CASCADE, v INT AS (id) UNIQUE);
+        CREATE TABLE kept (id INT PRIMARY KEY REFERENCES p (id) ON DELETE CASCADE, v INT AS (id), s INT AS (id) STORED UNIQUE);
+        CREATE TABLE restricted (id INT PRIMARY KEY REFERENCES p (id), v INT AS (id) UNIQUE)";
+    let server = OrdinaryServer::start(script).await;
+    let check = synod(&format!("check --server {} --user root", server.options().address)).await;
+    let said = check.fails(1, "cannot be adopted").stdout;
+    let named: Vec<_> = said.lines().map(|line| line.split_once(':').unwrap().0).collect();
+    assert_eq!(named, ["shop.hashed", "shop.indexed", "shop.unfit"], "{said}");
+}

@@ -264,10 +264,13 @@ async fn a_sessions_time_limit_does_not_stop_a_logged_change() {
 #[tokio::test]
 async fn a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent() {
     let cluster = mariadb(3).start().await;
-    let script = "SET NAMES utf8mb4, foreign_key_checks = 0
+    let child = "SET NAMES utf8mb4, foreign_key_checks = 0
         | CREATE TABLE `c é` (id INT PRIMARY KEY, a INT, CONSTRAINT k FOREIGN KEY (a) REFERENCES `p é` (id))
-        | ALTER TABLE `c é` FORCE, ALGORITHM = COPY
-        | CREATE TABLE `p é` (id VARCHAR(8) PRIMARY KEY)
+        | ALTER TABLE `c é` FORCE, ALGORITHM = COPY";
+    play(&mut cluster.connect_primary().await, child).await;
+    let parent = "SET NAMES utf8mb4, foreign_key_checks = 0; CREATE TABLE `p é` (id VARCHAR(8) PRIMARY KEY)";
+    super::foreign_keys::inherit(&cluster, parent).await;
+    let script = "SET NAMES utf8mb4, foreign_key_checks = 0
         | 1235 ALTER TABLE `c é` FORCE, ALGORITHM = COPY
         | SET foreign_key_checks = 1
         | 1235 ALTER TABLE `p é` FORCE, ALGORITHM = COPY

@@ -1,5 +1,6 @@
 //! A generated column has one value on all members, and its index stays whole, whoever computes it.
 
+use super::foreign_keys::inherit;
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
 use crate::support::Cluster;
@@ -65,10 +66,11 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
     for [kind, value, expression, setting, _, without] in CASES {
         let schema = format!(
             "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE,
-                d {kind}, g CHAR(20) AS ({expression}), KEY (g));
+                d {kind}, g CHAR(20) AS ({expression}));
             REPLACE parent SELECT * FROM seq_1_to_5"
         );
         cluster.write(&schema).await;
+        inherit(&cluster, "ALTER TABLE t ADD KEY (g)").await;
         let insert = |ids| format!("INSERT IGNORE t (id, d) SELECT seq, {value} FROM seq_{ids}");
         play(&mut cluster.connect_primary().await, &format!("SET {setting} | {}", insert("1_to_3"))).await;
         play(
@@ -149,11 +151,12 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_index_behind() {
 async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() {
     let cluster = mariadb(3).start().await;
     let schema = "CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY, n INT);
-        CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE, v INT AS (id + 1), KEY (v));
+        CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE, v INT AS (id + 1));
         CREATE TRIGGER g AFTER UPDATE ON log FOR EACH ROW DELETE FROM parent WHERE id = NEW.id;
         CREATE TRIGGER h AFTER INSERT ON log FOR EACH ROW DELETE FROM parent WHERE id = NEW.n;
         INSERT log VALUES (1, 0)";
     cluster.write(schema).await;
+    inherit(&cluster, "ALTER TABLE t ADD KEY (v)").await;
     for statement in ["REPLACE parent VALUES (9), (1)", "UPDATE log SET n = 7", "INSERT log VALUES (2, 1)"] {
         cluster
             .write("DELETE FROM parent; INSERT parent VALUES (1), (2); INSERT t (id) VALUES (1), (2)")
@@ -169,16 +172,17 @@ async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() 
 async fn a_cascade_of_another_kind_than_the_logged_row_reaches_a_virtual_index() {
     let cluster = mariadb(3).start().await;
     let schema = "CREATE TABLE history (id INT PRIMARY KEY) WITH SYSTEM VERSIONING;
-        CREATE TABLE t (id INT PRIMARY KEY REFERENCES history (id) ON DELETE CASCADE, v INT AS (id + 1), KEY (v));
+        CREATE TABLE t (id INT PRIMARY KEY REFERENCES history (id) ON DELETE CASCADE, v INT AS (id + 1));
         INSERT history VALUES (1), (2); INSERT t (id) VALUES (1), (2);
         CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY);
         CREATE TABLE child (id INT PRIMARY KEY, p INT UNIQUE REFERENCES parent (id) ON DELETE SET NULL);
-        CREATE TABLE u (id INT PRIMARY KEY, p INT REFERENCES child (p) ON UPDATE CASCADE, v INT AS (p + 1), KEY (v));
+        CREATE TABLE u (id INT PRIMARY KEY, p INT REFERENCES child (p) ON UPDATE CASCADE, v INT AS (p + 1));
         INSERT parent VALUES (1), (2); INSERT child VALUES (1, 1), (2, 2); INSERT u (id, p) VALUES (1, 1), (2, 2);
         CREATE TRIGGER g AFTER INSERT ON log FOR EACH ROW BEGIN
             DELETE FROM parent WHERE id = 1; UPDATE child SET p = p WHERE id = 0;
         END";
     cluster.write(schema).await;
+    inherit(&cluster, "ALTER TABLE t ADD KEY (v); ALTER TABLE u ADD KEY (v)").await;
     for (statement, table) in [("DELETE FROM history WHERE id = 1", "t"), ("INSERT log VALUES (1)", "u")] {
         cluster.write(statement).await;
         assert_everywhere(&cluster, &format!("SELECT GROUP_CONCAT(v) FROM {table}"), "3", statement).await;

@@ -1,5 +1,6 @@
 //! What one server knows and the others do not, such as its caches, must not make a schema change end otherwise there.
 
+use super::foreign_keys::inherit;
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, behind_the_logs_back, error_of, mariadb};
 use crate::support::{Cluster, store, wait_until};
@@ -92,9 +93,10 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
 async fn a_table_is_not_truncated_while_its_foreign_key_does_not_fit() {
     let cluster = mariadb(3).start().await;
     let tables = "SET foreign_key_checks = 0;
-        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id)); TRUNCATE child;
-        CREATE TABLE parent (id INT UNSIGNED PRIMARY KEY); INSERT INTO parent VALUES (1)";
+        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id)); TRUNCATE child";
     cluster.connect_primary().await.query(tables).await.unwrap();
+    inherit(&cluster, "SET foreign_key_checks = 0; CREATE TABLE parent (id INT UNSIGNED PRIMARY KEY)").await;
+    cluster.write("INSERT INTO parent VALUES (1)").await;
     let mut session = cluster.connect_primary().await;
     assert_eq!(error_of(&mut session, "TRUNCATE child").await, Some(1235));
     assert_eq!(error_of(&mut session, "INSERT INTO child VALUES (1)").await, Some(1452));
@@ -102,19 +104,20 @@ async fn a_table_is_not_truncated_while_its_foreign_key_does_not_fit() {
     assert_all_agree(&cluster).await;
 }
 
-/// The owner's `TRUNCATE` fails, but makes the child's key seem to fit in InnoDB's cache on the primary.
+/// In an earlier build's log, the primary's cache may have taken such a key for fit. Here it lacks the child, of a name that is not compared.
 #[tokio::test]
 async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     let cluster = mariadb(3).start().await;
-    let tables = "SET foreign_key_checks = 0;
-        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id));
-        CREATE TABLE parent (id CHAR(8) PRIMARY KEY, v INT)";
-    cluster.connect_primary().await.query(tables).await.unwrap();
-    let truncation = as_owner(&cluster, cluster.primary().await, "SET wsrep_on = OFF; TRUNCATE child").await;
-    assert!(truncation.stderr.contains("ERROR 1215"), "{}", truncation.stderr);
+    let child = "SET foreign_key_checks = 0;
+        CREATE TABLE synod_rehearsal_0 (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id))";
+    let replicas = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get());
+    for &replica in &replicas {
+        behind_the_logs_back(&cluster, replica, child).await;
+    }
+    let parent = "SET foreign_key_checks = 0; CREATE TABLE parent (id CHAR(8) PRIMARY KEY, v INT)";
+    cluster.connect_primary().await.query(parent).await.unwrap();
     cluster.connect_primary().await.query("ALTER TABLE parent ADD CHECK (v < 5)").await.unwrap();
-    let replica = cluster.others(cluster.primary().await)[0];
-    cluster.wait_for_output(store(replica), "is run again without foreign_key_checks").await;
+    cluster.wait_for_output(store(replicas[0]), "is run again without foreign_key_checks").await;
     assert_all_agree(&cluster).await;
 }
 

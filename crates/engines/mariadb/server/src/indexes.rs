@@ -1,0 +1,190 @@
+//! Reads a table's columns and indexes from its `.frm` file, and says whether InnoDB would find a foreign key to fit them.
+
+use crate::definitions::{HEADER_BYTES, TABLE};
+use crate::frm::{
+    COLUMN_BYTES, EXPRESSIONS_GAP, FULLTEXT, LONG_HASH, SUMMARY_BYTES, extension, number, part,
+};
+
+/// The tag of the extension that names the types which come from plugins, such as `UUID`.
+const TYPE_NAMES: usize = 130;
+/// The server's `HA_SPATIAL`, among a key's flags.
+const SPATIAL: usize = 1024;
+/// The kind of an expression that computes a virtual column.
+const VIRTUAL: usize = 0;
+// Two of a column's flags.
+const SIGNED: usize = 1;
+const NULLABLE: usize = 1 << 15;
+const BINARY_COLLATION: usize = 63;
+
+/// A table's columns and indexes.
+#[derive(Debug)]
+pub struct Indexes {
+    columns: Vec<Column>,
+    keys: Vec<Key>,
+    has_primary_key: bool,
+}
+
+#[derive(Debug)]
+struct Column {
+    /// In lower case.
+    name: String,
+    kind: Kind,
+    /// The bytes that an index takes of a string unless it is on a prefix.
+    length: Option<usize>,
+    is_nullable: bool,
+    is_virtual: bool,
+}
+
+/// A foreign key can join two columns only if they are of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Integer { bytes: usize, is_signed: bool },
+    Text { collation: usize },
+    Bytes,
+    Other(usize),
+}
+
+#[derive(Debug)]
+struct Key {
+    /// The place of each column, and whether the index has all of it.
+    parts: Vec<(usize, bool)>,
+    is_hashed: bool,
+    is_ordered: bool,
+}
+
+impl Indexes {
+    /// Gives `None` unless `file` is a table's.
+    pub fn parse(file: &[u8]) -> Option<Self> {
+        if !file.starts_with(&TABLE) {
+            return None;
+        }
+        let extensions = part(file, HEADER_BYTES, number(file, 4, 2)?)?;
+        let summary = file.get(number(file, HEADER_BYTES + extensions.len(), 4)?..)?;
+        let records = part(summary, SUMMARY_BYTES, number(summary, 258, 2)? * COLUMN_BYTES)?;
+        let names = part(summary, SUMMARY_BYTES + records.len(), number(summary, 268, 2)?)?;
+        let texts = names.len() + number(summary, 274, 2)? + number(summary, 284, 2)?;
+        let expressions = part(summary, SUMMARY_BYTES + records.len() + texts, number(summary, 286, 2)?)?;
+
+        let names = names.split(|&byte| byte == 255).skip(1);
+        let columns =
+            records.chunks(COLUMN_BYTES).zip(names).map(|(record, name)| Column::parse(record, name));
+        let mut columns = columns.collect::<Option<Vec<_>>>()?;
+        let mut types = extension(extensions, TYPE_NAMES).unwrap_or_default();
+        while !types.is_empty() {
+            let (place, at) =
+                if types[0] < 251 { (number(types, 0, 1)?, 1) } else { (number(types, 1, 2)?, 3) };
+            let column = columns.get_mut(place)?;
+            (column.kind, column.length) = (Kind::Bytes, None);
+            types = types.get(at + 1 + number(types, at, 1)?..)?;
+        }
+        // The formats of before MariaDB 10.2 lay their expressions out otherwise.
+        let has_expressions = number(file, 2, 1)? >= 11;
+        let mut rest = expressions.get(EXPRESSIONS_GAP..).filter(|_| has_expressions).unwrap_or_default();
+        while !rest.is_empty() {
+            if number(rest, 0, 1)? == VIRTUAL {
+                columns.get_mut(number(rest, 1, 2)?)?.is_virtual = true;
+            }
+            rest = rest.get(6 + number(rest, 5, 1)? + number(rest, 3, 2)?..)?;
+        }
+
+        let block = part(file, number(file, 6, 2)?, number(file, 28, 2)?)?;
+        let first = number(block, 0, 1)?;
+        let count = if first < 128 { first } else { number(block, 1, 1)? << 7 | (first - 128) };
+        let (mut rest, mut keys) = (block.get(6..)?, Vec::new());
+        for _ in 0..count {
+            let records = part(rest, 8, 9 * number(rest, 4, 1)?)?;
+            let parts = records.chunks(9).map(|record| {
+                let place = (number(record, 0, 2)? & 0x3fff).checked_sub(1)?;
+                let taken = number(record, 7, 2)?;
+                Some((place, columns.get(place)?.length.is_none_or(|length| taken >= length)))
+            });
+            let is_hashed = number(rest, 5, 1)? == LONG_HASH;
+            let is_ordered = !is_hashed && number(rest, 0, 2)? & (FULLTEXT | SPATIAL) == 0;
+            keys.push(Key { parts: parts.collect::<Option<_>>()?, is_hashed, is_ordered });
+            rest = &rest[8 + records.len()..];
+        }
+        Some(Self { columns, keys, has_primary_key: rest.starts_with(b"\xffPRIMARY\xff") })
+    }
+
+    /// The columns' names in lower case, in their order.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.columns.iter().map(|column| &*column.name)
+    }
+
+    /// Whether InnoDB needs the server to compute a column of an index. A hashed key has a hidden one.
+    pub fn has_virtual_key(&self) -> bool {
+        let is_virtual = |&(place, _): &(usize, bool)| self.columns[place].is_virtual;
+        self.keys.iter().any(|key| key.is_hashed || key.parts.iter().any(is_virtual))
+    }
+
+    /// The parts of each ordered index. InnoDB ends each with the rest of the primary key.
+    fn ordered(&self) -> impl Iterator<Item = Vec<(usize, bool)>> {
+        let primary = self.keys.first().filter(|_| self.has_primary_key).map_or(&[][..], |key| &key.parts);
+        self.keys.iter().filter(|key| key.is_ordered).map(move |key| {
+            let is_missing =
+                |it: &&(usize, bool)| !key.parts.contains(it) && !key.parts.contains(&(it.0, true));
+            key.parts.iter().chain(primary.iter().filter(is_missing)).copied().collect()
+        })
+    }
+
+    /// Whether an index begins with the whole of these columns.
+    pub fn has_index_on(&self, names: &[String]) -> bool {
+        self.ordered().any(|parts| {
+            let start =
+                parts.iter().map_while(|&(place, is_whole)| is_whole.then(|| &self.columns[place].name));
+            start.take(names.len()).eq(names)
+        })
+    }
+
+    /// Whether each of these columns can be `NULL`.
+    pub fn are_nullable(&self, names: &[String]) -> bool {
+        names.iter().all(|name| self.column(name).is_some_and(|it| it.is_nullable))
+    }
+
+    /// Whether a foreign key can join these columns to those of `other`.
+    pub fn are_like(&self, names: &[String], other: &Self, other_names: &[String]) -> bool {
+        names.iter().zip(other_names).all(|(own, theirs)| {
+            self.column(own).zip(other.column(theirs)).is_some_and(|(own, theirs)| own.kind == theirs.kind)
+        })
+    }
+
+    fn column(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+impl Column {
+    fn parse(record: &[u8], name: &[u8]) -> Option<Self> {
+        let (flags, code) = (number(record, 8, 2)?, number(record, 13, 1)?);
+        let collation = number(record, 11, 1)? << 8 | number(record, 14, 1)?;
+        let string = if collation == BINARY_COLLATION { Kind::Bytes } else { Kind::Text { collation } };
+        let integer = |code, is_signed| {
+            let bytes = match code {
+                1 | 13 => 1,
+                2 => 2,
+                9 | 11 | 14 => 3,
+                3 | 7 | 10 => 4,
+                _ => 8,
+            };
+            Kind::Integer { bytes, is_signed }
+        };
+        // The numbers are those of the server's `enum_field_types`.
+        let (kind, length) = match code {
+            1..=3 | 8 | 9 => (integer(code, flags & SIGNED != 0), None),
+            // `YEAR`, and `TIMESTAMP` in the old format.
+            7 | 13 => (integer(code, false), None),
+            // `DATE`, and the other times in the old format.
+            10..=12 | 14 => (integer(code, true), None),
+            // `ENUM` and `SET` have the code of their integer among their flags.
+            247 | 248 => (integer(flags >> 3 & 15, false), None),
+            // `BIT`, the times and `DECIMAL`.
+            16..=19 | 246 => (Kind::Bytes, None),
+            15 | 253 | 254 => (string, Some(number(record, 3, 2)?)),
+            // No index has all of a blob.
+            249..=252 | 255 => (Kind::Other(code), Some(usize::MAX)),
+            _ => (Kind::Other(code), None),
+        };
+        let name = String::from_utf8_lossy(name).to_lowercase();
+        Some(Self { name, kind, length, is_nullable: flags & NULLABLE != 0, is_virtual: false })
+    }
+}

@@ -1,0 +1,10 @@
+# A broken trigger on a child stopped all writes
+
+An applier opened every child that any cascade could reach, and with it all that the child's triggers use. The primary had not, so one broken trigger failed a record on the replicas alone.
+
+InnoDB needs a child to be open only for an index on a virtual column, and [no cascade may lead to one now](statement-crashes-the-primary.md). So an applier opens no child.
+
+Test: `mariadb::foreign_keys::a_broken_trigger_on_a_child_stops_no_replica`.
+
+Cost: after each schema change a replica reads the definitions of the children that cascades change, which was not measured. If an earlier build has left such an index, appliers open children as before,
+since they would crash otherwise. That cluster keeps this bug until the table is mended.

@@ -1,0 +1,7 @@
+# A TRUNCATE was checked before its turn
+
+A `TRUNCATE` passed its check while the change that gave its table an unfit parent was still waiting. It then failed on the primary alone, whose cache took the key for fit from then on.
+
+That other change is [now refused](unfit-key-wakes-at-a-restart.md), before it drops the old parent. So nothing that comes between the check and the turn can make a key unfit.
+
+Test: `mariadb::foreign_keys::no_statement_leaves_a_key_that_does_not_fit`. It has no cost of its own.
