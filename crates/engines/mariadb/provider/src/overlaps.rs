@@ -111,10 +111,7 @@ impl Overlaps {
         conflicts: &Conflicts,
     ) -> Result<(), Failure> {
         let is_since = |time: Option<&Instant>| time.is_some_and(|&time| time >= work.began);
-        let removed = LazyCell::new(|| removed_values(work, draft));
-        let has_removed = |table: u64, column: &String| {
-            removed.as_ref().is_none_or(|it| it.get(&table).is_some_and(|columns| columns.contains(column)))
-        };
+        let has_removed = removals(work, draft);
         let is_relinked = |table: &u64| {
             let mut columns = self.relinked_parents.get(table).into_iter().flatten();
             is_since(self.relinked_children.get(table))
@@ -152,6 +149,14 @@ impl Overlaps {
             self.written_unchecked.extend(writes.clone());
         }
         self.written.extend(writes);
+    }
+}
+
+/// Says whether the transaction may have removed a value from a table's column. Its write set is read at the first question.
+pub fn removals(work: &Work, draft: &Draft) -> impl Fn(u64, &String) -> bool {
+    let removed = LazyCell::new(move || removed_values(work, draft));
+    move |table, column| {
+        removed.as_ref().is_none_or(|it| it.get(&table).is_some_and(|columns| columns.contains(column)))
     }
 }
 

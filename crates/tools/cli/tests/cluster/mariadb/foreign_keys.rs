@@ -135,3 +135,31 @@ async fn a_broken_trigger_on_a_child_stops_no_replica() {
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// InnoDB names no parent for a child that has none.
+#[tokio::test]
+async fn a_replica_removes_no_parent_before_an_earlier_orphan_of_its_key_is_gone() {
+    let cluster = mariadb(3).start().await;
+    let schema =
+        "CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB); CREATE TABLE p (id INT PRIMARY KEY);
+        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id));
+        SET STATEMENT foreign_key_checks = 0 FOR INSERT c SELECT seq, seq FROM seq_1_to_16";
+    cluster.write(schema).await;
+    cluster.wait_until_settled().await;
+    // The pauses give the primary time to read its catalog.
+    let removals = "FOR i IN 1..16 DO
+        START TRANSACTION; REPLACE ballast VALUES (i, REPEAT(UUID(), 30000)); DELETE FROM c WHERE id = i; COMMIT;
+        START TRANSACTION; INSERT p VALUES (i);
+        IF i % 2 THEN DELETE FROM p WHERE id = i; ELSE UPDATE p SET id = -i WHERE id = i; END IF;
+        COMMIT; DO SLEEP(0.1);
+    END FOR";
+    let mut session = cluster.connect_primary().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.freeze(store(replica));
+    session.query(removals).await.unwrap();
+    cluster.wake(store(replica));
+    cluster.wait_until_settled().await;
+    let output = cluster.output(store(replica));
+    assert!(!output.contains("cannot apply"), "{output}");
+    assert_agreement(&cluster, 0).await;
+}
