@@ -35,6 +35,7 @@ pub(crate) fn commit(thread: &Thread, own: impl FnOnce() -> c_int) -> c_int {
     if is_chosen {
         COMMIT.set(Commit::Begun);
     }
+    crate::fulltext::before_commit(thread);
     let error = own();
     if is_chosen && error != 0 {
         give_up(thread);

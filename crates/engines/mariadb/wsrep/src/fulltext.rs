@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::abi::Opaque;
@@ -92,6 +93,33 @@ struct Note {
 
 thread_local! {
     static NOTES: RefCell<Vec<Note>> = const { RefCell::new(Vec::new()) };
+}
+
+/// By InnoDB's number for a table, the documents that it had listed as deleted when the server started.
+static DELETED: OnceLock<BTreeMap<u64, Vec<u64>>> = OnceLock::new();
+
+/// Has commits leave out the removal of these documents, which are sorted, and by InnoDB's number for their table.
+pub fn skip_deleted_documents(deleted: BTreeMap<u64, Vec<u64>>) {
+    let _ = DELETED.set(deleted);
+}
+
+/// InnoDB is about to commit the thread's transaction. It passes over the removal of document 0.
+pub(crate) fn before_commit(thread: &Thread) {
+    let Some(deleted) = DELETED.get().filter(|it| !it.is_empty()) else { return };
+    let Some(pending) = Fields::get().and_then(|fields| fields.pending_documents(thread)) else { return };
+    // SAFETY: the list is this thread's, and InnoDB only walks it from here on. A `dict_table_t` begins with its number.
+    unsafe {
+        let savepoints = &*(*pending).whole;
+        for table in values((*savepoints.first.add(savepoints.count - 1)).tables) {
+            let Some(deleted) = deleted.get(&*(*table).table.cast::<u64>()) else { continue };
+            for node in nodes((*table).documents) {
+                let document = (*node).value.assume_init_mut();
+                if document.state == REMOVED && deleted.binary_search(&document.id).is_ok() {
+                    document.id = 0;
+                }
+            }
+        }
+    }
 }
 
 /// Runs `work`, in which InnoDB changes a row or rolls back, and leaves InnoDB's list in step with its undo log.
@@ -190,16 +218,22 @@ unsafe fn replace(
 
 /// The values in one of InnoDB's trees, in no order.
 unsafe fn values<T: Copy>(tree: *const Tree<T>) -> Vec<T> {
+    // SAFETY: the caller vouches for the tree.
+    unsafe { nodes(tree).into_iter().map(|node| (*node).value.assume_init()).collect() }
+}
+
+/// The nodes that have those values.
+unsafe fn nodes<T>(tree: *const Tree<T>) -> Vec<*mut Node<T>> {
     // SAFETY: the caller vouches for the tree. All nodes below its head have values, but for `nil`.
     unsafe {
-        let (mut values, mut ahead) = (Vec::new(), vec![(*(*tree).head).left]);
+        let (mut nodes, mut ahead) = (Vec::new(), vec![(*(*tree).head).left]);
         while let Some(node) = ahead.pop() {
             if node != (*tree).nil {
-                values.push((*node).value.assume_init());
+                nodes.push(node);
                 ahead.extend([(*node).left, (*node).right]);
             }
         }
-        values
+        nodes
     }
 }
 

@@ -1,8 +1,8 @@
 //! A `FULLTEXT` index finds the same rows on every member, whatever was rolled back on the way.
 
 use super::write_sets::{assert_agreement, play};
-use super::{ask, mariadb};
-use crate::support::Cluster;
+use super::{as_owner, ask, mariadb};
+use crate::support::{Cluster, store, wait_until};
 
 const SCHEMA: &str = "CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY);
     CREATE TABLE t (id INT PRIMARY KEY CHECK (id < 1000), body VARCHAR(9) DEFAULT 'word', FULLTEXT (body));
@@ -48,4 +48,42 @@ async fn rows_that_a_rollback_restores_stay_in_the_index() {
         }
     }
     assert_agreement(&cluster, 0).await;
+}
+
+/// Kills the sole member's store once InnoDB has listed a deleted document of `a`, and has that on its disk.
+async fn crash_after_a_deletion(cluster: &Cluster) {
+    let deleted = "SET wsrep_sync_wait = 0, GLOBAL innodb_ft_aux_table = 'synod/a', GLOBAL innodb_flush_log_at_trx_commit = 1;
+        SELECT COUNT(*) > 0 FROM information_schema.INNODB_FT_DELETED; FLUSH LOCAL ENGINE LOGS";
+    wait_until("the deletion", async || as_owner(cluster, 1, deleted).await.ok().trim() == "1").await;
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+}
+
+const TEXTS: &str = "CREATE TABLE a (id INT PRIMARY KEY, t TEXT, FULLTEXT (t)); CREATE TABLE b LIKE a;
+    INSERT a SELECT seq, 'stale' FROM seq_1_to_10; INSERT b VALUES (0, 'first')";
+const FRESH: &str = "SELECT COUNT(*) FROM a WHERE MATCH (t) AGAINST ('fresh')";
+
+/// InnoDB commits each table's part of the indexes before the rows. The second table makes that moment last.
+#[tokio::test]
+async fn a_commit_that_a_crash_has_cut_short_reaches_the_index() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write(TEXTS).await;
+    let mut session = cluster.connect_primary().await;
+    let bulk = "INSERT b SELECT seq, CONCAT_WS(' ', MD5(seq), MD5(-seq), SHA(seq)) FROM seq_1_to_40000";
+    play(&mut session, &format!("BEGIN | UPDATE a SET t = 'fresh' | {bulk}")).await;
+    session.send("COMMIT");
+    session.flush().await.unwrap();
+    crash_after_a_deletion(&cluster).await;
+    assert_eq!(ask(&mut cluster.connect_primary().await, FRESH).await, "10");
+}
+
+#[tokio::test]
+async fn a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write(&format!("{TEXTS}; DELETE FROM a WHERE id > 5")).await;
+    crash_after_a_deletion(&cluster).await;
+    cluster.write("INSERT a SELECT seq, 'fresh' FROM seq_11_to_20").await;
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(ask(&mut session, FRESH).await, "10");
+    assert_eq!(ask(&mut session, &FRESH.replace("fresh", "stale")).await, "5");
 }
