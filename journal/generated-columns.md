@@ -39,7 +39,6 @@ already used the wrong value, to look for a duplicate or to choose a partition, 
 
 ## What is left
 
-- A stored column is still out of date after a `BEFORE` trigger in an `UPDATE` of several tables, as on a stock server. It is the same on all members.
 - Constants that the server converts while it opens a table, as in `at IN ('2020-01-01', ...)` on a `TIMESTAMP`, take the time zone of the session that opens it.
 - Before images still leave stored columns out, since records of earlier builds have recomputed values in them.
 

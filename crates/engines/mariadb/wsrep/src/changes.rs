@@ -378,6 +378,13 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.thread.raise(NOT_SUPPORTED, why);
         return FAILED;
     }
+    // SAFETY: as above.
+    if unsafe { generated::is_stale(session.fields, &session.thread, table, change) } {
+        let why = "in an UPDATE of several tables, the server does not compute a stored column again after a BEFORE trigger; \
+                   update this table alone";
+        session.thread.raise(NOT_SUPPORTED, why);
+        return FAILED;
+    }
     let row = Row { session: &session, table, name };
     let unlogged = row.unlogged_insert(handler, change);
     // Replicas never hear of such a row, so its deletion must neither cascade nor fail for the children of another.

@@ -64,6 +64,8 @@ static METHODS: OnceLock<Methods> = OnceLock::new();
 thread_local! {
     /// The session's own settings while the server opens a table for it, and that table's share.
     static OPENING: Cell<Option<(Replaced<5>, Opaque)>> = const { Cell::new(None) };
+    /// Whether [`is_stale`] is computing stored columns.
+    static IS_CHECKING: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) fn install() -> Result<(), String> {
@@ -160,7 +162,7 @@ unsafe extern "C" fn save_in_field(expression: Opaque, column: Opaque, is_exact:
     guarded(|| unsafe {
         let own = transmute::<usize, Save>(*expression.cast::<*const usize>().read().sub(1 + HEADER));
         let (thread, target) = (Thread::current(), Column(column));
-        if target.is_stored() && !is_for_new_row(&thread, &target) {
+        if target.is_stored() && !IS_CHECKING.get() && !is_for_new_row(&thread, &target) {
             return 0;
         }
         let replaced = target.is_locator().then(|| defaults::for_computing(&thread));
@@ -221,23 +223,51 @@ pub(crate) unsafe fn refresh(fields: &Fields, table: Opaque, change: Change) -> 
         if !columns.iter().any(Column::is_locator) {
             return true;
         }
-        if old.is_some_and(|old| !is_fresh(fields, table, &columns, old)) {
+        if old.is_some_and(|old| !is_fresh(fields, table, &columns, old, Column::is_locator)) {
             return false;
         }
-        if is_fresh(fields, table, &columns, new) {
+        if is_fresh(fields, table, &columns, new, Column::is_locator) {
             return true;
         }
         // The server has looked for a duplicate under a hashed key, and has chosen the partition, by the wrong value.
         if columns.iter().any(|column| column.flags() & (HASH_OF_KEY | IN_PARTITION_FUNCTION | BLOB) != 0) {
             return false;
         }
-        compute_locators(table, &columns);
+        compute(table, &columns, Column::is_locator);
         true
     }
 }
 
-/// Whether computing the locators of `record` anew would change nothing.
-unsafe fn is_fresh(fields: &Fields, table: Opaque, columns: &[Column], record: Opaque) -> bool {
+/// Whether the new row of an `UPDATE` of several tables has a stored column that its `BEFORE` trigger has made wrong. The server
+/// has checked the row's constraints with that value, so it is too late to mend it.
+///
+/// # Safety
+/// As for [`refresh`].
+pub(crate) unsafe fn is_stale(fields: &Fields, thread: &Thread, table: Opaque, change: Change) -> bool {
+    let Change::Update { new, .. } = change else { return false };
+    // SAFETY: the caller vouches for the table and the record.
+    unsafe {
+        let columns = Column::all_of(table);
+        if !columns.iter().any(Column::is_stored) || !thread.is_updating_join() {
+            return false;
+        }
+        IS_CHECKING.set(true);
+        let is_fresh = is_fresh(fields, table, &columns, new, Column::is_stored);
+        // The trial has used the buffers of stored blobs, and the record may point to one that has moved.
+        compute(table, &columns, |column| column.is_stored() && column.flags() & BLOB != 0);
+        IS_CHECKING.set(false);
+        !is_fresh
+    }
+}
+
+/// Whether computing the wanted columns of `record` anew would change nothing.
+unsafe fn is_fresh(
+    fields: &Fields,
+    table: Opaque,
+    columns: &[Column],
+    record: Opaque,
+    is_wanted: fn(&Column) -> bool,
+) -> bool {
     let image = |record: *const u8| {
         // SAFETY: the caller vouches for the table and its records.
         unsafe { fields.pack(table, record, &mut Vec::new()).to_vec() }
@@ -252,7 +282,7 @@ unsafe fn is_fresh(fields: &Fields, table: Opaque, columns: &[Column], record: O
         let mut blobs = vec![[0usize; STRING_WORDS]; columns.len()];
         first.copy_from(record.cast(), length);
         (symbols().put_blobs_aside)(table, blobs.as_mut_ptr().cast());
-        compute_locators(table, columns);
+        compute(table, columns, is_wanted);
         let computed = image(first);
         (symbols().put_blobs_back)(table, blobs.as_mut_ptr().cast());
         first.copy_from(kept.as_ptr(), length);
@@ -261,8 +291,8 @@ unsafe fn is_fresh(fields: &Fields, table: Opaque, columns: &[Column], record: O
 }
 
 /// Computes them in the table's first record, which is the one that holds a new row.
-unsafe fn compute_locators(table: Opaque, columns: &[Column]) {
-    for column in columns.iter().filter(|column| column.is_locator()) {
+unsafe fn compute(table: Opaque, columns: &[Column], is_wanted: fn(&Column) -> bool) {
+    for column in columns.iter().filter(|column| is_wanted(column)) {
         // SAFETY: the caller vouches for the table. The server has given any warning already.
         unsafe { (symbols().compute_column)(table, column.0, true) };
     }

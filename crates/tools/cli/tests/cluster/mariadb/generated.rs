@@ -207,3 +207,33 @@ async fn an_update_of_a_versioned_parent_after_a_deletion_is_not_taken_for_one()
     }
     assert_agreement(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn a_trigger_in_an_update_of_several_tables_leaves_no_stored_column_behind() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE u (id INT PRIMARY KEY, v INT); INSERT u VALUES (1, 0)").await;
+    let update = "UPDATE u STRAIGHT_JOIN t USING (id) SET u.v = u.v + 1, t.a =";
+    for column in [
+        "s INT AS (a * 2) STORED",
+        "w INT AS (a * 2), s INT AS (w) STORED",
+        "s TEXT AS (CONCAT(a * 2, SPACE(a * 99))) STORED",
+        "s TEXT AS (a * 2) STORED, v TEXT AS (CONCAT(s, '.')), z TEXT AS (v) STORED",
+    ] {
+        let script = format!(
+            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, {column},
+                at TIMESTAMP(6) DEFAULT NOW(6) ON UPDATE NOW(6), since DATETIME(6) AS (at) STORED)
+            | INSERT t (id, a) VALUES (1, 1) | {update} 2
+            | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.a = LEAST(NEW.a, 50)
+            | {update} 7 | 1235 {update} 99"
+        );
+        play(&mut cluster.connect_primary().await, &script).await;
+        assert_everywhere(
+            &cluster,
+            "SELECT CONCAT(a, ' ', TRIM(s), ' ', at = since) FROM t",
+            "7 14 1",
+            column,
+        )
+        .await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
