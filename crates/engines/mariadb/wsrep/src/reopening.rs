@@ -1,35 +1,61 @@
 //! Fails an `UPDATE` of a join that has closed its tables in order to open them again.
 //!
-//! The server does that to get out of a deadlock over tables. But such a statement resolves its columns before it opens the
-//! tables of its triggers, and never again. It would go on with tables that are freed or another session's, and so crash, or say OK
-//! and change nothing.
+//! The server does that to get out of a deadlock over tables, or past a table that is being flushed. But such a statement resolves
+//! its columns before it opens the tables of its triggers, and never again. It would go on with tables that are freed or another
+//! session's, and so crash, or say OK and change nothing. So the method that resolves them leads here, and may run only once.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::mem::transmute;
+use std::sync::OnceLock;
 
-use crate::Thread;
-use crate::symbols::symbols;
+use crate::abi::Opaque;
+use crate::definition::field;
+use crate::snapshot::{place_in, replace_method, words_of};
+use crate::{Thread, guarded};
 
-const KILL_QUERY: c_int = 4;
+/// Where the server's `Multiupdate_prelocking_strategy` notes that it has resolved them. Starting over clears that.
+const IS_DONE: usize = 8;
 
 /// The server's error for a statement that did nothing, and may be sent again.
-const TIMED_OUT: c_int = 1205;
+const TIMED_OUT: u32 = 1205;
+
+type Resolve = unsafe extern "C" fn(Opaque, Opaque) -> bool;
+
+static OWN: OnceLock<Resolve> = OnceLock::new();
 
 thread_local! {
-    /// The last statement that has locked a table, which it does once it has opened them all.
-    static LAST_LOCKER: Cell<u64> = const { Cell::new(0) };
+    /// The last statement that has resolved its columns, and its strategy. One that is prepared anew has another for that.
+    static RESOLVED: Cell<Option<(u64, Opaque)>> = const { Cell::new(None) };
 }
 
-pub(crate) fn note_lock(thread: &Thread) {
-    LAST_LOCKER.set(thread.statement());
-}
-
-/// The thread is giving a table back to the cache.
-pub(crate) fn note_release(thread: &Thread) {
-    let is_opening = thread.is_updating_join() && LAST_LOCKER.get() < thread.statement();
-    if is_opening && thread.error() == 0 && !thread.is_preparing() {
-        let why = c"the UPDATE had to give way to a table lock or a schema change; try again";
-        // SAFETY: the thread is alive, and copies the text. The server opens no table for a statement that is killed.
-        unsafe { (symbols().set_killed)(thread.0, KILL_QUERY, TIMED_OUT, why.as_ptr()) };
+/// # Safety
+/// The server must have no thread that runs statements yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let table = words_of("_ZTV31Multiupdate_prelocking_strategy")?;
+    let place = place_in(table, "_ZN31Multiupdate_prelocking_strategy10handle_endEP3THD")?;
+    // SAFETY: the entry is that method, whose mangled name vouches for its argument.
+    unsafe {
+        OWN.set(transmute::<usize, Resolve>(table[place])).map_err(|_| "it is loaded already")?;
+        replace_method(table, place, resolve as Resolve as usize)
     }
+}
+
+/// The thread's statement locks a table, which it does once it has opened them all. With a list of parameters it runs again.
+pub(crate) fn note_lock() {
+    RESOLVED.set(None);
+}
+
+/// Returns whether the statement has failed.
+unsafe extern "C" fn resolve(strategy: Opaque, thread: Opaque) -> bool {
+    // SAFETY: the server passes its strategy and the current thread, and its own method gets them.
+    guarded(|| unsafe {
+        let thread = Thread::new(thread);
+        let now = Some((thread.statement(), strategy));
+        if !field::<bool>(strategy, IS_DONE) && RESOLVED.replace(now) == now {
+            thread
+                .raise(TIMED_OUT, "the UPDATE had to give way to a table lock or a schema change; try again");
+            return true;
+        }
+        OWN.get().expect("it was set first")(strategy, thread.0)
+    })
 }

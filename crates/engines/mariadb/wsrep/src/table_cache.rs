@@ -40,7 +40,7 @@ pub(crate) fn note_error(thread: &Thread) {
 /// Stands in for `handler::unbind_psi`, which the server calls just before it gives a table back to the cache.
 pub(crate) unsafe extern "C" fn release(handler: Opaque) {
     guarded(|| {
-        let thread = Thread::current_if_any().inspect(crate::reopening::note_release);
+        let thread = Thread::current_if_any();
         // Under `LOCK TABLES` a statement opens nothing, and the server would fail to open the table again.
         let must_close = thread.is_some_and(|thread| {
             let was_interrupted = thread.is_interrupted() || INTERRUPTED.get() == Some(thread.statement());

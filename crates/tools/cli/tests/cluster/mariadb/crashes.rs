@@ -84,3 +84,28 @@ async fn an_update_of_a_join_that_must_open_its_tables_again_fails() {
     play(&mut updater, "ALTER TABLE t FORCE | EXECUTE s").await;
     assert_eq!(ask(&mut updater, "SELECT v FROM t").await, "4");
 }
+
+/// The trigger's many tables widen the window.
+#[tokio::test]
+async fn preparing_an_update_of_a_join_beside_a_rebuild_crashes_nothing() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let tables = String::from_iter((0..30).map(|n| format!("CREATE TABLE g{n} LIKE t; ")));
+    let deletions = String::from_iter((0..30).map(|n| format!("DELETE FROM g{n}; ")));
+    let trigger = format!("CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW BEGIN {deletions} END");
+    cluster
+        .write(&format!(
+            "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t VALUES (1, 0); {tables}{trigger}"
+        ))
+        .await;
+    let end = std::time::Instant::now() + std::time::Duration::from_secs(10);
+    let repeat = async |statement: &str| {
+        let mut session = cluster.connect(1).await;
+        while std::time::Instant::now() < end {
+            if let Err(error) = session.query(statement).await {
+                assert!(matches!(error.code(), Some(1205 | 1213)), "{statement}: {error}");
+            }
+        }
+    };
+    let prepare = "PREPARE s FROM 'UPDATE t x JOIN t y USING (id) SET x.v = y.v + 1'";
+    tokio::join!(repeat(prepare), repeat(prepare), repeat(prepare), repeat("OPTIMIZE TABLE t"));
+}
