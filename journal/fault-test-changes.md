@@ -1380,3 +1380,8 @@ The row store now runs it, so the test leaves the hint out for the row store alo
 Unfit foreign keys, and indexes on virtual columns under a cascade, are now refused. Three tests in `mariadb::generated`, two in `mariadb::private_state` and
 `mariadb::definitions::a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent` need them, and now make them on each member behind the log's back. Their checks are the same.
 `a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them` gives the replicas alone the child, since the primary would refuse the `ALTER` whatever its cache says. *Check: pending*
+
+## A crash in a transaction
+
+`mariadb::crashes::a_crash_in_a_transaction_undoes_it` crashed the primary with a temporary table's default from a sequence, which is now refused. It sends `SIGSEGV` to the
+session's thread instead, at the same point: after the first row of an `INSERT`. Its checks are the same. *Check: pending*

@@ -6,3 +6,9 @@ was prepared, a `SET NULL` that went on as an update, and a `NULL` for a primary
 Test: `mariadb::foreign_keys::no_cascade_leads_to_an_index_on_a_virtual_column`.
 
 Cost: that refusal, at adoption too. A table that has both from an earlier build keeps them, and can still crash the primary. `synod check` names it.
+
+The fourth was a function that made a temporary table with a default from a sequence, and inserted into it. The rule against such defaults saw no temporary table. The server's own check
+of an expression now leads to us, so engine and spelling make no difference. Test: `mariadb::crashes::a_temporary_table_takes_no_default_from_a_sequence`.
+
+The fifth was `FOR PORTION OF` in a trigger that ran again after its handler had taken an error. We have not traced that inside the server, and refuse the clause when any stored program comes to it.
+A prepared statement that had failed in the same way did not crash. Test: `mariadb::crashes::a_stored_program_changes_no_portion_of_a_period`. These two cost their refusals.

@@ -32,7 +32,7 @@ const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
 
 /// The error of a storage engine that has no more to say. The provider has told the client why.
-const FAILED: c_int = 168;
+pub(crate) const FAILED: c_int = 168;
 
 /// The server's error for a statement that did nothing, and may be sent again.
 const TIMED_OUT: u32 = 1205;

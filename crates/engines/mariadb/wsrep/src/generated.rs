@@ -130,6 +130,10 @@ pub(crate) fn end_opening() {
     }
 }
 
+pub(crate) fn is_opening() -> bool {
+    OPENING.get().is_some()
+}
+
 /// Makes the table's generated columns lead here.
 ///
 /// # Safety

@@ -22,15 +22,22 @@ async fn assert_fails_over(cluster: &Cluster, primary: u8) {
     assert_no_rows_were_replaced(cluster, &cluster.members()).await;
 }
 
+/// No statement is known to crash the server, so its thread is sent the signal.
 #[tokio::test]
 async fn a_crash_in_a_transaction_undoes_it() {
     let cluster = mariadb(3).start().await;
-    let function = "CREATE FUNCTION crash() RETURNS INT BEGIN
-        CREATE TEMPORARY TABLE scratch (id INT DEFAULT NEXTVAL(q)); INSERT scratch VALUES (); RETURN 1;
-    END";
-    cluster.write(&format!("{TABLE}; CREATE SEQUENCE q NOCACHE; {function}")).await;
+    cluster.write(TABLE).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    assert_eq!(error_of(&mut cluster.connect(primary).await, "INSERT t VALUES (0), (-crash())").await, None);
+    let (mut session, mut watcher) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    let crash = async {
+        let sleeping = "FROM information_schema.PROCESSLIST WHERE STATE = 'User sleep'";
+        let count = format!("SELECT COUNT(*) {sleeping}");
+        wait_until("the second row", async || ask(&mut watcher, &count).await == "1").await;
+        let thread = ask(&mut watcher, &format!("SELECT TID {sleeping}")).await.parse().unwrap();
+        kill_process(Pid::from_raw(thread).unwrap(), Signal::SEGV).unwrap();
+    };
+    let (error, ()) = tokio::join!(error_of(&mut session, "INSERT t VALUES (0), (SLEEP(600) - 1)"), crash);
+    assert_eq!(error, None);
     assert_fails_over(&cluster, primary).await;
 }
 
@@ -108,4 +115,51 @@ async fn preparing_an_update_of_a_join_beside_a_rebuild_crashes_nothing() {
     };
     let prepare = "PREPARE s FROM 'UPDATE t x JOIN t y USING (id) SET x.v = y.v + 1'";
     tokio::join!(repeat(prepare), repeat(prepare), repeat(prepare), repeat("OPTIMIZE TABLE t"));
+}
+
+#[tokio::test]
+async fn a_function_uses_no_table_in_a_listing_under_lock_tables() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
+        | CREATE FUNCTION f() RETURNS INT BEGIN SELECT COUNT(*) INTO @n FROM t; SELECT id INTO @n FROM t LOCK IN SHARE MODE; RETURN 1; END
+        | SHOW TABLES WHERE f() | LOCK TABLES t WRITE | 1235 SHOW TABLES WHERE f()
+        | 1235 SELECT 1 FROM information_schema.tables WHERE f() | SELECT f() | SHOW TABLES
+        | EXECUTE IMMEDIATE 'UPDATE t SET id = 2' | EXECUTE IMMEDIATE 'ALTER TABLE t FORCE' | EXECUTE IMMEDIATE 'CHECK TABLE t'
+        | EXECUTE IMMEDIATE 'LOCK TABLES t READ' | EXECUTE IMMEDIATE 'SELECT f() FROM information_schema.columns LIMIT 1'
+        | UNLOCK TABLES | DELETE FROM t";
+    play(&mut cluster.connect(1).await, script).await;
+}
+
+#[tokio::test]
+async fn a_temporary_table_takes_no_default_from_a_sequence() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE SEQUENCE q NOCACHE
+        | 1235 CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE s (id INT DEFAULT NEXTVAL(q)); INSERT s VALUES (); RETURN 1; END
+        | 1235 CREATE TEMPORARY TABLE s (id INT DEFAULT (PREVIOUS VALUE FOR q)) ENGINE = MEMORY
+        | CREATE TEMPORARY TABLE s SELECT NEXTVAL(q) AS id | 1235 ALTER TABLE s ALTER id SET DEFAULT SETVAL(q, 9)";
+    play(&mut cluster.connect(1).await, script).await;
+    super::foreign_keys::inherit(
+        &cluster,
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT DEFAULT NEXTVAL(q)); FLUSH LOCAL TABLES",
+    )
+    .await;
+    play(&mut cluster.connect(1).await, "ALTER TABLE t ALTER n DROP DEFAULT").await;
+}
+
+#[tokio::test]
+async fn a_stored_program_changes_no_portion_of_a_period() {
+    let cluster = mariadb(1).start().await;
+    let portion = "FOR PORTION OF p FROM '2020-01-04' TO '2020-01-06'";
+    let script = format!(
+        "CREATE TABLE t (id INT, a INT, b INT UNIQUE, s DATE DEFAULT '2020-01-01', e DATE DEFAULT '2020-01-09', PERIOD FOR p (s, e), PRIMARY KEY (id, s))
+        | CREATE TABLE u LIKE t | INSERT t (id, a, b) VALUES (1, 1, 0) | INSERT u (id, a) VALUES (6, 7)
+        | CREATE TRIGGER g AFTER INSERT ON u FOR EACH ROW BEGIN
+            DECLARE CONTINUE HANDLER FOR 1062 BEGIN END; UPDATE t {portion} SET a = a WHERE id = 1;
+        END
+        | 1235 DELETE FROM u {portion} | 1235 INSERT u (id) VALUES (7) | DROP TRIGGER g
+        | UPDATE u {portion} SET a = 8 | BEGIN NOT ATOMIC EXECUTE IMMEDIATE \"DELETE FROM u {portion}\"; END"
+    );
+    let mut session = cluster.connect(1).await;
+    play(&mut session, &script).await;
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM u").await, "2");
 }
