@@ -1385,3 +1385,8 @@ Unfit foreign keys, and indexes on virtual columns under a cascade, are now refu
 
 `mariadb::crashes::a_crash_in_a_transaction_undoes_it` crashed the primary with a temporary table's default from a sequence, which is now refused. It sends `SIGSEGV` to the
 session's thread instead, at the same point: after the first row of an `INSERT`. Its checks are the same. *Check: pending*
+
+## Keys of the most parts
+
+An index of 32 parts is now refused. `mariadb::sums::a_key_of_the_most_parts_is_compared` makes its tables on each member behind the log's back, and checks the same.
+The expected failure beside it now expects the refusal, and runs its range over 31 parts. *Check: pending*

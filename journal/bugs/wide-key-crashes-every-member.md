@@ -4,11 +4,11 @@ A table whose primary key had 32 columns crashed all members at once, and again 
 the server's range optimizer crashes on a range over 32 parts of an index.
 
 Now the optimizer sees only the first 15 columns, and the rest of the condition is inside an `IF`. The limit is 15 since a secondary index can have each column twice.
-The same rows are selected, so members of two builds still agree. No table is refused.
+The same rows are selected, so members of two builds still agree.
 
 Test: `mariadb::sums::a_key_of_the_most_parts_is_compared`.
 
-Cost: rows that agree in the first 15 columns of their key are scanned, and not sought. That was not measured. A client that writes such a condition itself still
-crashes the one server that it asks.
+Cost: rows that agree in the first 15 columns of their key are scanned, and not sought. That was not measured.
 
-That is still open: a `read-only` user did it with `c0 = 0 AND ... AND c31 > 5`. `mariadb::sums::a_clients_range_over_the_most_parts_of_a_key_crashes_no_server` shows it, and is expected to fail.
+A client could still write such a condition itself, and so crash the server that it asked. An index of 31 columns on a table with a primary key did it too, since InnoDB appends that key.
+So an index of 32 parts is now refused, by `CREATE`, `ALTER` and adoption. A table from an earlier build keeps it. Test: `mariadb::sums::a_clients_range_over_the_most_parts_of_a_key_crashes_no_server`.

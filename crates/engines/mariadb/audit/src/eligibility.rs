@@ -1,9 +1,10 @@
 //! Finds what keeps an ordinary server's database from being replicated, and says how to mend each.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io};
 
 use crate::objection_to_database;
-use crate::session::{CASCADES, Session, is_users_table, quote, texts};
+use crate::session::{CASCADES, NOT_THE_SERVERS, Session, is_users_table, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
 const TABLE_PROBLEMS: [(&str, &str); 7] = [
@@ -36,6 +37,9 @@ const TABLE_PROBLEMS: [(&str, &str); 7] = [
         "replicas would refuse an FTS_DOC_ID that commits after a higher one; rename that column with ALGORITHM = COPY",
     ),
 ];
+
+/// A range over more parts of an index than this crashes the server.
+pub const MOST_KEY_PARTS: usize = 31;
 
 /// What a data directory is tied to, with the value that members have.
 const FIXED_SETTINGS: [(&str, &str); 2] = [("innodb_page_size", "16384"), ("lower_case_table_names", "0")];
@@ -153,6 +157,12 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             );
         }
     }
+    for table in tables_with_wide_keys(sql)? {
+        note(
+            table.join("."),
+            "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
+        );
+    }
     for [database, child, key] in unfit_keys(sql, &all)? {
         let problem =
             format!("its foreign key {key} does not fit its parent's columns or indexes; drop that key");
@@ -201,6 +211,23 @@ fn objection_to_default(printed: &str) -> Option<&'static str> {
 fn begins_partitions_by_itself(definition: &str) -> bool {
     let clauses = definition.lines().filter(|line| line.starts_with(" PARTITION BY SYSTEM_TIME"));
     clauses.flat_map(str::split_whitespace).any(|word| word == "LIMIT" || word == "AUTO")
+}
+
+/// InnoDB ends each index with the rest of the primary key.
+fn tables_with_wide_keys(sql: &mut dyn Session) -> io::Result<BTreeSet<[String; 2]>> {
+    let parts = format!(
+        "SELECT table_schema, table_name, index_name, column_name, sub_part FROM information_schema.statistics
+         WHERE index_type = 'BTREE' AND table_schema {NOT_THE_SERVERS}"
+    );
+    let mut tables = BTreeMap::<[String; 2], BTreeMap<String, BTreeSet<[String; 2]>>>::new();
+    for [database, table, key, part @ ..] in texts::<5>(sql, &parts)? {
+        tables.entry([database, table]).or_default().entry(key).or_default().insert(part);
+    }
+    tables.retain(|_, keys| {
+        let primary = keys.get("PRIMARY").cloned().unwrap_or_default();
+        keys.values().any(|parts| parts.union(&primary).count() > MOST_KEY_PARTS)
+    });
+    Ok(tables.into_keys().collect())
 }
 
 /// The tables that have an index on a virtual column, as a hashed key is.

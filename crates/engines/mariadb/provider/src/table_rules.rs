@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use synod_mariadb_server::{Definition, Versioning, tokens};
+use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::expressions::{is_listed, is_repeatable};
@@ -59,6 +59,15 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
         return Err(Failure::new(
             failure::NOT_SUPPORTED,
             "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
+        ));
+    }
+    // The optimizer's stack for a range is one entry short.
+    if Indexes::parse(&table.definition)
+        .is_some_and(|it| it.most_parts() > synod_mariadb_audit::MOST_KEY_PARTS)
+    {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
     crate::foreign_keys::check_table(member, table)?;

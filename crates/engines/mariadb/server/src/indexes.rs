@@ -127,6 +127,11 @@ impl Indexes {
         })
     }
 
+    /// The most parts that an index has, with those that it takes from the primary key.
+    pub fn most_parts(&self) -> usize {
+        self.ordered().map(|parts| parts.len()).max().unwrap_or(0)
+    }
+
     /// Whether an index begins with the whole of these columns.
     pub fn has_index_on(&self, names: &[String]) -> bool {
         self.ordered().any(|parts| {

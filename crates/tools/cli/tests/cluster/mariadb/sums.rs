@@ -143,7 +143,8 @@ async fn a_key_of_the_most_parts_is_compared() {
         ("doubled", 16, text, format!(", KEY ({}))", list(16, "(2)"))),
     ] {
         let (columns, key, last) = (list(count, kind), list(count, ""), count - 1);
-        cluster.write(&format!("CREATE TABLE {name} ({columns}, n INT, PRIMARY KEY ({key}){more}")).await;
+        let table = format!("CREATE TABLE {name} ({columns}, n INT, PRIMARY KEY ({key}){more}");
+        super::foreign_keys::inherit(&cluster, &table).await;
         cluster
             .write(&format!("INSERT INTO {name} (c0, c{last}) SELECT seq % 2, seq FROM seq_1_to_200"))
             .await;
@@ -156,16 +157,19 @@ async fn a_key_of_the_most_parts_is_compared() {
     assert!(said.contains("c30 = 0, c31 = 151\n"), "{said}");
 }
 
-/// This is among the known issues.
 #[tokio::test]
-#[should_panic(expected = "the server has gone")]
 async fn a_clients_range_over_the_most_parts_of_a_key_crashes_no_server() {
     let cluster = mariadb(1).not_comparing().start().await;
     let list =
         |suffix: &str, between: &str| Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between);
     let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
-    cluster.write(&format!("CREATE TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n))")).await;
-    cluster.write("INSERT INTO wide (n) SELECT seq FROM seq_1_to_200").await;
-    let range = format!("SELECT COUNT(*) FROM wide WHERE {} AND n > 5", list(" = 0", " AND "));
-    cluster.connect_primary().await.query(range).await.expect("the server has gone");
+    let (range, most) = (list(" = 0", " AND ").replace("c30 = 0", "c30 > 5"), key.replace(", c30", ""));
+    let script = format!(
+        "1235 CREATE TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n))
+        | 1235 CREATE TABLE wide ({columns}, n INT PRIMARY KEY, KEY ({key}))
+        | CREATE TABLE wide ({columns}, n INT, PRIMARY KEY ({key})) | 1235 CREATE INDEX n ON wide (n)
+        | CREATE INDEX most ON wide ({most}) | INSERT INTO wide (c30) SELECT seq FROM seq_1_to_200
+        | SELECT COUNT(*) FROM wide WHERE {range} | SELECT COUNT(*) FROM wide FORCE INDEX (most) WHERE {range}"
+    );
+    super::write_sets::play(&mut cluster.connect_primary().await, &script).await;
 }
