@@ -1390,3 +1390,8 @@ session's thread instead, at the same point: after the first row of an `INSERT`.
 
 An index of 32 parts is now refused. `mariadb::sums::a_key_of_the_most_parts_is_compared` makes its tables on each member behind the log's back, and checks the same.
 The expected failure beside it now expects the refusal, and runs its range over 31 parts. *Check: pending*
+
+## An update of a join that starts over early
+
+`mariadb::crashes::an_update_of_a_join_that_must_open_its_tables_again_fails` expected 1205 of a prepared statement that starts over before it has resolved its columns, since the guard could not
+tell that from the harmful case. It now expects that one to succeed, and counts its change of the row. The plain statement must still fail. *Check: pending*

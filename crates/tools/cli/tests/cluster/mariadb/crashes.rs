@@ -73,7 +73,8 @@ async fn an_update_of_a_join_that_must_open_its_tables_again_fails() {
     let (mut updater, mut holder, mut rival) =
         (cluster.connect(1).await, cluster.connect(1).await, cluster.connect(1).await);
     play(&mut updater, &format!("PREPARE s FROM '{update}' | EXECUTE s")).await;
-    for request in [update, "EXECUTE s"] {
+    // A statement that has run before opens all its tables at once, and so starts over before it has resolved anything.
+    for (request, error) in [(update, Some(1205)), ("EXECUTE s", None)] {
         play(&mut holder, "LOCK TABLES gate WRITE").await;
         for (session, request, count) in
             [(&mut updater, request, "1"), (&mut rival, "LOCK TABLES a WRITE, t WRITE; UNLOCK TABLES", "2")]
@@ -83,13 +84,13 @@ async fn an_update_of_a_join_that_must_open_its_tables_again_fails() {
             wait_until("it to wait", async || ask(&mut holder, waiting).await == count).await;
         }
         play(&mut holder, "UNLOCK TABLES").await;
-        assert_eq!(updater.receive().await.unwrap().error.map(|error| error.code), Some(1205), "{request}");
+        assert_eq!(updater.receive().await.unwrap().error.map(|error| error.code), error, "{request}");
         assert!(rival.receive().await.unwrap().error.is_none());
         play(&mut updater, request).await;
     }
     // The statement is prepared anew after this.
     play(&mut updater, "ALTER TABLE t FORCE | EXECUTE s").await;
-    assert_eq!(ask(&mut updater, "SELECT v FROM t").await, "4");
+    assert_eq!(ask(&mut updater, "SELECT v FROM t").await, "5");
 }
 
 /// The trigger's many tables widen the window.
@@ -105,16 +106,28 @@ async fn preparing_an_update_of_a_join_beside_a_rebuild_crashes_nothing() {
         ))
         .await;
     let end = std::time::Instant::now() + std::time::Duration::from_secs(10);
+    let prepare = "PREPARE s FROM 'UPDATE t x JOIN t y USING (id) SET x.v = y.v + 1'";
     let repeat = async |statement: &str| {
-        let mut session = cluster.connect(1).await;
+        let (mut session, mut successes) = (cluster.connect(1).await, 0);
+        while session.query(prepare).await.is_err_and(|error| error.code() == Some(1205)) {}
         while std::time::Instant::now() < end {
-            if let Err(error) = session.query(statement).await {
-                assert!(matches!(error.code(), Some(1205 | 1213)), "{statement}: {error}");
+            match session.query(statement).await {
+                Ok(_) => successes += 1,
+                Err(error) => {
+                    assert!(matches!(error.code(), Some(1205 | 1213 | 1615)), "{statement}: {error}")
+                }
             }
         }
+        successes
     };
-    let prepare = "PREPARE s FROM 'UPDATE t x JOIN t y USING (id) SET x.v = y.v + 1'";
-    tokio::join!(repeat(prepare), repeat(prepare), repeat(prepare), repeat("OPTIMIZE TABLE t"));
+    let (updates, ..) = tokio::join!(
+        repeat("EXECUTE s"),
+        repeat(prepare),
+        repeat(prepare),
+        repeat(prepare),
+        repeat("OPTIMIZE TABLE t")
+    );
+    assert_eq!(ask(&mut cluster.connect(1).await, "SELECT v FROM t").await, format!("{updates}"));
 }
 
 #[tokio::test]
