@@ -63,9 +63,8 @@ pub(crate) unsafe fn refuse_lock(thread: &Thread, handler: Opaque) -> bool {
     };
     let may_lock = thread.is_locking_tables() || thread.is_reading_handler() || thread.subject().is_some();
     // SAFETY: the caller vouches for the handler.
-    if may_lock
-        || unsafe { fields.name(Fields::table_of(handler)) }.is_none_or(|it| it.starts_with(b"mysql\0"))
-    {
+    let name = unsafe { fields.name(Fields::table_of(handler)) };
+    if may_lock || name.is_none_or(|it| it.starts_with(b"mysql\0")) {
         return false;
     }
     let why = "under LOCK TABLES, a function in a condition of SHOW or on information_schema may use no table; UNLOCK TABLES first";
