@@ -138,7 +138,9 @@ pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Resul
 
 /// InnoDB is about to give a table another name. Its own keys and those of its children go along.
 pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Failure> {
-    match std::fs::read(from.with_extension("frm")) {
+    // A partition that becomes a table has its former table's definition.
+    let from = innodb_name(from);
+    match std::fs::read(format!("{}.frm", from.split_once("#P#").map_or(&*from, |(table, _)| table))) {
         Ok(definition) => check_new_parent(member, &innodb_name(to), &definition),
         Err(_) => Ok(()),
     }

@@ -125,7 +125,12 @@ fn run(
         let _ = sql.query_bytes(step);
     }
     let home = Home::of(sql, &creation.name)?;
-    let path = home.as_ref().map(|home| home.path_of(sql, &creation.name)).transpose()?;
+    // Any other statement is judged in time by itself, and may do nothing since its table exists.
+    let path = home
+        .as_ref()
+        .filter(|_| creation.replaces)
+        .map(|home| home.path_of(sql, &creation.name))
+        .transpose()?;
     let plain =
         home.as_ref().map(|home| Creation { definition: home.unqualified(creation), ..creation.clone() });
     let creation = plain.as_ref().unwrap_or(creation);

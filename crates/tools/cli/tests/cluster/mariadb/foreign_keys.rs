@@ -26,6 +26,13 @@ async fn no_statement_leaves_a_key_that_does_not_fit() {
     let mut session = cluster.connect_primary().await;
     for script in [
         &format!("1235 CREATE OR REPLACE TABLE p {unfit} | SELECT * FROM p | TRUNCATE c | OPTIMIZE TABLE c"),
+        &format!("CREATE TABLE IF NOT EXISTS p {unfit} | 1050 CREATE TABLE p {unfit}"),
+        &format!(
+            "{orphan} PARTITION BY LIST (id) (PARTITION a VALUES IN (1), PARTITION b VALUES IN (2)) | INSERT x VALUES (1, 1)
+            | 1235 ALTER TABLE x CONVERT PARTITION a TO TABLE p | SELECT * FROM x PARTITION (a)
+            | RENAME TABLE x TO p | 1235 ALTER TABLE p REMOVE PARTITIONING"
+        ),
+        &format!("{orphan} | 1235 ALTER TABLE x ADD v INT, RENAME TO p | SELECT * FROM x"),
         &format!(
             "{orphan} | 1235 CREATE TABLE p {unfit} | 1235 CREATE TABLE synod.`p` LIKE x | 1235 CREATE SEQUENCE p NOCACHE
             | 1235 CREATE TABLE p (id INT PRIMARY KEY, k CHAR(9), KEY (k(3))) | 1235 CREATE TABLE p (id INT PRIMARY KEY)
@@ -161,5 +168,25 @@ async fn a_replica_removes_no_parent_before_an_earlier_orphan_of_its_key_is_gone
     cluster.wait_until_settled().await;
     let output = cluster.output(store(replica));
     assert!(!output.contains("cannot apply"), "{output}");
+    assert_agreement(&cluster, 0).await;
+}
+
+/// An applier opens no child, and after a restart nobody else has.
+#[tokio::test]
+async fn a_cascade_reaches_children_that_a_replica_has_never_opened() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let schema = "CREATE TABLE p (k VARCHAR(9) PRIMARY KEY); INSERT p VALUES ('stale'), ('other');
+        CREATE TABLE c (id SERIAL PRIMARY KEY, k VARCHAR(9), v INT AS (id + 1), KEY (k), FULLTEXT (k),
+            FOREIGN KEY (k) REFERENCES p (k) ON UPDATE CASCADE ON DELETE SET NULL);
+        CREATE TABLE g (id SERIAL PRIMARY KEY, k VARCHAR(9) REFERENCES c (k) ON UPDATE CASCADE, v INT AS (id + 1));
+        INSERT c (k) SELECT * FROM p; INSERT g (k) SELECT * FROM p";
+    cluster.write(schema).await;
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    cluster.stop(store(replica)).await;
+    cluster.write("UPDATE p SET k = 'fresh' WHERE k = 'stale'; DELETE FROM p WHERE k = 'other'").await;
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+    let found = "SELECT COUNT(*) FROM c JOIN g USING (k) WHERE MATCH (c.k) AGAINST ('fresh stale other')";
+    assert_eq!(ask(&mut cluster.connect(replica).await, found).await, "1");
     assert_agreement(&cluster, 0).await;
 }
