@@ -379,7 +379,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         return FAILED;
     }
     // SAFETY: as above.
-    if unsafe { generated::is_stale(session.fields, &session.thread, table, change) } {
+    if unsafe { generated::is_stale(session.fields, &session.thread, handler, change) } {
         let why = "in an UPDATE of several tables, the server does not compute a stored column again after a BEFORE trigger; \
                    update this table alone";
         session.thread.raise(NOT_SUPPORTED, why);

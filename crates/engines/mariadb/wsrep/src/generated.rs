@@ -246,11 +246,17 @@ pub(crate) unsafe fn refresh(fields: &Fields, table: Opaque, change: Change) -> 
 /// has checked the row's constraints with that value, so it is too late to mend it.
 ///
 /// # Safety
-/// As for [`refresh`].
-pub(crate) unsafe fn is_stale(fields: &Fields, thread: &Thread, table: Opaque, change: Change) -> bool {
-    let Change::Update { new, .. } = change else { return false };
-    // SAFETY: the caller vouches for the table and the record.
+/// `handler` must be an open table of InnoDB's, and the records those that the server has passed to it.
+pub(crate) unsafe fn is_stale(fields: &Fields, thread: &Thread, handler: Opaque, change: Change) -> bool {
+    // SAFETY: the caller vouches for the handler and the record. A `TABLE` has its share and then its handler.
     unsafe {
+        let table = Fields::table_of(handler);
+        let new = match change {
+            Change::Update { new, .. } => new,
+            // A row moves to another partition by an insert.
+            Change::Insert(new) if *table.cast::<Opaque>().add(1) != handler => new,
+            _ => return false,
+        };
         let columns = Column::all_of(table);
         if !columns.iter().any(Column::is_stored) || !thread.is_updating_join() {
             return false;

@@ -235,5 +235,11 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_stored_column_behind
         )
         .await;
     }
+    let moves = format!(
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, s INT AS (a * 2) STORED) PARTITION BY HASH (id) PARTITIONS 2
+        | INSERT t (id, a) VALUES (1, 1) | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.a = LEAST(NEW.a, 50)
+        | 1235 {update} 99, t.id = 2 | {update} 7, t.id = 2"
+    );
+    play(&mut cluster.connect_primary().await, &moves).await;
     assert_agreement(&cluster, 0).await;
 }
