@@ -1364,7 +1364,7 @@ This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go 
 ### A replay no longer warns of newer users
 
 `backup::replaying::every_kind_of_statement_is_replayed_with_the_clusters_options_and_without_its_newer_users` demanded the warning that a statement had ended otherwise, which was
-[a bug](bugs/restore-keeps-revoked-right.md). It now demands that there is none. All else is the same.
+[a bug](bugs/restore-keeps-revoked-right.md). It now demands that there is none, and waits for the record that follows its last change of users before it ends the archive. All else is the same.
 
 *Check: pending*
 

@@ -17,7 +17,7 @@ use crate::member::Member;
 use crate::table_rules::look;
 
 /// It has the entry that was last applied for each user. Its columns are `is_listed`, `name` and `entry`.
-const ENTRIES: &str = "synod_users";
+pub const ENTRIES: &str = "synod_users";
 
 /// The tables in `mysql` that have rows of an account.
 const TABLES: [&str; 8] = [
@@ -35,12 +35,17 @@ const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', a
     sql_select_limit = 18446744073709551615";
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
-pub fn describe(member: &Member, statement: Vec<u8>) -> Vec<u8> {
+pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Vec<u8> {
     let read = move |sql: &mut Sql| {
         sql.query(SESSION)?;
         let mut users = BTreeSet::from_iter(entries(sql)?.into_keys());
         let others = sql.cells("SELECT User FROM mysql.global_priv WHERE Host = '%'")?;
-        users.extend(others.iter().filter(|it| may_spell(&statement, it)).map(|it| hex(it.as_bytes())));
+        users.extend(
+            others
+                .iter()
+                .filter(|name| statement.as_ref().is_some_and(|it| may_spell(it, name)))
+                .map(|it| hex(it.as_bytes())),
+        );
         let mut lines = String::new();
         for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
             for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
@@ -65,7 +70,7 @@ pub struct Loan {
 
 impl Loan {
     /// If the statement `is_old`, users with the same entry are taken too, which mends whatever came before it in the log.
-    pub fn begin(member: &Member, logged: &[u8], statement: Vec<u8>, is_old: bool) -> Option<Self> {
+    pub fn begin(member: &Member, logged: &[u8], statement: Option<Vec<u8>>, is_old: bool) -> Option<Self> {
         if logged.is_empty() {
             return None;
         }
@@ -80,8 +85,9 @@ impl Loan {
             let ours = entries(sql)?;
             let differs = |user: &&String| ours.get(*user) != theirs.get(*user);
             let is_needed = |user: &&String| {
-                let is_meant = may_spell(&statement, &unhex(user))
-                    || (theirs.contains_key(*user) && may_mean_its_sender(&statement));
+                let is_meant = statement.as_ref().is_some_and(|text| {
+                    may_spell(text, &unhex(user)) || (theirs.contains_key(*user) && may_mean_its_sender(text))
+                });
                 (differs(user) && is_meant)
                     || (is_old && ours.contains_key(*user) && theirs.contains_key(*user))
             };

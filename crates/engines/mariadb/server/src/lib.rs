@@ -55,5 +55,5 @@ pub use replay::Feed;
 pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
 pub use tokens::{are_comments_run_everywhere, are_comments_set_apart, tokens};
-pub use users::reapply_entry;
+pub use users::{LOGGED_USERS, reapply_entry};
 pub use void_changes::VoidChanges;

@@ -14,6 +14,9 @@ const MARK: &str = "'$.synod_configured'";
 /// The entry that was last applied for each configured user. It is not kept in the account, which can be dropped or renamed.
 const APPLIED: &str = "mysql.synod_users";
 
+/// Its one row sums up the entries that the log has last had, if it has had any.
+pub const LOGGED_USERS: &str = "mysql.synod_logged_users";
+
 const SESSION: &str =
     "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4";
 
@@ -34,6 +37,11 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
     let mut statements = vec![
         SESSION.into(),
         applied_table(),
+        // If an earlier build has run on these rows, nobody knows what its log has.
+        format!(
+            "CREATE TABLE IF NOT EXISTS {LOGGED_USERS} (id INT PRIMARY KEY, entries TEXT) ENGINE = Aria TRANSACTIONAL = 1 \
+             SELECT 1 AS id, '' AS entries FROM {APPLIED} LIMIT 1"
+        ),
         // A build without that table makes all of these accounts anew, with its own rights. Only it leaves the owner's so bare.
         format!(
             "UPDATE {APPLIED} SET entry = '' WHERE EXISTS (SELECT 1 FROM mysql.global_priv WHERE Host = 'localhost' \

@@ -7,6 +7,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 
 use super::{Place, end_of_log, scalar};
 use crate::mariadb::as_owner;
+use crate::mariadb::configured_users::wait_until_users_are_logged;
 use crate::support::*;
 
 /// The first decides how statements end, the second whether the rows can be read, and the others are secrets.
@@ -115,7 +116,7 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
     as_owner(&cluster, 1, "SET PASSWORD FOR late = PASSWORD('new')").await.ok();
     as_owner(&cluster, 1, "GRANT INSERT ON synod.t TO late; GRANT clerks TO late").await.ok();
     cluster.write("REPLACE INTO t VALUES (100, 0)").await;
-    configure(|users| drop(users.pop())).await;
+    wait_until_users_are_logged(&cluster, configure(|users| drop(users.pop()))).await;
     place.follow(&cluster).await.stop().await;
     let end = end_of_log(&cluster).await;
 

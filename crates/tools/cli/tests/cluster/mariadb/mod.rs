@@ -7,7 +7,7 @@ mod binlog;
 mod cascades;
 mod commands;
 mod commits;
-mod configured_users;
+pub mod configured_users;
 mod copies;
 mod crashes;
 mod cursor_loops;

@@ -1,0 +1,70 @@
+//! Logs the configured users once their entries have changed, or once the cluster's level allows it.
+//!
+//! A replay cannot tell a user that was removed and added again from one that has stayed, and would give it its former grants.
+//! Nor does an earlier build's log say under which entry a password was set. A later record with
+//! [the users' rows](crate::configured) mends both. It is the result of no schema change, so an earlier build passes over it.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use synod_mariadb_server::LOGGED_USERS;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::configured;
+use crate::member::Member;
+use crate::schema;
+use crate::sequencer::Sequencer;
+use crate::table_rules::look;
+
+/// The term that has yet to see whether the log has its entries.
+#[derive(Default)]
+pub struct Roster(Mutex<Weak<Sequencer>>);
+
+impl Roster {
+    pub fn begin_term(&self, sequencer: &Arc<Sequencer>) {
+        *self.0.lock() = Arc::downgrade(sequencer);
+    }
+
+    /// Call this now and then. It does nothing while the level is too low, or a schema change runs.
+    pub fn update(&self, member: &Member) {
+        let Some(sequencer) = self.0.lock().upgrade() else { return };
+        if !schema::knows_provisional(member) {
+            return;
+        }
+        let Some(before) = sequencer.last_change() else { return };
+        let Some(logged) = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+        else {
+            return;
+        };
+        // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
+        if let Some(logged) = logged.first() {
+            let users = configured::describe(member, None);
+            if users.is_empty() {
+                return;
+            }
+            if *logged != sum_of_entries(&users) {
+                if !sequencer.log_users(&users, before) {
+                    return;
+                }
+                tracing::info!("logging the configured users, since the log has other entries");
+            }
+        }
+        let mut term = self.0.lock();
+        if term.as_ptr() == Arc::as_ptr(&sequencer) {
+            *term = Weak::new();
+        }
+    }
+}
+
+/// Every member notes which entries the log has last had, since it may become the primary.
+pub fn note(member: &Member, users: &[u8]) {
+    let statement =
+        format!("REPLACE INTO {LOGGED_USERS} (id, entries) VALUES (1, '{}')", sum_of_entries(users));
+    look(member, move |sql| sql.query(&statement));
+}
+
+fn sum_of_entries(users: &[u8]) -> String {
+    let entries =
+        users.split(|&byte| byte == b'\n').filter(|line| line.starts_with(configured::ENTRIES.as_bytes()));
+    xxh3_64(&Vec::from_iter(entries).concat()).to_string()
+}
