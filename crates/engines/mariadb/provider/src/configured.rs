@@ -46,24 +46,35 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Vec<u8> {
                 .filter(|name| statement.as_ref().is_some_and(|it| may_spell(it, name)))
                 .map(|it| hex(it.as_bytes())),
         );
-        let mut lines = String::new();
-        for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
-            for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
-                let values = Vec::from_iter(row.iter().map(|value| value.as_deref().map_or("-".into(), hex)));
-                lines += &format!("{table} {user} {}\n", values.join(" "));
-            }
-        }
-        Ok(lines.into_bytes())
+        lines_of(sql, &Vec::from_iter(users)).map(String::into_bytes)
     };
     look(member, read).unwrap_or_default()
+}
+
+fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {
+    let mut lines = String::new();
+    for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
+        for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
+            let values = Vec::from_iter(row.iter().map(|value| value.as_deref().map_or("-".into(), hex)));
+            lines += &format!("{table} {user} {}\n", values.join(" "));
+        }
+    }
+    Ok(lines)
+}
+
+fn split(lines: &str) -> Vec<Vec<&str>> {
+    lines.lines().map(|line| line.split(' ').collect()).collect()
 }
 
 /// The configured users are the primary's until this is [ended](Self::end).
 pub struct Loan {
     /// The users whose entries are not this member's.
     others: Vec<String>,
-    /// What gives them this member's.
+    /// What applies this member's entries to those that the primary had configured.
     statements: Vec<String>,
+    /// The rest, and their rows. The statement has met another account of that name, if any, so they stay as they were.
+    own: Vec<String>,
+    own_lines: String,
     /// The sessions that they had before.
     sessions: Vec<String>,
 }
@@ -77,7 +88,7 @@ impl Loan {
         let logged = String::from_utf8_lossy(logged).into_owned();
         let config = member.config.clone();
         run(member, move |sql| {
-            let rows = Vec::from_iter(logged.lines().map(|line| Vec::from_iter(line.split(' '))));
+            let rows = split(&logged);
             let theirs = BTreeMap::from_iter(rows.iter().filter_map(|row| match row[..] {
                 [ENTRIES, user, _, _, entry] => Some((user.to_owned(), entry.to_owned())),
                 _ => None,
@@ -96,14 +107,16 @@ impl Loan {
                 return Ok(None);
             }
             let others = Vec::from_iter(users.iter().copied().filter(differs).cloned());
-            let reapply = |user: &String| reapply_entry(&config, &unhex(user), theirs.contains_key(user));
-            let statements = others.iter().flat_map(reapply).collect();
+            let (shared, own): (Vec<_>, Vec<_>) =
+                others.iter().cloned().partition(|it| theirs.contains_key(it));
+            let statements = shared.iter().flat_map(|user| reapply_entry(&config, &unhex(user))).collect();
+            let own_lines = lines_of(sql, &own)?;
             let sessions = sessions_of(sql, &others)?;
             for user in users {
                 put_in_place(sql, user, &rows)?;
             }
             sql.query("FLUSH PRIVILEGES")?;
-            Ok(Some(Self { others, statements, sessions }))
+            Ok(Some(Self { others, statements, own, own_lines, sessions }))
         })
     }
 
@@ -114,6 +127,8 @@ impl Loan {
         }
         run(member, move |sql| {
             self.statements.iter().try_for_each(|statement| sql.query(statement).map(drop))?;
+            self.own.iter().try_for_each(|user| put_in_place(sql, user, &split(&self.own_lines)))?;
+            sql.query("FLUSH PRIVILEGES")?;
             // These may have logged in with a password that the entry has replaced. One that has ended gives an error.
             for session in sessions_of(sql, &self.others)?.iter().filter(|it| !self.sessions.contains(it)) {
                 let _ = sql.query(&format!("KILL {session}"));

@@ -89,16 +89,16 @@ fn applied_table() -> String {
     )
 }
 
-/// What a start would do to the account `name` if that had another entry, or none unless it `has_entry`. These are plain
-/// statements, since a session inside the server runs no block.
-pub fn reapply_entry(config: &Config, name: &str, has_entry: bool) -> Vec<String> {
-    let entry = entries(config).into_iter().find(|entry| entry.name == name);
-    let drop = (!has_entry || entry.is_none()).then(|| format!("DROP USER IF EXISTS {}@'%'", quote(name)));
-    let rest = match entry {
+/// What a start would do to the account `name` if that had another entry. These are plain statements, since a session inside
+/// the server runs no block.
+pub fn reapply_entry(config: &Config, name: &str) -> Vec<String> {
+    match entries(config).into_iter().find(|entry| entry.name == name) {
         Some(entry) => [entry.steps(), vec![entry.record()]].concat(),
-        None => vec![format!("DELETE FROM {APPLIED} WHERE name = {}", quote(name))],
-    };
-    drop.into_iter().chain(rest).collect()
+        None => vec![
+            format!("DROP USER IF EXISTS {}@'%'", quote(name)),
+            format!("DELETE FROM {APPLIED} WHERE name = {}", quote(name)),
+        ],
+    }
 }
 
 /// One configured user.

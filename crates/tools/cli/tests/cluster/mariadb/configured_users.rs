@@ -94,6 +94,23 @@ async fn a_user_that_is_added_again_has_no_former_grant_on_a_rebuilt_member() {
 }
 
 #[tokio::test]
+async fn a_primary_with_other_users_takes_no_grant_from_the_replicas() {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("änn", "first"))).await;
+    as_owner(&cluster, primary, "SET NAMES utf8mb4; GRANT RELOAD ON *.* TO `änn`").await.ok();
+    cluster.wait_until_settled().await;
+    cluster.stop(store(1)).await;
+    cluster.edit(1, |config| drop(config.users.pop()));
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    cluster.synod("switchover --to 1").await.ok();
+    as_owner(&cluster, 1, "SET NAMES utf8mb4; CREATE USER `änn`; GRANT FILE ON *.* TO `änn`").await.ok();
+    cluster.wait_until_settled().await;
+    let grants = as_owner(&cluster, 2, "SET NAMES utf8mb4; SHOW GRANTS FOR `änn`").await.ok();
+    assert!(grants.contains("RELOAD") && !grants.contains("FILE"), "{grants}");
+}
+
+#[tokio::test]
 async fn a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user() {
     let (cluster, place) = (mariadb(1).start().await, Place::folder());
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
