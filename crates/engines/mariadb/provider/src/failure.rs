@@ -121,6 +121,16 @@ impl Failure {
         )
     }
 
+    pub fn too_much_effort(wsrep::Effort { rows, time }: wsrep::Effort) -> Self {
+        let limit = format!(
+            "a transaction may change at most {rows} rows, cascades included, in {time:?} of processor time"
+        );
+        Self::new(
+            TOO_LARGE,
+            format!("{limit}, or a failover would wait too long for it; split it, as with LIMIT"),
+        )
+    }
+
     pub fn unknown_outcome(id: TxnId) -> Self {
         let advice = format!("look it up with synod_txn_status('{id}')");
         Self::new(UNKNOWN_OUTCOME, format!("the outcome of transaction {id} is unknown; {advice}"))

@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use synod_mariadb_record::{Digest, Version};
 
@@ -21,7 +21,7 @@ use crate::denial::Denial;
 use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
-use crate::tally::Tally;
+use crate::tally::{Effort, Tally};
 use crate::thread::{BEGUN, Isolation};
 use crate::{
     Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded, interruptions, old_rows,
@@ -259,6 +259,11 @@ impl Thread {
         TRANSACTION.with_borrow(|it| it.tally.digest())
     }
 
+    /// What the transaction's changes have cost so far.
+    pub fn effort(&self) -> Effort {
+        TRANSACTION.with_borrow(|it| it.tally.effort)
+    }
+
     /// A moment before InnoDB began the transaction's first change, and so before any check of a foreign key.
     pub fn first_change(&self) -> Option<Instant> {
         TRANSACTION.with_borrow(|it| it.first_change)
@@ -398,7 +403,8 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
     session.allow_cascades(kind);
     TRANSACTION.with_borrow_mut(|it| it.first_change = it.first_change.or_else(|| Some(Instant::now())));
-    let watched = || cascades::watching(name, || own(change));
+    let mut time = Duration::ZERO;
+    let mut watched = || cascades::watching(name, || Effort::timing(&mut time, || own(change)));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),
         // A session without `foreign_key_checks` takes no lock on a parent. Only a lock on the gap keeps it from
@@ -429,7 +435,10 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
             }
             _ if error == 0 || after > before => {
                 row.note(handler, change, before, after);
-                TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
+                TRANSACTION.with_borrow_mut(|it| {
+                    it.opening = it.opening.or(Some(kind));
+                    it.tally.effort.time += time;
+                });
             }
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
             _ => {
@@ -495,6 +504,7 @@ impl Row<'_> {
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
             it.last_insert = None;
+            it.tally.effort.rows += undo.saturating_sub(undo_before);
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);

@@ -3,7 +3,34 @@
 //! InnoDB numbers a transaction's undo records, and every rollback sets that number back, whether or not the server
 //! hears of it. So the tally follows that number, and trusts nothing that the server says about rollbacks.
 
+use std::time::Duration;
+
 use synod_mariadb_record::Digest;
+
+/// What a transaction's changes have cost InnoDB, and so would cost a replica.
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    /// The changes of rows, cascades included.
+    pub rows: u64,
+    /// The processor's time for them and their indexes. Waits do not count, so a busy machine adds little.
+    pub time: Duration,
+}
+
+impl Effort {
+    /// Adds the processor's time for `change` to `time`.
+    pub(crate) fn timing<T>(time: &mut Duration, change: impl FnOnce() -> T) -> T {
+        let now = || {
+            let mut used = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+            // SAFETY: the call gets a pointer to a live value.
+            unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut used) };
+            Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
+        };
+        let began = now();
+        let result = change();
+        *time += now().saturating_sub(began);
+        result
+    }
+}
 
 /// A place to which InnoDB can roll back.
 #[derive(Clone, Copy, Default)]
@@ -13,6 +40,7 @@ struct Mark {
     bytes: u64,
     digest: Digest,
     reached: u64,
+    effort: Effort,
 }
 
 /// It grows with the number of savepoints, and not with that of rows or statements.
@@ -21,6 +49,7 @@ pub(crate) struct Tally {
     digest: Digest,
     /// InnoDB's number after the last change that is in `digest`.
     reached: u64,
+    pub effort: Effort,
     statement: Mark,
     savepoints: Vec<Mark>,
     is_spoiled: bool,
@@ -49,12 +78,19 @@ impl Tally {
     }
 
     pub fn end_statement(&mut self, undo: u64, bytes: u64) {
-        self.statement = Mark { undo, bytes, digest: self.digest, reached: self.reached };
+        self.statement =
+            Mark { undo, bytes, digest: self.digest, reached: self.reached, effort: self.effort };
     }
 
     pub fn set_savepoint(&mut self, undo: u64, bytes: u64) {
         if self.savepoints.last().is_none_or(|last| last.undo < undo) {
-            self.savepoints.push(Mark { undo, bytes, digest: self.digest, reached: self.reached });
+            self.savepoints.push(Mark {
+                undo,
+                bytes,
+                digest: self.digest,
+                reached: self.reached,
+                effort: self.effort,
+            });
         }
     }
 
@@ -67,7 +103,7 @@ impl Tally {
             return None;
         };
         self.digest = mark.digest;
-        self.reached = mark.reached;
+        (self.reached, self.effort) = (mark.reached, mark.effort);
         if self.statement.undo > undo {
             self.statement = mark;
         }

@@ -16,6 +16,7 @@ mod definitions;
 mod denials;
 mod depth;
 mod failing_disks;
+mod failovers;
 mod foreign_keys;
 mod freshness;
 mod fulltext;
