@@ -1,5 +1,10 @@
 //! What a replica must finish before it can take over.
 
+use std::fs::Permissions;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+
+use super::copies::outgrow_the_log;
 use super::{ask, error_of, mariadb};
 use crate::support::*;
 
@@ -50,4 +55,42 @@ async fn a_transaction_of_fewer_rows_is_refused_if_their_indexes_take_too_long()
     assert!(first < 500_000);
     assert_eq!(error_of(&mut session, "COMMIT").await, Some(1041));
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
+}
+
+/// At its first call this holds the server's commits, as the copying tool does in its last step, and never ends.
+const STUCK_ONCE: &str = r#"#!/bin/bash
+mkdir "$0.called" 2>/dev/null || exec mariadb-backup "$@"
+exec mariadb --no-defaults --socket=../mariadb.sock \
+    < <(echo 'BACKUP STAGE START; BACKUP STAGE BLOCK_COMMIT;'; exec tail --pid=$$ -f /dev/null 2>/dev/null)
+"#;
+
+#[tokio::test]
+async fn a_replica_gives_up_a_checkpoint_that_holds_up_a_failover() {
+    let cluster = mariadb(3).trimming().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    outgrow_the_log(&cluster).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [empty, donor] = cluster.others(primary)[..] else { unreachable!() };
+    let programs = tempfile::tempdir().unwrap();
+    let (usr, tool) = (programs.path(), programs.path().join("bin/mariadb-backup"));
+    ["bin", "sbin"].into_iter().for_each(|folder| std::fs::create_dir(usr.join(folder)).unwrap());
+    std::fs::copy("/usr/sbin/mariadbd", usr.join("sbin/mariadbd")).unwrap();
+    for name in ["lib", "share"] {
+        symlink(Path::new("/usr").join(name), usr.join(name)).unwrap();
+    }
+    std::fs::write(&tool, STUCK_ONCE).unwrap();
+    std::fs::set_permissions(&tool, Permissions::from_mode(0o755)).unwrap();
+    cluster.edit(donor, |config| config.mariadb.server = Some(usr.join("sbin/mariadbd")));
+    cluster.restart(store(donor)).await;
+    cluster.wait_until_settled().await;
+
+    cluster.kill(store(empty));
+    std::fs::remove_dir_all(cluster.data(store(empty))).unwrap();
+    cluster.restart(store(empty)).await;
+    cluster.wait_for_output(store(donor), "Provider paused").await;
+    cluster.write("REPLACE INTO t VALUES (1)").await;
+    cluster.kill(store(primary));
+    cluster.write("REPLACE INTO t VALUES (2)").await;
+    cluster.wait_for_output(store(empty), "a failover was waiting for it").await;
+    cluster.wait_for_output(store(empty), "the checkpoint has arrived").await;
 }
