@@ -112,8 +112,12 @@ impl Appender {
             return Ok(());
         }
         if self.end.offset + HEADER_BYTES as u64 > self.size {
-            // This costs a sync, so it is done only once for a segment.
-            self.grow_to(u64::MAX)?;
+            // This costs a sync, so under heavy load it is done only once for a segment.
+            if self.buffer.len() as u64 > MAX_SMALL_SYNC_BYTES {
+                self.grow_to(u64::MAX)
+            } else {
+                self.grow()
+            }?;
             self.file.sync()?;
         }
         self.file.write_at(&self.buffer, self.end.offset - self.buffer.len() as u64)?;
