@@ -83,6 +83,10 @@ impl Storage {
         let mut log = options.open_log(folder.clone())?;
         let base = end_of(&durable.base);
         if let Some(keep) = skip_from {
+            // Only one copy may have the skip. Were that lost, the other would vouch for a log that has been cut.
+            if doubt.is_none() {
+                state.save_again(&durable, skip_from)?;
+            }
             log.skip(keep, base)?;
         }
 

@@ -127,6 +127,12 @@ pub struct StateFiles {
 }
 
 impl StateFiles {
+    /// Writes the newest state to both copies. It does not count as a save, so the folder looks no newer than it is.
+    pub fn save_again(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<()> {
+        self.sequence -= 1;
+        self.save(durable, skip_from).map(drop)
+    }
+
     /// Replaces the state, atomically and durably.
     pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<StateVersion> {
         self.sequence += 1;

@@ -172,3 +172,28 @@ fn damage_after(prelude: fn(&mut Run, &SimDisk, u64)) {
     }
     assert!((1000..5000).contains(&reincarnated), "both ends are reached: {reincarnated}");
 }
+
+/// A crash leaves the skip in one copy of the state. Another ends the recovery that finishes it, and then one copy is lost.
+#[test]
+fn a_skip_that_a_recovery_has_begun_is_not_forgotten_with_one_copy_of_the_state() {
+    let chain = Chain::through(8);
+    for (in_skip, in_recovery) in (0..12).flat_map(|first| (0..60).map(move |second| (first, second))) {
+        for lost in ["state-a", "state-b"] {
+            let disk = chain.on_disk(3);
+            let mut storage = open(&disk).storage;
+            disk.fail_after(in_skip);
+            drop(storage.write(&Write::Skip { keep: Slot(5), durable: chain.durable_at(5) }));
+            drop(storage);
+            disk.crash();
+            disk.fail_after(in_recovery);
+            drop(try_open(&disk));
+            disk.crash();
+            disk.delete(lost);
+
+            let Recovered { durable, entries, .. } = open(&disk).recovered;
+            let is_whole = [(Slot(3), 5), (Slot(5), 0)].contains(&(durable.base.slot, entries.len()));
+            let has_vote = durable.node.incarnation == Incarnation::FOUNDING;
+            assert!(is_whole || !has_vote, "after {in_skip} and {in_recovery} steps, without {lost}");
+        }
+    }
+}
