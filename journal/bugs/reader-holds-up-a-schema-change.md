@@ -7,6 +7,8 @@
 **Fix.** After four seconds the keeper ends the change's wait as `lock_wait_timeout` would. Its client gets 1205, and its result is void. An applier cannot give up, and nothing but the end of the process ends
 such a query, so a replica's store restarts. So does a primary's after seven seconds, if its change waits within InnoDB. No test has that last case.
 
+At first a `DROP DATABASE` that gave up cost the primary its rows, since the server deletes `db.opt` before it waits. That file is now put back.
+
 **Test.** `mariadb::holdups::a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica`.
 
 **Cost.** Each such change stops writes for four seconds, and fails, also behind a long rollback. A replica that restarts loses all of its sessions, and is rebuilt if the change is one that a crash could have split. Nothing was measured.
