@@ -8,10 +8,11 @@ use crate::abi::{Opaque, slice};
 use crate::symbols::symbols;
 use crate::variable::{GLOBAL, SESSION};
 
-/// Where a `sys_var` has its flags, the bits of those that give its scope, and the scope of one that has both values.
+/// Where a `sys_var` has its flags, the bits of those that give its scope, and the scopes of one that a session has.
 const FLAGS: usize = 176;
 const SCOPE: u32 = 1023;
 const SESSION_AND_GLOBAL: u32 = 1;
+const SESSION_ALONE: u32 = 2;
 /// The server's `SHOW_VAR_FUNC_BUFF_SIZE`, with room to spare.
 const VALUE_BYTES: usize = 4096;
 
@@ -24,7 +25,8 @@ pub(crate) struct Listed {
 }
 
 impl Thread {
-    /// The names of the variables whose value for the current statement is not the global one, in lower case.
+    /// The names of the variables whose value for the current statement is not the global one, in lower case. That
+    /// includes all that have no global one.
     pub fn overridden_variables(&self) -> Vec<String> {
         let server = symbols();
         let mut names = Vec::new();
@@ -34,15 +36,18 @@ impl Thread {
             let list_lock = server.variable_list_lock.as_ptr().cast();
             let values_lock = server.variables_lock.as_ptr().cast();
             (server.rw_pr_rdlock)(list_lock);
-            let mut entry = (server.list_variables)(self.0, false, GLOBAL);
+            let mut entry = (server.list_variables)(self.0, false, SESSION);
             assert!(!entry.is_null(), "out of memory");
             while let Some(listed) = entry.as_ref().filter(|it| !it.name.is_null()) {
-                if listed.variable.byte_add(FLAGS).cast::<u32>().read() & SCOPE == SESSION_AND_GLOBAL {
+                let scope = listed.variable.byte_add(FLAGS).cast::<u32>().read() & SCOPE;
+                let mut differs = scope == SESSION_ALONE;
+                if scope == SESSION_AND_GLOBAL {
                     libc::pthread_mutex_lock(values_lock);
-                    if self.value(listed, SESSION) != self.value(listed, GLOBAL) {
-                        names.push(CStr::from_ptr(listed.name).to_string_lossy().to_lowercase());
-                    }
+                    differs = self.value(listed, SESSION) != self.value(listed, GLOBAL);
                     libc::pthread_mutex_unlock(values_lock);
+                }
+                if differs {
+                    names.push(CStr::from_ptr(listed.name).to_string_lossy().to_lowercase());
                 }
                 entry = entry.add(1);
             }

@@ -77,6 +77,11 @@ impl Thread {
             .map(|it| String::from_utf8_lossy(&it.read(self, SESSION)).into())
     }
 
+    /// The server's own `sql_mode`.
+    pub fn global_mode(&self) -> String {
+        String::from_utf8_lossy(&Variable::SQL_MODE.read(self, GLOBAL)).into()
+    }
+
     /// The current statement's `lock_wait_timeout`.
     pub fn lock_wait_seconds(&self) -> u64 {
         Variable::LOCK_WAIT.read(self, SESSION).try_into().map_or(0, u64::from_ne_bytes)

@@ -45,6 +45,7 @@ mod sums;
 mod traps;
 mod unrepeatable;
 mod users;
+mod variables;
 mod views;
 mod write_sets;
 
