@@ -207,18 +207,23 @@ impl<E: Engine> Runtime<E> {
     /// position that covers every commit acknowledged before the call. It waits while there is no majority,
     /// and while the rows hold commits that a forced recovery has given up. The supervisor then replaces them.
     pub async fn confirm(&self) -> Position {
+        self.confirm_in_epoch().await.0
+    }
+
+    /// The same, with the epoch whose leader has confirmed it. That is 0 if the log node is too old to say.
+    pub async fn confirm_in_epoch(&self) -> (Position, Epoch) {
         match &self.log {
             Log::Node(client) => loop {
                 if let Ok(confirmation) = client.confirmation().await
                     && (self.is_checked(confirmation.epoch)
                         || Box::pin(self.is_borne_out(client, confirmation)).await == Ok(true))
                 {
-                    return confirmation.position;
+                    return (confirmation.position, confirmation.epoch);
                 }
                 sleep(RETRY_AFTER).await;
             },
             #[cfg(feature = "solo")]
-            Log::Solo(_) => self.state.engine().position(),
+            Log::Solo(_) => (self.state.engine().position(), Epoch(0)),
         }
     }
 

@@ -29,11 +29,8 @@ pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
         member.reads.has_waiters.notified().await;
         let tickets = std::mem::take(&mut *member.reads.waiting.lock());
         if !tickets.is_empty() {
-            let confirmed = runtime.confirm().await;
-            // A primary knows of its own lease even while its log node's view is late.
-            let is_in_force =
-                |epoch| member.is_primary() || runtime.lease_holder().is_some_and(|(_, it)| it == epoch);
-            let position = member.schema.needed_for_reads(confirmed, is_in_force);
+            let (confirmed, epoch) = runtime.confirm_in_epoch().await;
+            let position = member.schema.needed_for_reads(confirmed, epoch);
             member.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
         }
     }
