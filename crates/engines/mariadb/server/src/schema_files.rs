@@ -104,7 +104,7 @@ impl SchemaFiles {
 
     /// What has come, gone or perhaps been written since `before`, and so must be synced.
     pub fn changes_since(&self, before: &Self) -> Changes {
-        let mut changes = self.differences(before, |_| true);
+        let mut changes = self.differences(before, |entry| Some(entry.version));
         // An `ALTER TABLE` replaces a `.par` even if its bytes stay the same. A new `.frm` always has other bytes.
         for (path, entry) in &self.0 {
             let is_folder = path.components().count() == 1;
@@ -119,19 +119,22 @@ impl SchemaFiles {
 
     /// What has come, gone or changed, without the tables that InnoDB lacks. Only that is sure to be the schema change's own.
     pub fn sure_changes_since(&self, before: &Self) -> Changes {
-        self.differences(before, |entry| !entry.is_draft)
+        self.differences(before, |entry| (!entry.is_draft).then_some(entry.version))
     }
 
-    fn differences(&self, before: &Self, counts: fn(&Entry) -> bool) -> Changes {
+    /// Those of them that mean something else than before. Whether a file has got other bytes for the same meaning depends on
+    /// the member: a recovery may have worded it anew already.
+    pub fn changes_of_meaning_since(&self, before: &Self) -> Changes {
+        self.differences(before, |entry| (!entry.is_draft).then_some(entry.meaning))
+    }
+
+    /// `state` gives what is compared of a file, or `None` if that counts as absent.
+    fn differences(&self, before: &Self, state: fn(&Entry) -> Option<u64>) -> Changes {
         let mut changes = BTreeMap::new();
-        for (path, entry) in self.0.iter().filter(|(_, entry)| counts(entry)) {
-            if before.0.get(path).is_none_or(|old| old.version != entry.version) {
-                changes.insert(path.clone(), Some(entry.meaning));
-            }
-        }
-        for (path, entry) in &before.0 {
-            if counts(entry) && !self.0.contains_key(path) {
-                changes.insert(path.clone(), None);
+        for path in self.0.keys().chain(before.0.keys()) {
+            let now = self.0.get(path).filter(|entry| state(entry).is_some());
+            if now.and_then(state) != before.0.get(path).and_then(state) {
+                changes.insert(path.clone(), now.map(|entry| entry.meaning));
             }
         }
         Changes(changes)
@@ -179,10 +182,10 @@ impl Changes {
     }
 }
 
-/// The server's scratch tables begin with `#`.
+/// The server's scratch tables begin with `#`, and a file that it has yet to rename ends in `~`.
 fn is_part_of_schema(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let is_scratch = name.starts_with('#') || name.starts_with(REHEARSAL);
+    let is_scratch = name.starts_with('#') || name.ends_with('~') || name.starts_with(REHEARSAL);
     !is_scratch && !has_extension(path, &ROWS)
 }
 
@@ -202,6 +205,10 @@ pub fn meaning(mut bytes: Vec<u8>) -> u64 {
         let is_shared = |line: &&[u8]| SHARED_LINES.iter().any(|start| line.starts_with(start.as_bytes()));
         let lines: Vec<&[u8]> = bytes.split_inclusive(|&byte| byte == b'\n').filter(is_shared).collect();
         return xxh3_64(&lines.concat());
+    }
+    // The server writes a database's empty comment again only if it has not got that from its cache.
+    if bytes.starts_with(b"default-character-set=") && bytes.ends_with(b"\ncomment=\n") {
+        bytes.truncate(bytes.len() - b"comment=\n".len());
     }
     if bytes.starts_with(&TABLE) && bytes.len() >= UUID.end {
         bytes[UUID].fill(0);
@@ -223,6 +230,30 @@ mod tests {
             fs::write(dir.path().join("bank").join(name), text).unwrap();
         }
         before.look_again(dir.path()).unwrap().sure_changes_since(&before)
+    }
+
+    #[test]
+    fn a_draft_counts_as_absent_and_other_words_for_the_same_as_no_change() {
+        let dir = tempfile::tempdir().unwrap();
+        let bank = dir.path().join("bank");
+        let holding = |files: &[(&str, &str)]| {
+            let _ = fs::remove_dir_all(&bank);
+            fs::create_dir(&bank).unwrap();
+            files.iter().for_each(|(name, text)| fs::write(bank.join(name), text).unwrap());
+            SchemaFiles::default().look_again(dir.path()).unwrap()
+        };
+        let (table, draft, none) =
+            (holding(&[("t.frm", ""), ("t.ibd", "")]), holding(&[("t.frm", "")]), holding(&[]));
+        let sum = |after: &SchemaFiles, before| after.changes_of_meaning_since(before).sum();
+        assert_eq!([sum(&draft, &table), sum(&table, &draft)], [sum(&none, &table), sum(&table, &none)]);
+        assert!(!draft.sure_changes_since(&table).is_empty());
+
+        let before = holding(&[("t.TRG", "TYPE=TRIGGERS\ntriggers='ON t'\n")]);
+        let after = holding(&[("t.TRG", "TYPE=TRIGGERS\ntriggers='ON `t`'\n"), ("g.TRN~", "")]);
+        assert!(
+            after.changes_of_meaning_since(&before).is_empty()
+                && !after.sure_changes_since(&before).is_empty()
+        );
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! Members that mean the same raise no alarm, and `synod verify` passes over no difference.
+
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use synod_mariadb_audit::{Client, REHEARSAL, Session};
+use synod_mariadb_server::{Before, Stamp};
+
+use super::caches::assert_alike;
+use super::copies::outgrow_the_log;
+use super::schema::assert_no_rows_were_replaced;
+use super::write_sets::play;
+use super::{behind_the_logs_back, mariadb};
+use crate::support::*;
+
+async fn replica(cluster: &Cluster) -> u8 {
+    cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0]
+}
+
+fn folder(cluster: &Cluster, member: u8) -> PathBuf {
+    cluster.data(store(member)).join("engine").join(DATABASE)
+}
+
+#[tokio::test]
+async fn a_kill_inside_a_renaming_that_ends_where_it_began_costs_nothing() {
+    let cluster = mariadb(2).start().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE other LIKE t";
+    cluster.write(&format!("{tables}; CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1")).await;
+    let replica = replica(&cluster).await;
+    cluster.synod("verify").await.ok();
+    let folder = folder(&cluster, replica);
+    let trap = kill_at_writing(&cluster, replica, "v.TRG~").await;
+    cluster.write("RENAME TABLE t TO u, u TO v, v TO t").await;
+    trap.await.unwrap();
+    assert!(folder.join("u.TRG").exists());
+    cluster.restart(store(replica)).await;
+    assert_alike(&cluster, "the kill").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
+
+/// Makes an empty file in the database's folder, and kills the store when it opens that to write it.
+async fn kill_at_writing(cluster: &Cluster, member: u8, name: &str) -> tokio::task::JoinHandle<()> {
+    const TRAP: &str = "import fcntl, os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+fcntl.fcntl(os.open(sys.argv[1], os.O_CREAT | os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
+open(sys.argv[2], 'w')
+assert signal.sigtimedwait([signal.SIGIO], 90)
+os.kill(int(sys.argv[3]), signal.SIGKILL)";
+    let (file, sign) = (folder(cluster, member).join(name), cluster.data(store(member)).join("trap"));
+    let pid = cluster.pid(store(member)).unwrap().as_raw_nonzero().to_string();
+    let paths = [&file, &sign].map(|path| path.to_str().unwrap().to_owned());
+    let trap =
+        tokio::spawn(
+            async move { drop(run("python3", &["-c", TRAP, &paths[0], &paths[1], &pid]).await.ok()) },
+        );
+    wait_until("the trap", async || std::fs::remove_file(&sign).is_ok()).await;
+    trap
+}
