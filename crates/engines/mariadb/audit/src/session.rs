@@ -1,5 +1,6 @@
 //! The one thing that this crate needs of a server, and help with writing statements.
 
+use std::any::Any;
 use std::io;
 
 /// A condition on a database's name that leaves out those which come with the server.
@@ -36,6 +37,11 @@ impl From<QueryError> for io::Error {
 pub trait Session {
     /// Runs one statement, and returns its rows. Blocks.
     fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError>;
+
+    /// Has the server open each table anew until the result is dropped. Only a session inside the server can.
+    fn bypass_caches(&mut self) -> Box<dyn Any> {
+        Box::new(())
+    }
 }
 
 /// Runs a statement that gives `N` columns, and returns them as text. NULL is empty.

@@ -110,10 +110,11 @@ impl Catalog {
                 entries.insert(format!("{kind} {}", values[0]).into(), values[1..].join(" | "));
             }
         }
-        for [database, name, kind] in tables.iter().filter(|[.., kind]| kind != "VIEW" || !is_as_stored) {
+        let tables = Vec::from_iter(tables.iter().filter(|[.., kind]| kind != "VIEW" || !is_as_stored));
+        for ([database, name, kind], definition) in tables.iter().zip(definitions(sql, &tables)?) {
             let is_lasting =
                 |code: &u32| if kind == "VIEW" { !PASSING.contains(code) } else { UNUSABLE.contains(code) };
-            let definition = match definition(sql, database, name) {
+            let definition = match definition {
                 Ok(definition) => definition,
                 Err(error) if is_lasting(&error.code) => error.message,
                 Err(error) => return Err(error.into()),
@@ -152,15 +153,41 @@ impl Catalog {
 
 /// This needs nothing else of the catalog, and does not fail for a table that cannot be opened. So whatever cannot be read,
 /// the other tables are still compared.
-pub(super) fn hash_of_definition(
+pub(super) fn hashes_of_definitions(sql: &mut dyn Session, tables: &[&[String; 3]]) -> io::Result<Vec<u64>> {
+    let texts = definitions(sql, tables)?.into_iter().map(|it| it.unwrap_or_else(|error| error.message));
+    Ok(texts.map(|text| xxh3_64(text.as_bytes())).collect())
+}
+
+/// The server prints expressions from an open table, in which earlier sessions may have changed them. So the tables that
+/// have any are read once more, past its cache.
+fn definitions(
     sql: &mut dyn Session,
-    (database, name): &(String, String),
-) -> io::Result<u64> {
-    match definition(sql, database, name) {
-        Ok(definition) => Ok(xxh3_64(definition.as_bytes())),
-        Err(error) if PASSING.contains(&error.code) => Err(error.into()),
-        Err(error) => Ok(xxh3_64(error.message.as_bytes())),
+    tables: &[&[String; 3]],
+) -> io::Result<Vec<Result<String, QueryError>>> {
+    let read =
+        |sql: &mut dyn Session, [database, name, _]: &[String; 3]| match definition(sql, database, name) {
+            Err(error) if PASSING.contains(&error.code) => Err(error),
+            lasting => Ok(lasting),
+        };
+    let mut all = tables.iter().map(|table| read(sql, table)).collect::<Result<Vec<_>, _>>()?;
+    let mut bypass = None;
+    for (table, definition) in tables.iter().zip(&mut all) {
+        if definition.as_deref().is_ok_and(may_have_expression) {
+            bypass.get_or_insert_with(|| sql.bypass_caches());
+            *definition = read(sql, table)?;
+        }
     }
+    Ok(all)
+}
+
+fn may_have_expression(definition: &str) -> bool {
+    // The server prints a default's operators within parentheses, and its functions with them.
+    let is_computed = |default: &str| {
+        let word = default.split([' ', '\n']).next().unwrap_or_default();
+        word.contains('(') && !word.starts_with("current_timestamp(")
+    };
+    [" AS (", "CHECK (", "PARTITION BY"].iter().any(|sign| definition.contains(sign))
+        || definition.split(" DEFAULT ").skip(1).any(is_computed)
 }
 
 fn definition(sql: &mut dyn Session, database: &str, name: &str) -> Result<String, QueryError> {

@@ -10,6 +10,7 @@ mod catalog;
 mod sum;
 mod table;
 
+use std::any::Any;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 
-use self::catalog::{Catalog, hash_of_definition};
+use self::catalog::{Catalog, hashes_of_definitions};
 pub use self::sum::RowSum;
 use self::table::{Scope, Table};
 use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, texts};
@@ -90,6 +91,15 @@ impl Session for Undisturbed<'_> {
         let result = self.sql.query(statement);
         if (self.is_undisturbed)() { result } else { Err(disturbed()) }
     }
+
+    fn bypass_caches(&mut self) -> Box<dyn Any> {
+        self.sql.bypass_caches()
+    }
+}
+
+/// Whether it has rows to compare. A sequence has none: a rolled back transaction advances it on the primary alone.
+fn has_rows([.., kind]: &[String; 3]) -> bool {
+    kind != "VIEW" && kind != "SEQUENCE"
 }
 
 impl Reader<'_> {
@@ -104,10 +114,8 @@ impl Reader<'_> {
         Ok(self.listing.clone().unwrap_or_default())
     }
 
-    /// The tables that have rows to compare. Sequences have none: a rolled back transaction advances them on the primary
-    /// alone.
     fn tables_with_rows(&mut self) -> io::Result<Vec<(String, String)>> {
-        let with_rows = self.listing()?.into_iter().filter(|[.., kind]| kind != "VIEW" && kind != "SEQUENCE");
+        let with_rows = self.listing()?.into_iter().filter(has_rows);
         let mut tables: Vec<_> = with_rows.map(|[database, name, _]| (database, name)).collect();
         tables.push(TableList::catalog());
         tables.sort();
@@ -169,13 +177,11 @@ impl Snapshot for Rows {
 
     fn definitions(&self) -> io::Result<Definitions> {
         self.ask(|reader| {
-            let mut definitions = Definitions::new();
-            for table in reader.tables_with_rows()? {
-                let is_catalog = table == TableList::catalog();
-                let hash = if is_catalog { 0 } else { hash_of_definition(&mut reader.sql, &table)? };
-                definitions.insert(table, hash);
-            }
-            Ok(definitions)
+            let listing = reader.listing()?;
+            let tables = Vec::from_iter(listing.iter().filter(|table| has_rows(table)));
+            let hashes = hashes_of_definitions(&mut reader.sql, &tables)?;
+            let names = tables.into_iter().map(|[database, name, _]| (database.clone(), name.clone()));
+            Ok(names.zip(hashes).chain([(TableList::catalog(), 0)]).collect())
         })
     }
 

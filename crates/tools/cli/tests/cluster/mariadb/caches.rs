@@ -32,3 +32,146 @@ async fn open_first(cluster: &Cluster, member: u8, script: &str) {
     as_owner(cluster, member, "FLUSH LOCAL TABLES").await.ok();
     play(&mut cluster.connect(member).await, script).await;
 }
+
+#[tokio::test]
+async fn a_schema_change_is_the_same_whoever_has_opened_its_table() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (primary, replica) = primary_and_replica(&cluster).await;
+    let changes = [
+        "ALTER TABLE t RENAME COLUMN payload TO details, RENAME COLUMN id TO number",
+        "SET NAMES utf8 | ALTER TABLE t ADD memo TEXT",
+        "ALTER TABLE t CONVERT TO CHARACTER SET ascii | ALTER TABLE t ADD memo TEXT",
+        "CREATE INDEX by_code ON t (code) | OPTIMIZE TABLE t",
+        "CREATE OR REPLACE TABLE copy LIKE t",
+        "SET NAMES utf8 | PREPARE s FROM 'ALTER TABLE t FORCE' | EXECUTE s | EXECUTE s",
+    ];
+    for (member, reading) in
+        [(replica, "SELECT * FROM t o"), (primary, "SET NAMES latin1 | SELECT * FROM t o")]
+    {
+        for change in changes {
+            cluster.write(&format!("CREATE OR REPLACE TABLE t {INVOICES}")).await;
+            open_first(&cluster, member, reading).await;
+            play(&mut cluster.connect(primary).await, change).await;
+            assert_alike(&cluster, change).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_schema_change_opens_anew_what_its_session_has_locked() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (primary, _) = primary_and_replica(&cluster).await;
+    for change in [
+        "ALTER TABLE t RENAME COLUMN payload TO details",
+        "SET NAMES latin1 | INSERT t (id) VALUES (1) | SET NAMES utf8mb4 | ALTER TABLE t ADD memo TEXT",
+        "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8 | CREATE INDEX by_code ON t (code) | DROP INDEX by_code ON t",
+        "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8mb4 | OPTIMIZE TABLE t",
+        "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8 | EXECUTE IMMEDIATE 'ALTER TABLE t FORCE'",
+        "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8 | CALL rebuild()",
+        "ALTER TABLE t DISABLE KEYS | INSERT t (id) VALUES (1) | ALTER TABLE t ENABLE KEYS",
+        "LOCK TABLES t READ, u WRITE | SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8mb4 | CREATE OR REPLACE TABLE u LIKE t",
+    ] {
+        cluster
+            .write(&format!("CREATE OR REPLACE TABLE t {INVOICES}; CREATE OR REPLACE TABLE u LIKE t"))
+            .await;
+        cluster.write("CREATE OR REPLACE PROCEDURE rebuild() ALTER TABLE t FORCE").await;
+        open_first(&cluster, primary, "SELECT * FROM t o").await;
+        let script = format!("LOCK TABLES t WRITE | {change} | INSERT u (id) VALUES (2) | UNLOCK TABLES");
+        let script = if change.contains("u WRITE") { script } else { script.replace("INSERT u", "INSERT t") };
+        play(&mut cluster.connect(primary).await, &script).await;
+        assert_alike(&cluster, change).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reader_beside_a_schema_change_leaves_it_no_table() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (_, replica) = primary_and_replica(&cluster).await;
+    cluster.write(&format!("CREATE TABLE t {INVOICES}")).await;
+    let mut reader = cluster.connect(replica).await;
+    play(&mut reader, "SELECT * FROM t o | SET NAMES latin1, wsrep_sync_wait = 0").await;
+    let reads = async {
+        loop {
+            let _ = reader.query("SELECT * FROM t o").await;
+        }
+    };
+    let changes = async {
+        for [from, to] in [["payload", "details"], ["details", "payload"]].repeat(10) {
+            cluster.write(&format!("ALTER TABLE t RENAME COLUMN {from} TO {to}")).await;
+        }
+        assert_alike(&cluster, "the renamings").await;
+    };
+    tokio::select! { () = reads => {}, () = changes => {} }
+}
+
+#[tokio::test]
+async fn the_comparison_sees_no_clients_character_set_in_a_definition() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (primary, replica) = primary_and_replica(&cluster).await;
+    cluster.write(&format!("CREATE TABLE t {INVOICES}")).await;
+    open_first(&cluster, primary, "SET NAMES latin1 | INSERT t (id) VALUES (1)").await;
+    assert_alike(&cluster, "a write").await;
+    open_first(&cluster, replica, "SET NAMES utf8 | SELECT * FROM t").await;
+    assert_alike(&cluster, "a read").await;
+    let size = "SELECT @@table_open_cache > 0";
+    assert_eq!(ask(&mut cluster.connect(primary).await, size).await, "1");
+}
+
+#[tokio::test]
+async fn a_database_is_what_its_file_says() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let (primary, replica) = primary_and_replica(&cluster).await;
+    let mut session = cluster.connect(primary).await;
+    for name in ["shop", "bank"] {
+        session.query(format!("ALTER DATABASE {name} COMMENT 'too early'")).await.unwrap_err();
+        session.query(format!("CREATE DATABASE {name}")).await.unwrap();
+    }
+    session.query("ALTER DATABASE bank CHARACTER SET latin1").await.unwrap();
+    assert_alike(&cluster, "a failed ALTER DATABASE").await;
+
+    let sly = "COMMENT 'x\\ndefault-collation=latin1_bin'";
+    play(&mut session, &format!("CREATE DATABASE blank COMMENT 'Orders. ' | CREATE DATABASE sly {sly}"))
+        .await;
+    cluster.wait_until_settled().await;
+    cluster.stop(store(replica)).await;
+    cluster.restart(store(replica)).await;
+    assert_alike(&cluster, "a restart").await;
+    let table = |name| format!("CREATE TABLE {name} (id CHAR(1) PRIMARY KEY)");
+    play(&mut session, &format!("ALTER DATABASE blank COLLATE ascii_bin | {}", table("sly.t"))).await;
+    assert_alike(&cluster, "changes in those databases").await;
+
+    // A session keeps the collation of its default database.
+    let routine = "CREATE OR REPLACE FUNCTION f(a CHAR(1)) RETURNS CHAR(1) RETURN a";
+    let script = format!("USE shop | ALTER DATABASE shop {sly} | {} | {routine}", table("t"));
+    play(&mut session, &script).await;
+    assert_alike(&cluster, "changes in the default database").await;
+    for (collation, script) in [
+        ("ascii_bin", format!("{} | {routine}", table("u"))),
+        ("utf8mb4_bin", format!("1213 {routine} | {routine}")),
+        ("latin2_bin", "ALTER TABLE t CONVERT TO CHARACTER SET DEFAULT".into()),
+        ("utf8mb3_bin", "1213 ALTER DATABASE shop COMMENT 'x' | ALTER DATABASE shop COMMENT 'x'".into()),
+        ("latin1_bin", "1213 CREATE SEQUENCE s NOCACHE | CREATE SEQUENCE s NOCACHE".into()),
+        ("ascii_bin", "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1".into()),
+    ] {
+        play(&mut session, "USE shop").await;
+        cluster.write(&format!("ALTER DATABASE shop COLLATE {collation} COMMENT ''")).await;
+        play(&mut session, &script).await;
+        assert_alike(&cluster, &script).await;
+    }
+
+    // The lock keeps the first statement running while the second begins.
+    let (mut holder, mut maker) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    play(&mut holder, "LOCK TABLES shop.t WRITE").await;
+    let altering = session.query("ALTER DATABASE shop COLLATE latin2_bin");
+    let making = async {
+        let has_begun =
+            async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await == 1.0;
+        // The lock's holder is closed after a while, and the change may be over before this looks.
+        let is_over = wait_until("its end", async || holder.query("DO 0").await.is_err());
+        tokio::select! { () = wait_until("the change", has_begun) => {}, () = is_over => {} }
+        maker.query(table("shop.v")).await.err().map(|error| error.code())
+    };
+    let (altered, made) = tokio::join!(altering, making);
+    assert!(altered.is_ok() && matches!(made, None | Some(Some(1213))), "{made:?}");
+    assert_alike(&cluster, "a table that is made beside an ALTER DATABASE").await;
+}
