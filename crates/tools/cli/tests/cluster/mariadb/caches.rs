@@ -175,3 +175,16 @@ async fn a_database_is_what_its_file_says() {
     assert!(altered.is_ok() && matches!(made, None | Some(Some(1213))), "{made:?}");
     assert_alike(&cluster, "a table that is made beside an ALTER DATABASE").await;
 }
+
+#[tokio::test]
+async fn a_databases_comment_that_would_overflow_the_cache_is_refused() {
+    let cluster = mariadb(2).start().await;
+    let [narrow, fitting, wide] =
+        [("a", 1024), ("€", 320), ("€", 1024)].map(|(it, count)| format!("COMMENT '{}'", it.repeat(count)));
+    let script = format!(
+        "1235 CREATE DATABASE d {wide} | CREATE DATABASE d {narrow} | 1235 ALTER DATABASE d {wide} | ALTER DATABASE d {fitting}
+         | ALTER DATABASE d COLLATE ascii_bin | SET NAMES latin1 | 1235 ALTER DATABASE d {fitting}"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
+    assert_alike(&cluster, "long comments").await;
+}
