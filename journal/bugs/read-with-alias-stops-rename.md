@@ -10,3 +10,7 @@ Tests, in `mariadb::caches`: `a_schema_change_is_the_same_whoever_has_opened_its
 `a_schema_change_opens_anew_what_its_session_has_locked`. Cost: during a schema change each read opens its tables, and after it each table is opened
 once more. That was not measured. The library relies on five more places in the server's classes, which it tries out. An attempt that failed:
 `close_thread_tables` does not open locked tables again in this release.
+
+For caches that only a restart empties, a replica on which a change of a table fails without effect restarts, and tries it once more. If it fails
+again, that is a difference as before. Test: `a_change_that_fails_without_effect_on_a_replica_is_tried_again_after_a_restart`. Cost: a real difference
+of that kind is reported one restart later.

@@ -177,6 +177,26 @@ async fn a_database_is_what_its_file_says() {
 }
 
 #[tokio::test]
+async fn a_change_that_fails_without_effect_on_a_replica_is_tried_again_after_a_restart() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (_, replica) = primary_and_replica(&cluster).await;
+    as_owner(&cluster, replica, "SET GLOBAL innodb_read_only_compressed = ON").await.ok();
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY) ROW_FORMAT = COMPRESSED").await;
+    let has_said = |words| cluster.output(store(replica)).contains(words);
+    wait_until("the failure", async || has_said("cannot apply") || has_said("restarting the server")).await;
+    assert!(!has_said("cannot apply"));
+    cluster.write("INSERT t VALUES (1)").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+
+    // What no restart mends is a difference.
+    super::behind_the_logs_back(&cluster, replica, "CREATE TABLE u (id INT PRIMARY KEY)").await;
+    cluster.write("CREATE TABLE u (id INT PRIMARY KEY)").await;
+    cluster.wait_for_output(store(replica), "ended with errors [1050] here").await;
+    assert_eq!(cluster.output(store(replica)).matches("is tried again").count(), 2);
+}
+
+#[tokio::test]
 async fn a_databases_comment_that_would_overflow_the_cache_is_refused() {
     let cluster = mariadb(2).start().await;
     let [narrow, fitting, wide] =
