@@ -34,6 +34,7 @@ mod schema_files;
 pub mod settings;
 mod stamp;
 mod tokens;
+mod triggers;
 mod users;
 mod void_changes;
 

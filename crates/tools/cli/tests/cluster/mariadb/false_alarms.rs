@@ -56,3 +56,34 @@ os.kill(int(sys.argv[3]), signal.SIGKILL)";
     wait_until("the trap", async || std::fs::remove_file(&sign).is_ok()).await;
     trap
 }
+
+#[tokio::test]
+async fn triggers_follow_their_table_through_a_kill_in_its_renaming() {
+    let cluster = mariadb(2).start().await;
+    let triggers = ["g0", "g1", "`gé 2`", "g3"];
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    for name in triggers {
+        cluster.write(&format!("CREATE TRIGGER {name} BEFORE INSERT ON t FOR EACH ROW DO 1")).await;
+    }
+    let replica = replica(&cluster).await;
+    let trap = kill_at_writing(&cluster, replica, "g1.TRN~").await;
+    cluster.write("ALTER TABLE t ADD b INT, RENAME TO `u's \\ é`").await;
+    trap.await.unwrap();
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+    let files = |member| {
+        let all = std::fs::read_dir(folder(&cluster, member)).unwrap().map(|file| file.unwrap().path());
+        let text = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it == "TRN").then(|| std::fs::read(path).unwrap())
+        };
+        std::collections::BTreeMap::from_iter(
+            all.map(|path| (path.file_name().unwrap().to_owned(), text(&path))),
+        )
+    };
+    assert_eq!(files(replica), files(cluster.others(replica)[0]));
+    for name in triggers {
+        cluster.write(&format!("DROP TRIGGER {name}")).await;
+    }
+    assert_alike(&cluster, "DROP TRIGGER").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
