@@ -70,7 +70,7 @@ impl RowSums {
         let mut sums = BTreeMap::new();
         for table in snapshot.tables()?.tables.into_iter().filter(|table| *table != TableList::catalog()) {
             let (mut range, mut sum) =
-                (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: false }, 0);
+                (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, 0);
             loop {
                 let digest = snapshot.sum(&range)?;
                 let Some(last) = digest.last else { break };

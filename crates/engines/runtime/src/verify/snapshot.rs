@@ -51,8 +51,8 @@ pub struct RowRange {
     pub after: Option<Vec<u8>>,
     /// The most rows that the range holds.
     pub rows: usize,
-    /// Whether definitions in the [catalog](TableList::catalog) are taken as they are stored, and not as the engine would
-    /// word them now. Whoever asks decides it, so that all stores answer alike.
+    /// Whether values, and definitions in the [catalog](TableList::catalog), are taken as they are stored, and not as the
+    /// engine would word them now. Whoever asks decides it, so that all stores answer alike.
     #[serde(default, with = "Added::<230, 3>")]
     pub is_as_stored: bool,
 }

@@ -65,7 +65,7 @@ impl Cursor {
     }
 
     fn range(&self, rows: usize, level: Level) -> RowRange {
-        let is_as_stored = self.table == TableList::catalog() && level >= RowRange::AS_STORED;
+        let is_as_stored = level >= RowRange::AS_STORED;
         RowRange { table: self.table.clone(), after: self.after.clone(), rows, is_as_stored }
     }
 }

@@ -132,10 +132,12 @@ impl Reader<'_> {
     }
 
     /// The first question about a table fixes its scope, so that a row is looked up by the keys that found it to differ.
-    fn table(&mut self, name: &(String, String), scope: Scope) -> io::Result<(&Table, &mut dyn Session)> {
-        let table = match self.tables.entry(name.clone()) {
+    fn table(&mut self, range: &RowRange, scope: Scope) -> io::Result<(&Table, &mut dyn Session)> {
+        let table = match self.tables.entry(range.table.clone()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(Table::read(&mut self.sql, &name.0, &name.1, scope)?),
+            Entry::Vacant(unknown) => {
+                unknown.insert(Table::read(&mut self.sql, &range.table, scope, range.is_as_stored)?)
+            }
         };
         Ok((table, &mut self.sql))
     }
@@ -164,7 +166,7 @@ impl Rows {
             if range.table == TableList::catalog() {
                 return Ok(of_catalog(reader.catalog(range.is_as_stored)?, &range));
             }
-            let (table, sql) = reader.table(&range.table, scope)?;
+            let (table, sql) = reader.table(&range, scope)?;
             if table.exists() { of_table(table, sql, &range) } else { Ok(T::default()) }
         })
     }

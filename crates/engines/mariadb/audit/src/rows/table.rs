@@ -54,25 +54,46 @@ struct Column {
     choices: usize,
     /// In a key, how many of its characters the index holds, unless it holds all.
     prefix: Option<usize>,
+    /// It is a `YEAR(2)`, whose value the server gives and compares without the century.
+    hides_century: bool,
+    /// Its collation counts trailing spaces.
+    counts_spaces: bool,
 }
 
 impl Table {
-    pub fn read(sql: &mut dyn Session, database: &str, table: &str, scope: Scope) -> io::Result<Self> {
+    /// Unless `is_as_stored`, keys are taken as stores of earlier builds take them, which passes over some rows.
+    pub fn read(
+        sql: &mut dyn Session,
+        (database, table): &(String, String),
+        scope: Scope,
+        is_as_stored: bool,
+    ) -> io::Result<Self> {
         let this = is_table(database, table);
         // Virtual columns are not stored, and may be computed from the time of day.
         let columns = format!(
-            "SELECT column_name, data_type, column_type, character_set_name, column_key, generation_expression
+            "SELECT column_name, data_type, column_type, character_set_name, collation_name, column_key, generation_expression
              FROM information_schema.columns WHERE {this} AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position"
         );
         let (mut all, mut keyed) = (Vec::new(), Vec::new());
         let mut row_start = None;
-        for [name, data_type, column_type, character_set, key, expression] in texts(sql, &columns)? {
+        for [name, data_type, column_type, character_set, collation, key, expression] in texts(sql, &columns)?
+        {
             keyed.extend((key == "PRI").then(|| name.clone()));
             if expression == "ROW START" {
                 row_start = Some(name.clone());
             }
             let choices = column_type.split("','").count();
-            all.push(Column { name, data_type, character_set, choices, prefix: None });
+            let hides_century = is_as_stored && column_type == "year(2)";
+            let counts_spaces = is_as_stored && collation.contains("_nopad_");
+            all.push(Column {
+                name,
+                data_type,
+                character_set,
+                choices,
+                prefix: None,
+                hides_century,
+                counts_spaces,
+            });
         }
         // The index that serves as the primary key comes first, whatever its name.
         let indexes = format!(
@@ -148,7 +169,8 @@ impl Table {
             }
             let piece = texts(sql, &format!("SELECT synod_sum({values}) FROM {name} WHERE {condition}"))?;
             let piece = piece.first().and_then(|[text]| RowSum::parse(text));
-            let piece = piece.filter(|piece| piece.rows > 0);
+            let least = if is_end_of_table { 1 } else { rows as u64 };
+            let piece = piece.filter(|piece| piece.rows >= least);
             sum.add_sum(
                 piece
                     .ok_or_else(|| io::Error::other(format!("{name} has keys that cannot be found again")))?,
@@ -284,12 +306,21 @@ enum Side {
 }
 
 impl Column {
-    /// What the index holds of `value`, which is this column's.
+    /// What the index holds of `value`, which is this column's. Where SQL would compare the column in another order than the
+    /// index has, a seek would pass over rows. The server cannot seek to an expression.
     fn indexed(&self, value: &str) -> String {
-        match self.prefix {
+        let held = match self.prefix {
             Some(length) => format!("LEFT({value}, {length})"),
+            None if self.hides_century => format!("YEAR({value})"),
             None => value.into(),
-        }
+        };
+        if self.goes_by_bytes() { format!("CAST({held} AS BINARY)") } else { held }
+    }
+
+    /// InnoDB sorts such a `CHAR` with its padding, and SQL compares it without. Nor does the server always sort an
+    /// expression in such a collation as it compares it.
+    fn goes_by_bytes(&self) -> bool {
+        self.counts_spaces && (self.data_type == "char" || self.prefix.is_some())
     }
 
     /// The condition that it is above `value`, or below. The server seeks to an `ENUM` only if its values are listed.
@@ -327,6 +358,7 @@ impl Column {
     /// An expression whose text keeps every bit of the value.
     fn exact(&self) -> String {
         match (quote(&self.name), &*self.data_type) {
+            (name, _) if self.hides_century => format!("YEAR({name})"),
             (name, "float") => format!("CAST({name} AS DOUBLE)"),
             (name, _) if self.is_number_in_disguise() => format!("CAST({name} AS UNSIGNED)"),
             (name, _) => name,
@@ -341,6 +373,7 @@ impl Column {
     /// An expression whose text [`literal`](Self::literal) turns back into the value.
     fn key_value(&self) -> String {
         match self.is_number() || self.character_set.is_empty() {
+            true if self.hides_century => format!("CONCAT({})", self.exact()),
             true => format!("CONCAT({})", self.indexed(&self.exact())),
             false => format!("CAST({} AS BINARY)", self.indexed(&quote(&self.name))),
         }
@@ -350,6 +383,9 @@ impl Column {
         if self.is_number() {
             let is_plain = value.iter().all(|byte| byte.is_ascii_digit() || b"+-.e".contains(byte));
             return Some(text(Some(value))).filter(|number| is_plain && number.parse::<f64>().is_ok());
+        }
+        if self.goes_by_bytes() {
+            return Some(literal("binary", value));
         }
         // What is neither text nor bytes, such as a date or a UUID, is written as text.
         let otherwise = if self.is_bytes() || self.prefix.is_some() { "binary" } else { "utf8mb4" };

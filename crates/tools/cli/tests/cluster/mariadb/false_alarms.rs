@@ -22,6 +22,43 @@ fn folder(cluster: &Cluster, member: u8) -> PathBuf {
 }
 
 #[tokio::test]
+async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let replica = replica(&cluster).await;
+    let tabs = "CONCAT(LPAD(seq DIV 2, 3, '0'), IF(seq % 2, '\\t', ''))";
+    let keys = [
+        ("YEAR(2)", "1900 + seq"),
+        ("CHAR(8) COLLATE utf8mb4_nopad_bin", tabs),
+        ("CHAR(8) COLLATE latin1_swedish_nopad_ci", tabs),
+        ("CHAR(8) COLLATE utf8mb4_uca1400_nopad_as_cs", tabs),
+        ("CHAR(8) COLLATE utf8mb4_bin", tabs),
+        ("VARCHAR(8) COLLATE utf8mb4_nopad_bin", tabs),
+        ("VARCHAR(8) COLLATE utf8mb4_general_ci", tabs),
+        ("VARCHAR(8) COLLATE latin1_swedish_nopad_ci", tabs),
+        ("BINARY(8)", tabs),
+    ];
+    for (kind, value) in keys {
+        for key in ["a", "b, a DESC", "a(5)"].into_iter().take(if value == tabs { 3 } else { 2 }) {
+            cluster
+                .write(&format!("CREATE OR REPLACE TABLE t (a {kind}, b INT, n INT, PRIMARY KEY ({key}))"))
+                .await;
+            cluster.write(&format!("INSERT t SELECT {value}, 0, seq FROM seq_1_to_255")).await;
+            let said = cluster.synod("verify").await.ok();
+            assert!(said.contains("the same 255 rows"), "{kind}, {key}: {said}");
+        }
+        behind_the_logs_back(&cluster, replica, "UPDATE t SET b = 1 WHERE n = 100").await;
+        cluster.synod("verify").await.fails(1, "the stores differ");
+    }
+    // Such a year shows as 01 in either century.
+    cluster
+        .write("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a YEAR(2)); INSERT t VALUES (1, 1901)")
+        .await;
+    cluster.wait_until_settled().await;
+    behind_the_logs_back(&cluster, replica, "UPDATE t SET a = 2001").await;
+    cluster.synod("verify").await.fails(1, "the stores differ");
+}
+
+#[tokio::test]
 async fn a_kill_inside_a_renaming_that_ends_where_it_began_costs_nothing() {
     let cluster = mariadb(2).start().await;
     let tables = "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE other LIKE t";
