@@ -115,7 +115,8 @@ impl Catalog {
             let is_lasting =
                 |code: &u32| if kind == "VIEW" { !PASSING.contains(code) } else { UNUSABLE.contains(code) };
             let definition = match definition {
-                Ok(definition) => definition,
+                Ok(definition) if is_as_stored => without_counter(&definition),
+                Ok(definition) => as_earlier_builds_cut_it(&definition),
                 Err(error) if is_lasting(&error.code) => error.message,
                 Err(error) => return Err(error.into()),
             };
@@ -154,7 +155,9 @@ impl Catalog {
 /// This needs nothing else of the catalog, and does not fail for a table that cannot be opened. So whatever cannot be read,
 /// the other tables are still compared.
 pub(super) fn hashes_of_definitions(sql: &mut dyn Session, tables: &[&[String; 3]]) -> io::Result<Vec<u64>> {
-    let texts = definitions(sql, tables)?.into_iter().map(|it| it.unwrap_or_else(|error| error.message));
+    let texts = definitions(sql, tables)?
+        .into_iter()
+        .map(|it| it.map_or_else(|error| error.message, |text| without_counter(&text)));
     Ok(texts.map(|text| xxh3_64(text.as_bytes())).collect())
 }
 
@@ -192,11 +195,34 @@ fn may_have_expression(definition: &str) -> bool {
 
 fn definition(sql: &mut dyn Session, database: &str, name: &str) -> Result<String, QueryError> {
     let shown = sql.query(&format!("SHOW CREATE TABLE {}.{}", quote(database), quote(name)))?;
-    Ok(shown.iter().map(|row| without_counter(&text(row[1].as_deref()))).collect())
+    Ok(shown.iter().map(|row| text(row[1].as_deref())).collect())
 }
 
 /// Removes the next `AUTO_INCREMENT` value, which a rolled back insert advances on the primary alone.
+/// The server prints it right after the engine, and any name or text may hold the same words.
 fn without_counter(definition: &str) -> String {
+    const OPTIONS: &str = "\n) ENGINE=";
+    let (mut quote, mut characters) = (None, definition.char_indices());
+    while let Some((at, character)) = characters.next() {
+        match (quote, character) {
+            (Some('\''), '\\') => drop(characters.next()),
+            (Some(open), _) if open == character => quote = None,
+            (None, '\'' | '`') => quote = Some(character),
+            (None, '\n') if definition[at..].starts_with(OPTIONS) => {
+                let rest =
+                    definition[at + OPTIONS.len()..].trim_start_matches(|c: char| c.is_ascii_alphanumeric());
+                let Some(counter) = rest.strip_prefix(" AUTO_INCREMENT=") else { break };
+                let start = &definition[..definition.len() - rest.len()];
+                return [start, counter.trim_start_matches(|c: char| c.is_ascii_digit())].concat();
+            }
+            _ => {}
+        }
+    }
+    definition.into()
+}
+
+/// The same for a comparison with those, which may cut something else.
+fn as_earlier_builds_cut_it(definition: &str) -> String {
     let Some(options) = definition.rfind("\n) ENGINE=") else { return definition.into() };
     let (columns, options) = definition.split_at(options);
     match options.split_once(" AUTO_INCREMENT=") {

@@ -22,6 +22,23 @@ fn folder(cluster: &Cluster, member: u8) -> PathBuf {
 }
 
 #[tokio::test]
+async fn only_the_counter_is_left_out_of_a_definition() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let replica = replica(&cluster).await;
+    let table = |name| format!("CREATE TABLE {name} (id INT AUTO_INCREMENT PRIMARY KEY)");
+    cluster.write(&format!("{} COMMENT 'began at AUTO_INCREMENT=1'", table("t"))).await;
+    let partition = "PARTITION `a\n) ENGINE=` VALUES LESS THAN MAXVALUE";
+    cluster.write(&format!("{} PARTITION BY RANGE (id) ({partition})", table("u"))).await;
+    let columns =
+        "`a'\n) ENGINE=InnoDB AUTO_INCREMENT=1` CHAR(9) DEFAULT (CONCAT('`\\'', 1)) COMMENT '\\\\''`'";
+    cluster.write(&format!("{}; ALTER TABLE v ADD {columns}", table("v"))).await;
+    cluster.write("BEGIN; INSERT t VALUES (); INSERT u VALUES (); INSERT v VALUES (); ROLLBACK").await;
+    assert_alike(&cluster, "a rollback").await;
+    behind_the_logs_back(&cluster, replica, "ALTER TABLE t COMMENT 'began at AUTO_INCREMENT=2'").await;
+    cluster.synod("verify").await.fails(1, "the stores differ");
+}
+
+#[tokio::test]
 async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
     let cluster = mariadb(2).not_comparing().start().await;
     let replica = replica(&cluster).await;
