@@ -36,6 +36,10 @@ pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
     thread.with_query(|text| match may_replace_table(text).then(|| wording::ambiguity(thread, text)) {
         Some(Some(why)) => Err(Failure::unrepeatable(why)),
         Some(None) if has_query(text) => Err(refusal()),
+        // It would be refused later too, but would lock the name and write a definition first, which others could see.
+        None if has_query(text) && !may_be_temporary(text) && wording::ambiguity(thread, text).is_none() => {
+            Err(refusal())
+        }
         _ => Ok(()),
     })
 }
@@ -52,6 +56,10 @@ fn may_replace_table(statement: &[u8]) -> bool {
     let kind = words.find(|word| !is_listed("create or replace", word));
     !kind.is_some_and(|word| is_listed("temporary", word) && !is_in_doubt(word))
         && statement.windows(7).any(|it| it.eq_ignore_ascii_case(b"replace"))
+}
+
+fn may_be_temporary(creation: &[u8]) -> bool {
+    tokens(creation).any(|word| is_listed("temporary", word))
 }
 
 fn has_query(creation: &[u8]) -> bool {

@@ -81,8 +81,10 @@ const VIEWS: (&str, &str, &str) = (
      FROM information_schema.views WHERE table_schema {theirs}",
 );
 
+const NO_SUCH_TABLE: u32 = 1146;
+
 /// Errors that say that a table's rows are missing. They are shown as its definition.
-const UNUSABLE: [u32; 2] = [1146, 1932];
+const UNUSABLE: [u32; 2] = [NO_SUCH_TABLE, 1932];
 
 /// Errors that say nothing of a definition: the session or the server has run out of something, or was stopped.
 const PASSING: [u32; 12] = [0, 5, 23, 1037, 1041, 1047, 1053, 1205, 1213, 1317, 1927, 1969];
@@ -117,6 +119,8 @@ impl Catalog {
             let definition = match definition {
                 Ok(definition) if is_as_stored => without_counter(&definition),
                 Ok(definition) => as_earlier_builds_cut_it(&definition),
+                // It was listed while a statement had it that has been refused since. The server has waited for that.
+                Err(error) if error.code == NO_SUCH_TABLE && is_as_stored => continue,
                 Err(error) if is_lasting(&error.code) => error.message,
                 Err(error) => return Err(error.into()),
             };

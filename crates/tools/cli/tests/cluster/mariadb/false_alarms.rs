@@ -141,3 +141,35 @@ async fn triggers_follow_their_table_through_a_kill_in_its_renaming() {
     assert_alike(&cluster, "DROP TRIGGER").await;
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
+
+#[tokio::test]
+async fn the_table_of_a_refused_statement_counts_for_nothing() {
+    let cluster = mariadb(2).start().await;
+    // With more folders to list, the look after a change takes longer.
+    for member in cluster.members() {
+        let datadir = cluster.data(store(member)).join("engine");
+        (0..200).for_each(|number| std::fs::create_dir(datadir.join(format!("d{number}"))).unwrap());
+    }
+    let be_refused = async |engine: &str| {
+        let mut session = cluster.connect_primary().await;
+        loop {
+            let statement = format!("CREATE TABLE t (id INT PRIMARY KEY) {engine} SELECT 1 AS id");
+            session.query(statement).await.unwrap_err();
+        }
+    };
+    let work = async {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..30 {
+            cluster.synod("verify").await.ok();
+        }
+        for _ in 0..60 {
+            // The two statements may meet at the table's lock.
+            for statement in ["CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)", "DROP TABLE IF EXISTS t"] {
+                let code = session.query(statement).await.err().map(|it| it.code());
+                assert!(matches!(code, None | Some(Some(1213))), "{statement}: {code:?}");
+            }
+        }
+        assert_alike(&cluster, "the drops").await;
+    };
+    tokio::select! { () = be_refused("") => {}, () = be_refused("ENGINE = InnoDB") => {}, () = work => {} }
+}
