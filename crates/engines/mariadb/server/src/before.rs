@@ -13,19 +13,25 @@ use synod_types::Position;
 
 use crate::footprint::{is_about_tables, sum};
 use crate::founding::replace_file;
-use crate::{Footprint, Marker, Stamp, definitions, tokens};
+use crate::{Footprint, Marker, REHEARSAL, Stamp, definitions, tokens};
 
 const FILE: &str = "synod-before-change";
 
 /// How the files end that define databases, tables, views, partitions and triggers.
 const DEFINITIONS: [&[u8]; 5] = [b".opt", b".frm", b".par", b".TRG", b".TRN"];
 
-/// A table that is made anew has another ID, so this also shows what has moved or removed rows.
-const SUM_DICTIONARY: &str = "SELECT SUM(CRC32(entry)) FROM (\
-    SELECT CONCAT_WS(' ', table_id, HEX(name), n_cols, space) AS entry FROM information_schema.INNODB_SYS_TABLES UNION ALL \
-    SELECT CONCAT_WS(' ', index_id, HEX(name), table_id) FROM information_schema.INNODB_SYS_INDEXES UNION ALL \
-    SELECT CONCAT_WS(' ', table_id, HEX(name), pos, prtype, len) FROM information_schema.INNODB_SYS_COLUMNS UNION ALL \
-    SELECT CONCAT_WS(' ', HEX(id), HEX(for_name), HEX(ref_name), type) FROM information_schema.INNODB_SYS_FOREIGN) AS entries";
+/// A table that is made anew has another ID, so this also shows what has moved or removed rows. Another session's
+/// [rehearsal](crate::REHEARSAL) may make tables at any time, so those do not count, and nor do those of a full-text index.
+const SUM_DICTIONARY: &str = "WITH tables AS (SELECT * FROM information_schema.INNODB_SYS_TABLES \
+    WHERE name NOT RLIKE '(?-i)/(synod_rehearsal_|FTS_[0-9a-f]{16}_)') \
+    SELECT SUM(CRC32(entry)) FROM (\
+    SELECT CONCAT_WS(' ', table_id, HEX(name), n_cols, space) AS entry FROM tables UNION ALL \
+    SELECT CONCAT_WS(' ', index_id, HEX(name), table_id) FROM information_schema.INNODB_SYS_INDEXES \
+    WHERE table_id IN (SELECT table_id FROM tables) UNION ALL \
+    SELECT CONCAT_WS(' ', table_id, HEX(name), pos, prtype, len) FROM information_schema.INNODB_SYS_COLUMNS \
+    WHERE table_id IN (SELECT table_id FROM tables) UNION ALL \
+    SELECT CONCAT_WS(' ', HEX(id), HEX(for_name), HEX(ref_name), type) FROM information_schema.INNODB_SYS_FOREIGN \
+    WHERE LOCATE(BINARY '/synod_rehearsal_', for_name) = 0) AS entries";
 
 /// The sums take about a second for this many, while writes wait. A primary that stands still for five gives up its lease.
 const MOST_TABLES: usize = 5000;
@@ -115,7 +121,10 @@ impl Before {
 }
 
 fn sum_files(dir: &Path) -> io::Result<u64> {
-    let mut files = definitions::find(dir, |name| DEFINITIONS.iter().any(|end| name.ends_with(end)))?;
+    let is_definition = |name: &[u8]| {
+        DEFINITIONS.iter().any(|end| name.ends_with(end)) && !name.starts_with(REHEARSAL.as_bytes())
+    };
+    let mut files = definitions::find(dir, is_definition)?;
     files.retain(|path| path.is_file());
     sum(dir, &files)
 }

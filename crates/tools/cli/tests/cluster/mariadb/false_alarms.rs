@@ -173,3 +173,23 @@ async fn the_table_of_a_refused_statement_counts_for_nothing() {
     };
     tokio::select! { () = be_refused("") => {}, () = be_refused("ENGINE = InnoDB") => {}, () = work => {} }
 }
+
+#[tokio::test]
+async fn another_sessions_trial_is_no_part_of_what_a_change_began_with() {
+    let server = OrdinaryServer::start("CREATE DATABASE d; CREATE TABLE d.p (id INT PRIMARY KEY)").await;
+    let check = move || {
+        let sql = std::cell::RefCell::new(Client::open(&server.options()).unwrap());
+        let ask = |query: &str| sql.borrow_mut().query(query).unwrap();
+        let note_after = |statement: &str| {
+            ask(statement);
+            let number = |query| str::from_utf8(ask(query)[0][0].as_ref()?).ok()?.parse().ok();
+            Before::note(&server.datadir(), Stamp::default(), b"DROP TABLE a, b", number).unwrap();
+            std::fs::read_to_string(server.datadir().join("synod-before-change")).unwrap()
+        };
+        let before = note_after("DO 0");
+        let table = "(id INT PRIMARY KEY REFERENCES d.p (id), body TEXT, FULLTEXT (body))";
+        assert_eq!(note_after(&format!("CREATE TABLE mysql.{REHEARSAL}1 {table}")), before);
+        assert_ne!(note_after("TRUNCATE mysql.gtid_slave_pos"), before);
+    };
+    tokio::task::spawn_blocking(check).await.unwrap();
+}

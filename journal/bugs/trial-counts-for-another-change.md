@@ -1,0 +1,7 @@
+# Another session's trial counted as a part of a change
+
+Before a change that a crash can split, a member sums its definitions and InnoDB's dictionary. If every copy is set aside, it takes its own back if
+those sums are unchanged. They included the tables on which another session was trying out a `CREATE OR REPLACE`, so a sound copy could stay aside.
+This was found by reading. Those tables are now left out, and so are the hidden ones of full-text indexes, which do not have the trial's name.
+
+Test: `mariadb::false_alarms::another_sessions_trial_is_no_part_of_what_a_change_began_with`. Cost: not measured.
