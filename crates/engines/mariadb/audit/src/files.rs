@@ -132,8 +132,9 @@ pub fn find_unreadable_table(sql: &mut dyn Session, datadir: &Path) -> io::Resul
 /// pages, or in a format from before MariaDB 10.5, are passed over. `pace` is told of the bytes read, and
 /// returns whether to go on.
 ///
-/// A page of zeros that its table counts as in use is lost, unless InnoDB has yet to write it. So it is named only if it
-/// stays so across several calls of `flush`, which must have InnoDB write all of its pages.
+/// A page of zeros that its table counts as in use is lost, unless InnoDB has yet to write it. And a power cut can leave a page
+/// torn that InnoDB does not use, or is about to write anew. So either is named only if it stays in use and as it is across
+/// several calls of `flush`, which must have InnoDB write all of its pages.
 pub fn find_damaged_page(
     datadir: &Path,
     pace: &mut dyn FnMut(u64) -> bool,
@@ -155,7 +156,7 @@ pub fn find_damaged_page(
             }
             for page in pages[..read].chunks_exact(PAGE_BYTES) {
                 let is_copy = is_system && DOUBLEWRITE_PAGES.contains(&number);
-                if !is_copy && !is_sound(page) && stays_as_it_is(&file, number, page)? {
+                if !is_copy && !is_sound(page) && stays_damaged(&path, &file, number, page, flush)? {
                     return Ok(Some(format!("page {number} of {}", path.display())));
                 }
                 if is_table && blanks.len() < MAX_BLANKS && is_zeros(page) && is_blank_in_use(&file, number)?
@@ -173,13 +174,17 @@ pub fn find_damaged_page(
         if round > 0 && !blanks.is_empty() {
             flush()?;
         }
-        // InnoDB writes no more to the file of a table that has been dropped or rebuilt.
-        let id = |file: io::Result<fs::Metadata>| file.map(|it| it.ino()).ok();
         blanks.retain(|(path, file, number)| {
-            is_blank_in_use(file, *number).unwrap_or(false) && id(path.metadata()) == id(file.metadata())
+            is_blank_in_use(file, *number).unwrap_or(false) && is_current(path, file)
         });
     }
     Ok(blanks.first().map(|(path, _, number)| format!("page {number} of {}", path.display())))
+}
+
+/// InnoDB writes no more to the file of a table that has been dropped or rebuilt.
+fn is_current(path: &Path, file: &File) -> bool {
+    let id = |file: io::Result<fs::Metadata>| file.map(|it| it.ino()).ok();
+    id(path.metadata()) == id(file.metadata())
 }
 
 /// Has InnoDB write every page that it has changed so far. It leaves a time limit on the session.
@@ -208,19 +213,27 @@ pub fn write_pages(sql: &mut dyn Session, is_unwanted: &dyn Fn() -> bool) -> io:
 
 /// Whether the page is all zeros, though the file's allocation map has it in use.
 fn is_blank_in_use(file: &File, number: u64) -> io::Result<bool> {
-    let read = |number: u64| {
-        let mut page = vec![0; PAGE_BYTES];
-        file.read_at(&mut page, number * PAGE_BYTES as u64).map(|_| page)
+    let is_in_use = match number % PAGES_PER_MAP {
+        // A map that is lost cannot speak for itself, but the page after it is written together with it.
+        0 => !is_zeros(&read_page(file, number + 1)?),
+        _ => is_in_use(file, number)? == Some(true),
     };
-    let (index, map) = ((number % PAGES_PER_MAP) as usize, read(number - number % PAGES_PER_MAP)?);
+    Ok(is_in_use && is_zeros(&read_page(file, number)?))
+}
+
+/// What the file's allocation map says of the page, if that makes sense.
+fn is_in_use(file: &File, number: u64) -> io::Result<Option<bool>> {
+    let (index, map) = ((number % PAGES_PER_MAP) as usize, read_page(file, number - number % PAGES_PER_MAP)?);
     let extent = &map[EXTENTS_AT + index / 64 * EXTENT_BYTES..];
     let is_free = extent[EXTENT_BITS_AT + index % 64 / 4] >> (index % 4 * 2) & 1 == 1;
-    let is_in_use = match index {
-        // A map that is lost cannot speak for itself, but the page after it is written together with it.
-        0 => !is_zeros(&read(number + 1)?),
-        _ => EXTENT_IN_USE.contains(&extent[EXTENT_STATE_AT]) && !is_free,
-    };
-    Ok(is_in_use && is_zeros(&read(number)?))
+    let state = extent[EXTENT_STATE_AT];
+    Ok((state <= *EXTENT_IN_USE.end()).then_some(EXTENT_IN_USE.contains(&state) && !is_free))
+}
+
+/// What lies beyond the file's end reads as zeros.
+fn read_page(file: &File, number: u64) -> io::Result<Vec<u8>> {
+    let mut page = vec![0; PAGE_BYTES];
+    file.read_at(&mut page, number * PAGE_BYTES as u64).map(|_| page)
 }
 
 fn is_zeros(page: &[u8]) -> bool {
@@ -261,11 +274,24 @@ fn is_sound(page: &[u8]) -> bool {
     crc32c::crc32c(body) == u32::from_be_bytes(*checksum) || is_zeros(page)
 }
 
-fn stays_as_it_is(file: &File, number: u64, page: &[u8]) -> io::Result<bool> {
-    let mut again = vec![0; PAGE_BYTES];
+/// Whether a `page` with a wrong checksum is one that InnoDB needs, and will not write.
+fn stays_damaged(
+    path: &Path,
+    file: &File,
+    number: u64,
+    page: &[u8],
+    flush: &mut dyn FnMut() -> io::Result<()>,
+) -> io::Result<bool> {
+    // `mariadb-backup` can clear a free page only in a table's own file. With one elsewhere, these rows could never be copied.
+    let may_be_free = !number.is_multiple_of(PAGES_PER_MAP) && path.extension().is_some_and(|it| it == "ibd");
     for _ in 0..REREADS {
+        // If the map has yet to be written, and the page is in use after all, a later scrub finds that.
+        if may_be_free && is_in_use(file, number)? == Some(false) {
+            return Ok(false);
+        }
         std::thread::sleep(REREAD_AFTER);
-        if file.read_at(&mut again, number * PAGE_BYTES as u64)? < PAGE_BYTES || again != page {
+        flush()?;
+        if read_page(file, number)? != page || !is_current(path, file) {
             return Ok(false);
         }
     }

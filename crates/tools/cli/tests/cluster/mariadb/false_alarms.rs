@@ -193,3 +193,34 @@ async fn another_sessions_trial_is_no_part_of_what_a_change_began_with() {
     };
     tokio::task::spawn_blocking(check).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_torn_page_that_is_free_costs_neither_the_rows_nor_their_copies() {
+    const PAGE_BYTES: usize = 16 << 10;
+    let cluster = mariadb(2).trimming().set("store.scrub_interval=1s").start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY, c INT) | INSERT t VALUES (1, 1) | CREATE INDEX i ON t (c) | DROP INDEX i ON t";
+    play(&mut cluster.connect_primary().await, script).await;
+    outgrow_the_log(&cluster).await;
+    let replica = replica(&cluster).await;
+    cluster.stop(store(replica)).await;
+    let path = folder(&cluster, replica).join("t.ibd");
+    let pages = std::fs::read(&path).unwrap();
+    let is_free = |page: &usize| pages[174 + page / 4] >> (page % 4 * 2) & 1 == 1;
+    let free = (4..pages.len() / PAGE_BYTES).find(is_free).unwrap();
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
+    let scrub = synod_mariadb_audit::find_damaged_page(path.parent().unwrap(), &mut |_| true, &mut || Ok(()));
+    assert_eq!(scrub.unwrap(), None);
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+
+    // The other member can get its rows from nobody else.
+    let other = cluster.others(replica)[0];
+    cluster.synod(&format!("switchover --to {replica}")).await.ok();
+    cluster.kill(store(other));
+    std::fs::remove_dir_all(cluster.data(store(other))).unwrap();
+    cluster.restart(store(other)).await;
+    cluster.wait_for_output(store(other), "its rows have been replaced").await;
+    assert_no_rows_were_replaced(&cluster, &[replica]).await;
+    cluster.synod("verify").await.ok();
+}
