@@ -29,6 +29,7 @@ mod id_owners;
 mod ids;
 mod kills;
 mod last_copy;
+mod migrations;
 mod outcomes;
 mod parsing;
 mod power_cuts;
