@@ -87,6 +87,11 @@ impl Marker {
         File::open(dir)?.sync_all()
     }
 
+    /// Whether a crash has cut a change short whose footprint may show the rows to be usable.
+    pub(crate) fn may_be_settled(dir: &Path) -> io::Result<bool> {
+        Ok(matches!(Self::read_with_footprint(&dir.join(FILE))?, Some((Self::Started(_), Some(_)))))
+    }
+
     /// The sum of the foreign keys before an `ALTER TABLE` that a crash has cut short.
     pub(crate) fn foreign_keys_before(dir: &Path) -> io::Result<Option<u64>> {
         match Self::read_with_footprint(&dir.join(FILE))? {

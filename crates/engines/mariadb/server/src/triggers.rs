@@ -16,7 +16,7 @@ pub(crate) const LIST: &str = "SELECT CONCAT(CAST(CONVERT(trigger_schema USING f
 
 /// Whether the data directory `dir` has any trigger.
 pub(crate) fn exist(dir: &Path) -> io::Result<bool> {
-    Ok(!definitions::find(dir, |name| name.ends_with(b".TRG"))?.is_empty())
+    Ok(definitions::find(dir, |name| name.ends_with(b".TRG"))?.iter().any(|path| path.is_file()))
 }
 
 /// Removes the files that the server was writing when it stopped. They would keep their database from being dropped.
