@@ -8,3 +8,6 @@ Two siblings showed on the way. A session keeps the collation that its default d
 session's collation is now looked up again, and a statement that may have used a former one is called off.
 
 Test: `mariadb::caches::a_database_is_what_its_file_says`. Cost: such a statement gets 1213, and must be sent again.
+
+Emptying the cache showed one more. A `DROP DATABASE` deletes `db.opt` first, and may then fail at a foreign key. The database lost its collation and comment, which
+the cache had hidden until a member restarted. Each member now writes that file back. The same test shows it, and so did the binlog's test of every kind of statement.

@@ -49,6 +49,8 @@ struct Entry {
     version: u64,
     /// A sum of those that are the same on all members.
     meaning: u64,
+    /// The bytes of a database's `db.opt`.
+    options: Option<Vec<u8>>,
     defines_table: bool,
     /// It defines a table, and InnoDB has no file for that. The server writes such a file before it turns to InnoDB, so
     /// it comes and goes on the primary alone for a `CREATE TABLE ... SELECT`, which is refused there.
@@ -98,8 +100,21 @@ impl SchemaFiles {
             version: xxh3_64(&bytes),
             defines_table: has_extension(path, &["frm", "par"]) && !bytes.starts_with(b"TYPE="),
             is_draft: false,
+            options: path.ends_with("db.opt").then(|| bytes.clone()),
             meaning: meaning(bytes),
         })
+    }
+
+    /// Writes back the options of each database that has lost them since. A `DROP DATABASE` deletes those first, and may then fail.
+    pub fn restore_options(&self, dir: &Path) -> io::Result<()> {
+        for (path, entry) in &self.0 {
+            let Some(options) = &entry.options else { continue };
+            let path = dir.join(path);
+            if !path.exists() && path.parent().is_some_and(Path::exists) {
+                fs::write(path, options)?;
+            }
+        }
+        Ok(())
     }
 
     /// What has come, gone or perhaps been written since `before`, and so must be synced.

@@ -129,6 +129,14 @@ async fn a_database_is_what_its_file_says() {
     session.query("ALTER DATABASE bank CHARACTER SET latin1").await.unwrap();
     assert_alike(&cluster, "a failed ALTER DATABASE").await;
 
+    let referred = "CREATE TABLE bank.p (id INT PRIMARY KEY) | CREATE TABLE bank.q LIKE bank.p
+        | CREATE TABLE c (id INT PRIMARY KEY REFERENCES bank.p (id))";
+    play(&mut session, &format!("{referred} | 1451 DROP DATABASE bank | 1451 DROP DATABASE bank")).await;
+    assert_alike(&cluster, "a failed DROP DATABASE").await;
+    let kept =
+        "SELECT default_character_set_name FROM information_schema.schemata WHERE schema_name = 'bank'";
+    assert_eq!(ask(&mut session, kept).await, "latin1");
+
     let sly = "COMMENT 'x\\ndefault-collation=latin1_bin'";
     play(&mut session, &format!("CREATE DATABASE blank COMMENT 'Orders. ' | CREATE DATABASE sly {sly}"))
         .await;
