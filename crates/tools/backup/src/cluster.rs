@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use synod_client::{Client, Identity, Status};
 use synod_remote::{ANSWER_WITHIN, ClusterPoll, Remote};
-use synod_types::{Position, Tip};
+use synod_types::{ArchiveState, Position, Tip};
 use tokio::time::timeout;
 
 use crate::{Archive, Catalog, Error, Place, Result};
@@ -38,7 +38,9 @@ pub(crate) async fn open_archive(remote: &Remote, place: Place) -> Result<Archiv
             ..Catalog::default()
         })
     };
-    Archive::open_or_begin(place, remote.credentials.cluster(), first).await
+    let archive = Archive::open_or_begin(place, remote.credentials.cluster(), first).await?;
+    archive.place.fill_reserve();
+    Ok(archive)
 }
 
 pub(crate) async fn poll(remote: &Remote) -> Result<ClusterPoll> {
@@ -109,6 +111,32 @@ pub(crate) async fn note_voids(poll: &ClusterPoll, archive: &Archive, catalog: C
 fn void_missing_from(status: &Status, catalog: &Catalog) -> Option<Position> {
     let voids = &status.view.membership.rulings().voids;
     catalog.voids.iter().copied().find(|position| !voids.contains_key(position))
+}
+
+/// Tells the cluster of the backups and the voids in `catalog`. Whether the log is kept for this place is left to the archiver.
+pub(crate) async fn report(remote: &Remote, archive: &Archive, catalog: &Catalog) -> Result<()> {
+    let place = archive.place.name();
+    let report = remote.insist(ORDER_WITHIN, async |log| {
+        let membership = log.status().await?.view.membership;
+        let known = membership.archives().get(place).copied().unwrap_or_default();
+        let ArchiveState { backed_up_at, has_gap, voids, .. } = catalog.state(membership.level());
+        log.set_archive(place, Some(ArchiveState { backed_up_at, has_gap, voids, ..known })).await
+    });
+    report.await.map(drop).map_err(Error::unreachable)
+}
+
+/// Enters the cluster's void records in its archive in `place`, without waiting for an archiver.
+pub async fn tell_of_voids(remote: &Remote, place: &str) -> Result<()> {
+    let archive = Archive::open(Place::open(place)?).await?;
+    let (found, expected) = (archive.cluster(), remote.credentials.cluster());
+    if found != expected {
+        return Err(Error::Foreign { place: place.into(), found, expected });
+    }
+    archive.place.check_owner()?;
+    let (catalog, poll) = (archive.catalog().await?, poll(remote).await?);
+    check_place(&poll, &archive).await?;
+    check_history(&poll, catalog.witnesses()).await?;
+    report(remote, &archive, &note_voids(&poll, &archive, catalog).await?).await
 }
 
 /// A position that covers every commit which has been acknowledged so far.

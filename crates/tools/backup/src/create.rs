@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use synod_remote::{ANSWER_WITHIN, ClusterPoll, PolledMember, Remote};
 use synod_runtime::{Download, Role, TransferError, admin};
-use synod_types::{ArchiveState, MemberId, Position, Timestamp};
+use synod_types::{MemberId, Position, Timestamp};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::{self, Complaints, ORDER_WITHIN, RETRY_AFTER, SILENCE};
+use crate::cluster::{self, Complaints, RETRY_AFTER, SILENCE};
 use crate::meter::Meter;
 use crate::pieces::{IN_FLIGHT, Tree, position_of};
 use crate::standing::{self, Source, Standing};
@@ -96,7 +96,7 @@ impl Job<'_> {
         let whole = catalog.whole_backups().find(|it| it.name() == backup.name()).cloned();
         let whole = whole
             .ok_or_else(|| Error::Refused("a later backup to the same place has replaced this one".into()))?;
-        if let Err(error) = self.report(&catalog).await {
+        if let Err(error) = cluster::report(self.remote, &self.archive, &catalog).await {
             tracing::warn!("the backup is whole, but `synod status` will not show it: {error}");
         }
         Ok(whole)
@@ -242,18 +242,6 @@ impl Job<'_> {
             }
         }
         Ok(bytes)
-    }
-
-    /// Tells the cluster of the backup. Whether the log is kept for this place is left to the archiver.
-    async fn report(&self, catalog: &Catalog) -> Result<()> {
-        let (place, ArchiveState { backed_up_at, has_gap, .. }) =
-            (self.archive.place.name(), catalog.state());
-        let report = self.remote.insist(ORDER_WITHIN, async |log| {
-            let known = log.status().await?.view.membership.archives().get(place).copied();
-            log.set_archive(place, Some(ArchiveState { backed_up_at, has_gap, ..known.unwrap_or_default() }))
-                .await
-        });
-        report.await.map(drop).map_err(Error::unreachable)
     }
 }
 

@@ -61,6 +61,11 @@ pub enum Error {
          `synod backup release` this one"
     )]
     VoidGivenUp(Position),
+    #[error(
+        "stopped at position {0}, and the log may reach further: the place is too slow, or the cluster does not answer. \
+         Run `synod backup follow` again to archive the rest"
+    )]
+    StoppedEarly(Position),
 
     #[error("position {position} cannot be restored: {held}")]
     NotRestorable { position: Position, held: String },

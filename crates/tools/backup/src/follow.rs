@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use synod_client::{Client, Subscription};
 use synod_remote::{ClusterPoll, Remote};
-use synod_types::{ArchiveState, Batch, Position, Timestamp, Tip};
+use synod_types::{ArchiveState, Batch, Level, Position, Timestamp, Tip};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -26,13 +26,14 @@ const SEGMENT_BYTES: usize = 32 << 20;
 /// leader. The archiver of an idle cluster says this often that it is current.
 const SESSION: Duration = Duration::from_secs(30);
 
-/// How long it goes on after it is told to stop, in order to archive what has been committed until then.
+/// Once it is told to stop, it archives what has been committed until then, unless it gets no further for this long.
 const FINISH_WITHIN: Duration = Duration::from_secs(10);
 
 const SHOW_EVERY: Duration = Duration::from_secs(10);
 
 /// Archives the chosen log to `place` until `stop` completes. A transaction waits for at most `interval` before
-/// its segment is written. It fails only for what needs an operator, such as another history in that place.
+/// its segment is written. It fails only for what needs an operator, such as another history in that place, or if it
+/// must stop before it has archived all.
 pub async fn follow(
     remote: &Remote,
     place: Place,
@@ -41,11 +42,19 @@ pub async fn follow(
 ) -> Result<()> {
     let archive = cluster::open_archive(remote, place).await?;
     let (state, reported) = (watch::Sender::default(), watch::Sender::default());
-    let archiver = Archiver { remote, archive, interval, state, reported, is_stopping: SetOnce::new() };
+    let archiver = Archiver {
+        remote,
+        archive,
+        interval,
+        state,
+        reported,
+        level: watch::Sender::new(Level(1)),
+        is_stopping: SetOnce::new(),
+    };
     tokio::select! {
         Err(error) = archiver.archive() => Err(error),
         Err(error) = archiver.report() => Err(error),
-        () = archiver.finish(stop) => Ok(()),
+        finished = archiver.finish(stop) => finished,
     }
 }
 
@@ -57,6 +66,8 @@ struct Archiver<'a> {
     state: watch::Sender<ArchiveState>,
     /// The position that it has been told.
     reported: watch::Sender<Option<Position>>,
+    /// The cluster's format level when the session began.
+    level: watch::Sender<Level>,
     is_stopping: SetOnce<()>,
 }
 
@@ -86,6 +97,7 @@ impl Archiver<'_> {
         catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
         catalog = standing::note(&poll, &self.archive, catalog).await?;
         let (_, best) = cluster::best_log_node(&poll)?;
+        self.level.send_replace(best.view.membership.level());
         if catalog.log.is_empty() {
             let after = catalog.backups.iter().map(|it| it.position).min().unwrap_or(best.history.trimmed);
             catalog = self
@@ -203,7 +215,7 @@ impl Archiver<'_> {
             return Err(Error::Behind { place: self.archive.place.name().into(), reported });
         }
         self.state.send_if_modified(|state| {
-            let new = catalog.state();
+            let new = catalog.state(*self.level.borrow());
             let new =
                 ArchiveState { current_at: new.current_at.max(state.current_at).max(current_at), ..new };
             std::mem::replace(state, new) != new
@@ -255,22 +267,48 @@ impl Archiver<'_> {
         Ok(())
     }
 
-    async fn finish(&self, stop: impl Future<Output = ()>) {
+    async fn finish(&self, stop: impl Future<Output = ()>) -> Result<()> {
         stop.await;
         let _ = self.is_stopping.set(());
         let catch_up = async {
-            let poll = cluster::poll(self.remote).await.ok()?;
-            let end = cluster::confirm(&poll).await.ok()?;
-            self.reported.subscribe().wait_for(|reported| *reported >= Some(end)).await.ok()?;
-            standing::note(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok()?;
-            // A ruling adds no transaction to wait for.
-            cluster::note_voids(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok().map(drop)
+            loop {
+                match self.catch_up().await {
+                    Err(error) if error.is_transient() => sleep(RETRY_AFTER).await,
+                    ended => return ended,
+                }
+            }
         };
-        let is_current = timeout(FINISH_WITHIN, catch_up).await.ok().flatten().is_some();
-        let archived = self.state.borrow().archived.unwrap_or_default();
-        match is_current {
-            true => tracing::info!("stopping at position {archived}, with all that was committed archived"),
-            false => tracing::warn!("stopping at position {archived}, and the log may reach further"),
+        let archived = || self.state.borrow().archived.unwrap_or_default();
+        let (mut catch_up, mut before) = (std::pin::pin!(catch_up), archived());
+        loop {
+            match timeout(FINISH_WITHIN, &mut catch_up).await {
+                Ok(ended) => break ended?,
+                Err(_) if archived() > before => before = archived(),
+                Err(_) => return Err(Error::StoppedEarly(before)),
+            }
+        }
+        tracing::info!("stopping at position {}, with all that was committed archived", archived());
+        Ok(())
+    }
+
+    /// Waits until all that is committed by now is archived.
+    async fn catch_up(&self) -> Result<()> {
+        let end = cluster::confirm(&cluster::poll(self.remote).await?).await?;
+        let mut reported = self.reported.subscribe();
+        reported
+            .wait_for(|reported| *reported >= Some(end))
+            .await
+            .map(drop)
+            .expect("the archiver holds the sender");
+        // A ruling adds no transaction to wait for.
+        let (catalog, poll) = (self.archive.catalog().await?, cluster::poll(self.remote).await?);
+        cluster::check_history(&poll, catalog.witnesses()).await?;
+        let catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
+        let catalog = standing::note(&poll, &self.archive, catalog).await?;
+        if catalog.voids.is_empty() {
+            Ok(())
+        } else {
+            cluster::report(self.remote, &self.archive, &catalog).await
         }
     }
 }

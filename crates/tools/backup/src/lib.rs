@@ -9,6 +9,7 @@
 //! backups/NAME/manifest    the checkpoint's files
 //! backups/NAME/00000000    their bytes, end to end, in pieces of one size
 //! log/...                  segments, whose names say what is in them
+//! .reserve                 in a folder: room that `prune` frees if the disk is full
 //! ```
 //!
 //! Three rules make it safe to kill any command at any point, and to run several at once:
@@ -50,7 +51,7 @@ mod verify;
 
 pub use archive::Archive;
 pub use catalog::{Backup, Catalog, Stretch};
-pub use cluster::release;
+pub use cluster::{release, tell_of_voids};
 pub use coverage::Coverage;
 pub use create::create;
 pub use error::{Error, Result};

@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Result};
 
@@ -24,6 +27,11 @@ const MAX_SWAPS: usize = 50;
 
 /// The file whose lock stands in for compare-and-swap in a folder.
 const LOCK_FILE: &str = ".lock";
+
+/// Holds room in a folder for writing the catalog once the disk is full. It is given up in steps, since an archiver may take each.
+const RESERVE_FILE: &str = ".reserve";
+const RESERVE_STEP: u64 = 64 << 10;
+const RESERVE_BYTES: u64 = 4 * RESERVE_STEP;
 
 /// A draft in a folder that has not been written for this long was left by a process that was killed.
 const DRAFT_IS_STALE_AFTER: Duration = Duration::from_secs(3600);
@@ -150,6 +158,40 @@ impl Place {
                 }
             }
         }
+    }
+
+    /// Fails if this process's files would be of no use to the owner of the folder's archive.
+    pub(crate) fn check_owner(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        match fs::metadata(folder.join(LOCK_FILE)) {
+            Ok(lock) if lock.uid() != rustix::process::geteuid().as_raw() => {
+                Err(self.failure("its files belong to another user"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Sets room aside, as far as the disk has any. The bytes are such that no file system can compress them.
+    pub(crate) fn fill_reserve(&self) {
+        let Some(folder) = &self.folder else { return };
+        let _ =
+            File::options().create(true).append(true).open(folder.join(RESERVE_FILE)).and_then(|mut file| {
+                let words =
+                    (file.metadata()?.len() / 8..RESERVE_BYTES / 8).map(|at| xxh3_64(&at.to_le_bytes()));
+                file.write_all(&Vec::from_iter(words.flat_map(u64::to_le_bytes)))?;
+                file.sync_all()
+            });
+    }
+
+    /// Frees a part of that room. False if none is left.
+    pub(crate) fn draw_on_reserve(&self) -> bool {
+        let Some(folder) = &self.folder else { return false };
+        let drawn = File::options().write(true).open(folder.join(RESERVE_FILE)).and_then(|file| {
+            let bytes = file.metadata()?.len();
+            file.set_len(bytes.saturating_sub(RESERVE_STEP))?;
+            file.sync_all().map(|()| bytes > 0)
+        });
+        drawn.unwrap_or(false)
     }
 
     /// How a message names one of its files.

@@ -55,7 +55,13 @@ pub async fn prune<E: Display>(
         let trial = restore(&inventory, oldest, target).await;
         trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
     }
-    let catalog = archive.update(|catalog| drop_before(catalog, oldest)).await?;
+    let catalog = loop {
+        match archive.update(|catalog| drop_before(catalog, oldest)).await {
+            // The disk may be full, and no file may go while the catalog counts it.
+            Err(Error::Place { .. }) if archive.place.draw_on_reserve() => {}
+            updated => break updated?,
+        }
+    };
 
     // Files of later rows than the catalog knows of may be a backup that it has forgotten, so they stay.
     let newest = catalog.backups.iter().map(|backup| backup.position).max().unwrap_or_default();
@@ -70,6 +76,7 @@ pub async fn prune<E: Display>(
     let backups = before.backups.iter().filter(|it| !folders.contains(&(it.folder() + "/"))).count();
     let pruned = Pruned { backups, files: files.len() };
     archive.place.delete(files).await?;
+    archive.place.fill_reserve();
     archive.place.remove_stale_drafts(BACKUPS, |file| position_of(file).is_some());
     archive.place.remove_stale_drafts(LOG, |file| Segment::parse(file).is_some());
     Ok(pruned)

@@ -139,7 +139,8 @@ impl Fixture {
     }
 
     async fn files(&self) -> Vec<PathBuf> {
-        let files = self.archive.place.list("").await.unwrap().into_iter().filter(|file| file != ".lock");
+        let files =
+            self.archive.place.list("").await.unwrap().into_iter().filter(|file| !file.starts_with('.'));
         files.map(|file| self.dir.path().join(file)).collect()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_client::Status;
-use synod_types::{Position, Timestamp};
+use synod_types::{ArchiveState, Position, Timestamp};
 
 /// These two are the same as in the alerts `SynodArchiveBehind` and `SynodBackupOld`.
 const BEHIND_SECONDS: u64 = 5 * 60;
@@ -26,19 +26,25 @@ pub struct ArchiveReport {
     pub lag_seconds: Option<u64>,
     /// Some of the log was trimmed before it was archived, and there has been no backup since.
     pub has_gap: bool,
+    /// It has not heard of a ruling, so a restore could have a void record. Below format level 3 that is unknown.
+    #[serde(default)]
+    pub lacks_void: Option<bool>,
 }
 
 impl ArchiveReport {
     /// The archives that a log node knows of.
-    pub(crate) fn all(status: &Status) -> Vec<Self> {
-        let now = Timestamp::now();
-        let reports = status.view.membership.archives().iter().map(|(place, state)| Self {
+    pub fn all(status: &Status) -> Vec<Self> {
+        let (now, membership) = (Timestamp::now(), &status.view.membership);
+        let voids = membership.rulings().voids.len();
+        let is_counted = voids == 0 || membership.level() >= ArchiveState::COUNTS_VOIDS_FROM;
+        let reports = membership.archives().iter().map(|(place, state)| Self {
             place: place.clone(),
             backup_age_seconds: state.backed_up_at.map(|time| now.since(time).as_secs()),
             archived: state.archived,
             lag: state.archived.map(|archived| status.chosen.since(archived)),
             lag_seconds: state.lag(status.chosen, now).map(|lag| lag.as_secs()),
             has_gap: state.has_gap,
+            lacks_void: is_counted.then_some((state.voids as usize) < voids),
         });
         reports.collect()
     }
@@ -47,6 +53,10 @@ impl ArchiveReport {
     pub(crate) fn advice(&self) -> Option<String> {
         let place = &self.place;
         Some(match (self.lag_seconds, self.backup_age_seconds) {
+            _ if self.lacks_void == Some(true) => format!(
+                "The archive in {place} has not heard that a record is void, and a restore would apply it. Start \
+                 `synod backup follow`, or run `synod backup create`."
+            ),
             (Some(lag), _) if lag > BEHIND_SECONDS => format!(
                 "The archive in {place} is {} behind, and the log is kept for it. Start `synod backup follow`, or run \
                  `synod backup release` if it is retired.",

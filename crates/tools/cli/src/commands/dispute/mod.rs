@@ -1,5 +1,6 @@
 //! `synod dispute`: the operator's ways on from a record that some stores cannot apply.
 
+mod archives;
 mod stakes;
 
 use std::time::Duration;
@@ -76,7 +77,10 @@ pub async fn run(command: Command) -> Result<()> {
             "the record at position {position} is void, and that is final"
         );
         say!("The record at position {position} is void already.");
-        return Ok(());
+        return match command {
+            Command::Void { .. } => archives::tell(&remote).await,
+            _ => Ok(()),
+        };
     }
     let stakes = Stakes::read(&poll, position).await?;
     if let Some(dispute) = dispute_at(&poll, position) {
@@ -179,7 +183,7 @@ async fn void(
     for (position, id) in records {
         say!("Transaction {id} at position {position} is void.");
     }
-    Ok(())
+    archives::tell(remote).await
 }
 
 /// Rows that have applied a void record are replaced, so some rows that have not must be left to replace them with.

@@ -41,7 +41,9 @@ impl Place {
     }
 
     fn files(&self) -> Vec<PathBuf> {
-        let files = files_in(self.name.as_ref()).into_iter().filter(|file| !file.ends_with(".lock"));
+        let files = files_in(self.name.as_ref())
+            .into_iter()
+            .filter(|file| !file.ends_with(".lock") && !file.ends_with(".reserve"));
         files.map(|file| file.strip_prefix(&self.name).unwrap().to_owned()).collect()
     }
 }

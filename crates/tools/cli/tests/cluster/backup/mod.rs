@@ -2,6 +2,7 @@
 
 mod damage;
 mod interruptions;
+mod obstacles;
 mod recipes;
 mod replaying;
 mod restoring;

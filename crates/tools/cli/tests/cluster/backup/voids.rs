@@ -95,3 +95,25 @@ async fn a_place_is_refused_once_force_has_given_up_a_void_that_it_has() {
         place.spawn(&line).finish().await.fails(1, "a ruling that the cluster has given up");
     }
 }
+
+#[tokio::test]
+async fn a_ruling_reaches_an_archive_without_its_archiver_or_names_the_place() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    cluster.write(ACCOUNTS).await;
+    place.back_up(&cluster).await;
+    let position = commit(&cluster, OPENING).await;
+    place.follow(&cluster).await.stop().await;
+    assert!(cluster.stop(store(1)).await.success());
+
+    let away = format!("{}.away", place.name);
+    std::fs::rename(&place.name, &away).unwrap();
+    let void = format!("dispute void {position} --without-dispute --yes");
+    cluster.synod(&void).await.fails(1, &place.name);
+    let is_named = async || cluster.synod("status").await.stdout.contains("a restore would apply it");
+    assert!(is_named().await);
+
+    std::fs::rename(&away, &place.name).unwrap();
+    cluster.synod(&void).await.ok();
+    assert!(!is_named().await);
+    assert_balances(&place.restore(1, "").await, "").await;
+}

@@ -1,0 +1,46 @@
+//! Commands that meet a full disk, a place that does not answer, or what is left of an earlier run.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use rustix::process::Signal;
+
+use super::{Place, scalar};
+use crate::filling_disks::SmallDisk;
+use crate::runbook::disputes::{ACCOUNTS, OPENING};
+use crate::support::*;
+
+#[tokio::test]
+async fn prune_makes_room_in_a_full_place() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    let _disk = SmallDisk::mount(place.name.clone().into(), 8 << 20).await;
+    // The second round needs what the first has used up.
+    for (round, change) in [ACCOUNTS, OPENING].into_iter().enumerate() {
+        if round == 0 {
+            place.back_up(&cluster).await;
+        }
+        cluster.write(change).await;
+        place.back_up(&cluster).await;
+        let filler = Path::new(&place.name).join("filler");
+        assert!(fs::write(&filler, vec![1; 8 << 20]).is_err());
+        assert!(place.synod("backup prune --from PLACE --keep 1").await.ok().contains("dropped: 1"));
+        fs::remove_file(filler).unwrap();
+    }
+    assert_eq!(scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM account").await, "3");
+}
+
+#[tokio::test]
+async fn an_archiver_that_must_leave_commits_out_exits_with_1() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    let archiver = place.follow(&cluster).await;
+    let lock = File::open(Path::new(&place.name).join(".lock")).unwrap();
+    lock.lock().unwrap();
+    cluster.write(ACCOUNTS).await;
+    archiver.signal(Signal::TERM);
+    archiver.wait_for_output("the log may reach further").await;
+    drop(lock);
+    archiver.finish().await.fails(1, "the log may reach further");
+}

@@ -1,0 +1,13 @@
+# A restore applied a void record
+
+**How it showed.** The archiver was down while a record was voided. Neither the command nor status named the archive, and a restore had the record.
+
+**Cause.** Only `follow` and `create` wrote voids to the catalog, and the cluster did not know whether they had.
+
+**Fix.** `synod dispute void` writes the ruling to every place that it can reach, after the archiver's checks of the place and its history. It leaves another user's folder alone.
+For the rest it waits for their archivers, and then exits with 1. Each archive's state counts its voids, so status names a place that lacks one. A restore from such a place
+still cannot know, since it must work without the cluster.
+
+**Test.** `backup::voids::a_ruling_reaches_an_archive_without_its_archiver_or_names_the_place`. No engine has a part in the cause.
+
+**Cost.** A field in the membership, from format level 3. Below that level the command only warns of a place that it cannot reach, and status says nothing.
