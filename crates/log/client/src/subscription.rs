@@ -31,11 +31,16 @@ impl Subscription {
     /// The next batch, as soon as it is chosen. Safe to cancel.
     pub async fn next(&mut self) -> Result<Batch, Error> {
         loop {
-            let delivery = self.connection.receiver.recv().await?;
-            if let Some(batch) = self.check(delivery)? {
+            if let Some(batch) = self.next_or_ruling().await? {
                 return Ok(batch);
             }
         }
+    }
+
+    /// The next batch, or `None` if there are more [voids](Self::voids) first. Safe to cancel.
+    pub async fn next_or_ruling(&mut self) -> Result<Option<Batch>, Error> {
+        let delivery = self.connection.receiver.recv().await?;
+        self.check(delivery)
     }
 
     /// The next batch, if it has arrived already.
@@ -58,8 +63,8 @@ impl Subscription {
         self.chosen
     }
 
-    /// The records that the log node knew to be void when it sent the last batch, which includes every ruling that
-    /// was chosen before that batch. A void record is delivered like any other, and must change no row.
+    /// The records that the log node has said are void, which includes every ruling that was chosen before the last
+    /// batch. A void record is delivered like any other, and must change no row.
     pub fn voids(&self) -> &Voids {
         &self.voids
     }

@@ -16,7 +16,7 @@
 //! and so takes that for the same file.
 
 use synod_client::Outline;
-use synod_types::{ClusterId, Epoch, Position};
+use synod_types::{ClusterId, Epoch, Position, Rulings};
 
 use crate::error::Stranded;
 
@@ -35,6 +35,8 @@ const EPOCHS: u64 = 1_000_000;
 pub const SERVER_ID: u32 = 1_000_000_000;
 /// A prime, so that the round epochs of forced recoveries get different IDs.
 const SERVER_IDS: u64 = 999_999_937;
+/// The same for the IDs of positions that a ruling [covers](crate::voids). Each count of rulings has so many, above the others.
+const COVERED_IDS: u64 = 1_000_003;
 
 /// The place in the stream just after one transaction. The default is the beginning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,8 +58,12 @@ impl Point {
         }
     }
 
-    pub fn server_id(self) -> u32 {
-        SERVER_ID + (self.epoch.0 % SERVER_IDS) as u32
+    /// Its server ID, for a reader that is served by so many of the rulings that cover it.
+    pub fn server_id(self, honoured: usize) -> u32 {
+        match honoured.min(Rulings::MAX_RECORDS) as u64 {
+            0 => SERVER_ID + (self.epoch.0 % SERVER_IDS) as u32,
+            count => 2 * SERVER_ID + ((count - 1) * COVERED_IDS + self.epoch.0 % COVERED_IDS) as u32,
+        }
     }
 
     pub fn file(self) -> File {
@@ -107,11 +113,13 @@ pub struct Start {
     pub mark: Option<Position>,
     /// Its offset there, which may lie inside the next transaction.
     pub offset: u64,
+    /// How many of the rulings that cover `after` it is known to have been served by.
+    pub honoured: usize,
 }
 
 impl From<Point> for Start {
     fn from(after: Point) -> Self {
-        Self { after, file: after.file(), mark: None, offset: after.offset() }
+        Self { after, file: after.file(), mark: None, offset: after.offset(), honoured: 0 }
     }
 }
 
@@ -129,7 +137,7 @@ impl Names {
     pub fn gtid(self, point: Point) -> String {
         match point.position {
             Position(0) => String::new(),
-            position => format!("{}-{}-{position}", self.domain(), point.server_id()),
+            position => format!("{}-{}-{position}", self.domain(), point.server_id(0)),
         }
     }
 
@@ -159,8 +167,9 @@ impl Names {
         }
         let (server, position) = self.find_gtid(state).ok_or_else(|| Stranded::Foreign(state.into()))?;
         let after = Point::at(position, outline)?;
-        let is_ours = position == Position(0) || after.server_id() == server;
-        is_ours.then(|| after.into()).ok_or(Stranded::GivenUp(position))
+        let honoured = (0..=Rulings::MAX_RECORDS)
+            .find(|&count| position == Position(0) || after.server_id(count) == server);
+        Ok(Start { honoured: honoured.ok_or(Stranded::GivenUp(position))?, ..after.into() })
     }
 
     /// Where a reader at this file and offset goes on. No name means the very beginning, not the oldest that is kept.
@@ -191,7 +200,7 @@ impl Names {
             next.is_ok_and(|next| next.file() == file)
         };
         (is_after_own || is_before_own())
-            .then_some(Start { after, file, mark, offset })
+            .then_some(Start { after, file, mark, offset, honoured: 0 })
             .ok_or(Stranded::GivenUp(after.position))
     }
 

@@ -14,6 +14,7 @@ use crate::error::{Error, Stranded};
 use crate::events::{Encoder, Options};
 use crate::link::Link;
 use crate::source::{Feed, Step};
+use crate::voids::Heard;
 
 /// The flags of the request: end at the end of the log; send the statements' text with their rows.
 const NON_BLOCKING: u16 = 1;
@@ -102,11 +103,13 @@ pub async fn serve(
 }
 
 async fn stream(server: &Server, reader: &mut Link, request: Request, peer: SocketAddr) -> Result<(), Error> {
-    let (names, outline) = (server.names, server.source.outline().await?);
+    let (names, (outline, voids)) = (server.names, server.source.outline_and_voids().await?);
     let start = match &request.gtids {
         Some(gtids) => names.start_by_gtid(gtids, &outline)?,
         None => names.start_by_file(&request.file, request.offset, &outline)?,
     };
+    let mut heard = Heard::new(start.honoured);
+    heard.learn(&voids, start.after.position)?;
     tracing::info!("the reader at {peer} starts after position {}", start.after.position);
     let never = Position(u64::MAX);
     let goal = Goal {
@@ -121,7 +124,7 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
     // The source closes the channel when it is stranded, and the reader is first sent all that came before.
     let mut stranded = None;
     let follow = async {
-        stranded = Some(server.source.follow(start.after, feed).await);
+        stranded = Some(server.source.follow(start.after, heard, feed).await);
         std::future::pending().await
     };
     tokio::select! {
@@ -158,8 +161,9 @@ async fn send(
             biased;
             step = steps.recv() => {
                 let (Some(step), before) = (step, encoder.sent()) else { return Ok(()) };
+                encoder.go_by(step.voids.clone());
                 for txn in step.batches.iter().flat_map(Batch::txns) {
-                    if step.voids.contains(&txn.position) {
+                    if step.voids.contains_key(&txn.position) {
                         encoder.add_void(txn, goal.until, &mut reader.outbox)?;
                     } else {
                         encoder.add(txn, goal.until, &mut reader.outbox)?;

@@ -12,11 +12,12 @@
 use bytes::BufMut;
 use synod_mariadb_record::{Event, Record, events, statements};
 use synod_mysql_protocol::Outbox;
-use synod_types::{Position, Timestamp, Txn};
+use synod_types::{Position, Timestamp, Txn, Voids};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
 use crate::statement::{with_columns_of, with_definer};
+use crate::voids::covering;
 
 const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
@@ -87,6 +88,9 @@ pub struct Encoder {
     options: Options,
     /// The last transaction that was sent whole.
     sent: Point,
+    /// The server ID in its GTID.
+    sent_id: u32,
+    voids: Voids,
     /// Where the reader takes itself to be.
     file: File,
     mark: Option<Position>,
@@ -100,8 +104,10 @@ pub struct Encoder {
 impl Encoder {
     /// Begins a stream.
     pub fn new(names: Names, options: Options, start: Start, out: &mut Outbox) -> Self {
-        let Start { after: sent, file, mark, offset } = start;
-        let mut encoder = Self { names, options, sent, file, mark, offset, counted: None, change: None };
+        let Start { after: sent, file, mark, offset, honoured } = start;
+        let (sent_id, voids) = (sent.server_id(honoured), Voids::new());
+        let mut encoder =
+            Self { names, options, sent, sent_id, voids, file, mark, offset, counted: None, change: None };
         let format_bytes = encoder.announce(encoder.options.first_has_checksum, out);
         let list_bytes = encoder.gtid_list(0, out);
         // `mariadb-binlog` counts the description of the format only at the start of a file.
@@ -115,6 +121,11 @@ impl Encoder {
     /// Fills a part of the hole before the first transaction, which may be gigabytes long. False if none is left.
     pub fn lead_in(&mut self, out: &mut Outbox) -> bool {
         self.fill(self.offset, 0, out)
+    }
+
+    /// Sets the rulings that bear on the next transactions.
+    pub fn go_by(&mut self, voids: Voids) {
+        self.voids = voids;
     }
 
     /// The last position that was sent whole.
@@ -261,6 +272,7 @@ impl Encoder {
     fn group(&mut self, point: Point, group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
         let (slot_end, slot_start) = (point.offset(), point.offset() - SLOT_BYTES);
         let (ends, fits) = lay_out(slot_start, group);
+        let server_id = point.server_id(covering(&self.voids, point.position).count());
         let mark = (!fits && self.options.marks_files).then_some(point.position);
         if point.file() != self.file || (self.offset == slot_start && mark != self.mark) {
             self.rotate(point.file(), mark, slot_start, group[0].time, out);
@@ -283,11 +295,11 @@ impl Encoder {
                 self.fill(end - sent_size(event).min(SLOT_BYTES), event.time, out);
             }
             if is_wanted {
-                write(*event, point.server_id(), end, out);
+                write(*event, server_id, end, out);
                 self.count(event);
             }
         }
-        (self.sent, self.offset) = (point, slot_end);
+        (self.sent, self.sent_id, self.offset) = (point, server_id, slot_end);
         if self.mark.is_some() {
             self.rotate(self.file, None, slot_end, group[0].time, out);
         } else if !fits && self.options.counts_bytes {
@@ -364,7 +376,7 @@ impl Encoder {
         let mut body = Vec::from((u32::from(has_one) | flags).to_le_bytes());
         if has_one {
             body.put_u32_le(self.names.domain());
-            body.put_u32_le(self.sent.server_id());
+            body.put_u32_le(self.sent_id);
             body.put_u64_le(self.sent.position.0);
         }
         let list = Event { time: 0, kind: GTID_LIST, flags: ARTIFICIAL, body: &body };
@@ -473,7 +485,7 @@ mod tests {
         };
         let file = Point { epoch: Epoch(11), position: Position(1) }.file();
         let (mut out, mut inbox) = (Outbox::default(), Inbox::new(usize::MAX));
-        let start = Start { after: Point::default(), file, mark: None, offset };
+        let start = Start { after: Point::default(), file, mark: None, offset, honoured: 0 };
         let mut encoder = Encoder::new(Names(ClusterId(7)), options, start, &mut out);
         batch.txns().try_for_each(|txn| encoder.add(txn, Position(u64::MAX), &mut out))?;
         inbox.space().extend_from_slice(out.bytes());

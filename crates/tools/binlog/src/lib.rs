@@ -19,6 +19,7 @@ mod queries;
 mod session;
 mod source;
 mod statement;
+mod voids;
 
 use std::path::PathBuf;
 use std::sync::Arc;

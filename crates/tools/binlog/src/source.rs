@@ -1,6 +1,5 @@
 //! Reads the chosen log from whichever log node can supply it, through any failover or change of members.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use synod_client::{Client, Credentials, Error as LogError, Outline, Subscription};
@@ -12,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::coordinates::Point;
 use crate::error::{Error, Stranded};
+use crate::voids::Heard;
 
 /// The other log nodes get this head start over the primary's, whose loop is on the commit path.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -34,8 +34,8 @@ pub struct Source {
 /// Consecutive batches.
 pub struct Step {
     pub batches: Vec<Batch>,
-    /// Their records that are void.
-    pub voids: BTreeSet<Position>,
+    /// The rulings that bear on them, or on the position before them.
+    pub voids: Voids,
 }
 
 /// What a stream gets from its source.
@@ -51,15 +51,25 @@ impl Source {
         self.reach().await.map(|(_, outline)| outline).ok_or(Error::Unavailable("majority of log nodes"))
     }
 
+    /// The outline, and the void records that the same log node knows of.
+    pub async fn outline_and_voids(&self) -> Result<(Outline, Voids), Error> {
+        let ask = async {
+            let (log, outline) = self.reach().await?;
+            let mut views = log.watch();
+            let view = timeout(WAIT, views.wait_for(Option::is_some)).await.ok()?.ok()?;
+            Some((outline, view.as_ref()?.membership.rulings().voids.clone()))
+        };
+        ask.await.ok_or(Error::Unavailable("majority of log nodes"))
+    }
+
     /// Sends all that follows `after`, as fast as `feed` takes it, for as long as the log continues it.
-    pub async fn follow(&self, mut after: Point, feed: Feed) -> Stranded {
-        let mut voids = BTreeSet::new();
+    pub async fn follow(&self, mut after: Point, mut heard: Heard, feed: Feed) -> Stranded {
         loop {
             let mut routes = self.route.clone();
             let epoch = routes.borrow().epoch;
             let relay = async {
                 let Some((log, outline)) = self.reach().await else { return Ok(()) };
-                self.relay(&log, &outline, &mut after, &mut voids, &feed).await
+                self.relay(&log, &outline, &mut after, &mut heard, &feed).await
             };
             // The log node may turn out to be one that was removed or given up.
             let is_astray =
@@ -104,7 +114,7 @@ impl Source {
         log: &Client,
         outline: &Outline,
         after: &mut Point,
-        voids: &mut BTreeSet<Position>,
+        heard: &mut Heard,
         feed: &Feed,
     ) -> Result<(), Stranded> {
         if Point::at(after.position, outline)? != *after {
@@ -116,11 +126,15 @@ impl Source {
         loop {
             let first = tokio::select! {
                 biased;
-                first = subscription.next() => first,
+                first = subscription.next_or_ruling() => first,
                 () = self.until_unfit(log, after.position, feed) => return Ok(()),
             };
             let first = match first {
-                Ok(batch) => batch,
+                Ok(Some(batch)) => batch,
+                Ok(None) => {
+                    heard.learn(subscription.voids(), after.position)?;
+                    continue;
+                }
                 Err(LogError::Trimmed { oldest }) => {
                     return Err(Stranded::Trimmed { wanted: after.position.next(), first: oldest.next() });
                 }
@@ -131,15 +145,15 @@ impl Source {
                 return Err(Stranded::GivenUp(after.position));
             }
             let (batches, is_sound) = gather(first, &mut subscription);
-            learn_voids(voids, subscription.voids(), after.position)?;
+            heard.learn(subscription.voids(), after.position)?;
             let tip = batches.last().expect("it has the first").through();
-            let step =
-                Step { batches, voids: voids.range(after.position.next()..=tip.position).copied().collect() };
+            let step = Step { batches, voids: heard.bearing_on(after.position..=tip.position) };
             if feed.steps.send(step).await.is_err() {
                 return Ok(());
             }
             // Only now, since this may be cancelled while it waits.
             *after = Point { epoch: tip.id.epoch, position: tip.position };
+            heard.advance(tip.position);
             if !is_sound {
                 return Ok(());
             }
@@ -163,20 +177,6 @@ impl Source {
             }
         }
     }
-}
-
-/// Adds to the voids that a stream has `known` of, which has `sent` all up to there. A reader that stands between a void
-/// record and the ruling on it may have got that record whole. One that is further on was served by somebody who knew.
-fn learn_voids(known: &mut BTreeSet<Position>, voids: &Voids, sent: Position) -> Result<(), Stranded> {
-    if voids.len() <= known.len() {
-        return Ok(());
-    }
-    for (&position, void) in voids {
-        if known.insert(position) && position <= sent && sent <= void.head {
-            return Err(Stranded::Voided { void: position, head: void.head });
-        }
-    }
-    Ok(())
 }
 
 /// Adds to `first` what has arrived behind it, and says whether the subscription can still be used.

@@ -28,10 +28,18 @@ pub async fn serve(node: &Shared, connection: Connection, after: Position) -> Re
 
 async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Result<(), Error> {
     let mut chosen = node.look(|node, _| node.chosen.subscribe());
+    let mut views = node.look(|node, _| node.view.subscribe());
     let mut files = None;
     let mut voids_sent = 0;
     loop {
-        let chosen = *chosen.wait_for(|chosen| *chosen > sent).await.map_err(|_| Error::Closed)?;
+        // A ruling adds no transaction, and must not wait for one.
+        let woken = tokio::select! {
+            biased;
+            more = chosen.wait_for(|chosen| *chosen > sent) => more.map(drop),
+            ruled = views.wait_for(|view| view.membership.rulings().voids.len() > voids_sent) => ruled.map(drop),
+        };
+        woken.map_err(|_| Error::Closed)?;
+        let chosen = *chosen.borrow();
         // Nothing beyond `chosen` is sent in this step, so no batch overtakes a ruling that was chosen before it.
         node.look(|node, _| {
             let voids = &node.core.base().membership.rulings().voids;
@@ -40,6 +48,10 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Resul
                 sender.post(&Delivery::Voids(voids.clone()));
             }
         });
+        if chosen <= sent {
+            sender.drain_to(0).await?;
+            continue;
+        }
         let from_window = node
             .look(|node, _| Some(queue(&sender, node.core.chosen_since(sent)?, sent, chosen, STEP_BYTES)));
         (sent, files) = match from_window {

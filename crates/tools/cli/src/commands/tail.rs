@@ -134,7 +134,7 @@ impl Tail {
         let mut subscription = timeout(SILENCE, log.subscribe(self.printed)).await??;
         let mut out = BufWriter::new(io::stdout());
         while self.printed < end {
-            let batch = timeout(SILENCE, subscription.next()).await??;
+            let batch = timeout(SILENCE, subscription.next_or_ruling()).await??;
             for &position in subscription.voids().keys() {
                 if self.voids.insert(position) && self.start < position && position <= self.printed {
                     bail!(
@@ -143,6 +143,7 @@ impl Tail {
                     );
                 }
             }
+            let Some(batch) = batch else { continue };
             for txn in batch.txns().take_while(|txn| txn.position <= end) {
                 let mut line = self.describer.describe(log, txn, subscription.chosen()).await;
                 if self.voids.contains(&txn.position) {

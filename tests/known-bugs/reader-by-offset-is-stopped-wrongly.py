@@ -1,9 +1,8 @@
 """MariaDB. A record is voided. A binlog reader that starts afterwards gets it as an empty transaction, and so never
-applies it. It then connects again, and asks for what follows. It must be served. In the control it has had one more
-commit before it connects again.
+applies it. It then connects again, and asks by its offset for what follows. It must be served. In the control it has had one
+more commit before it connects again.
 """
 
-import re
 import subprocess
 
 import pymysql
@@ -35,10 +34,10 @@ assert cluster.seconds_until(0, "UPDATE t SET balance = 7 WHERE id = 2", 60) is 
 cluster.sql("UPDATE t SET balance = 8 WHERE id = 2")
 
 
-def read(*options):
+def read(*options, index=0):
     with pymysql.connect(host="127.0.0.1", port=PORT + 20, user="u", password="p") as session:
         (cursor := session.cursor()).execute("SHOW BINARY LOGS")
-        file = cursor.fetchone()[0]
+        file = cursor.fetchall()[index][0]
     return subprocess.run(
         [
             "mariadb-binlog",
@@ -64,9 +63,10 @@ def read(*options):
 
 first = read()
 assert first.returncode == 0 and "@2=901" not in first.stdout, first.stderr
-last_had = re.search(rf"GTID (\d+-\d+-{void + CONTROL})\b", first.stdout)[1]
-again = read("--start-position=" + last_had)
+# The ruling has brought another primary, and so another file.
+last_had = (void + CONTROL + 1) * 100_000
+again = read(f"--start-position={last_had}", index=-1 if CONTROL else -2)
 verdict(
     "@2=8" not in again.stdout,
-    f"after {last_had}, of which it had no change to undo, the reader got: {' '.join(again.stderr.split())[:200] or 'the rest'}",
+    f"after offset {last_had}, of which it had no change to undo, the reader got: {' '.join(again.stderr.split())[:200] or 'the rest'}",
 )

@@ -1,0 +1,12 @@
+# A reader that never had a void record was told to start over
+
+**How it showed.** A reader got a void record as an empty transaction, and reconnected before the next commit.
+
+**Cause.** Its position alone does not tell whether it was served before the ruling or after.
+
+**Fix.** From the record to where the log ended at the ruling, the server ID in each GTID says how many of the rulings on that stretch the stream knew. A reader that names all of them goes on.
+A reader by file and offset is still stopped, with its reason. Its offset has no digit to spare, and only a replica accepts a mark in a file's name, which was not tried.
+
+**Test.** The second half of `mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped`.
+
+**Cost.** A binlog server of an earlier build takes such a GTID for one that a forced recovery gave up.
