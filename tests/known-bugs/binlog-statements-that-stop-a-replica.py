@@ -1,12 +1,8 @@
-"""Three statements that the cluster accepts, and that stop a replica which was set up as docs/binlog.md says."""
+"""Two statements that the cluster accepts, and that stop a replica which has only the seed and its default settings."""
 
 from lib import CONTROL, Cluster, Stock, need, run, verdict, wait
 
 CASES = {
-    "a copy of a temporary table, in a version comment": [
-        "CREATE TEMPORARY TABLE tmp (id INT PRIMARY KEY)",
-        "/*!50000 CREATE TABLE copy LIKE tmp */",
-    ],
     "a view of a view, whose definer the seed lacks": [
         "CREATE VIEW inner_view AS SELECT * FROM t",
         "CREATE VIEW outer_view AS SELECT * FROM inner_view",

@@ -53,10 +53,9 @@ const ERROR_CODE: std::ops::Range<usize> = 9..11;
 /// no hole before it: Debezium resumes at its end minus its size.
 const BEGIN: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x08\0\0\0\0\0\0\x07\0\0\0BEGIN";
 
-/// The start of the body of a statement's event that drops tables. Its two settings turn off the checks of foreign keys, and
+/// The start of the body of a statement's event that drops tables or views. Its two settings turn off the checks of foreign keys, and
 /// make the text UTF-8.
-const DROP_TABLES: &[u8] =
-    b"\0\0\0\0\0\0\0\0\0\0\0\x0c\0\0\0\0\0\x04\x04\x21\0\x21\0\x21\0\0DROP TABLE IF EXISTS ";
+const DROP: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x0c\0\0\0\0\0\x04\x04\x21\0\x21\0\x21\0\0DROP ";
 
 /// The sizes of the fixed part of each kind of event in MariaDB 10.11: kinds 1 to 32, and 160 to 171.
 const COMMON_SIZES: [u8; 32] = [
@@ -153,7 +152,19 @@ impl Encoder {
         match record {
             _ if position > last => {}
             Record::WriteSet { events, .. } => self.transaction(point, time, events, out)?,
-            Record::SchemaResult { .. } => self.transaction(point, time, &[], out)?,
+            Record::SchemaResult { .. } => match record.dropped_views() {
+                // A GTID has one statement, and that of the change may be needed for tables.
+                Some(views) => {
+                    let body = [DROP, b"VIEW IF EXISTS ", views].concat();
+                    self.statement(
+                        point,
+                        time,
+                        Event { time, kind: QUERY, flags: SUPPRESS_USE, body: &body },
+                        out,
+                    )?
+                }
+                None => self.transaction(point, time, &[], out)?,
+            },
             Record::SchemaChange { events, is_provisional, .. } => {
                 self.change = Some((point, time, events.to_vec(), is_provisional))
             }
@@ -226,7 +237,7 @@ impl Encoder {
         let (_, text) = statements.pop().ok_or_else(unreadable)?;
         let error = match next {
             Record::SchemaResult { dropped, .. } if !dropped.is_empty() => {
-                let body = [DROP_TABLES, dropped].concat();
+                let body = [DROP, b"TABLE IF EXISTS ", dropped].concat();
                 return self.statement(
                     point,
                     time,
@@ -234,6 +245,7 @@ impl Encoder {
                     out,
                 );
             }
+            _ if next.dropped_views().is_some() => return self.transaction(point, time, &[], out),
             Record::SchemaResult { is_void: true, .. }
             | Record::SchemaResult { error: 1.., digest: None, .. } => {
                 return self.transaction(point, time, &[], out);

@@ -23,7 +23,14 @@ pub fn with_definer(statement: &[u8]) -> Option<Vec<u8>> {
 
 /// Spells out `copy`, which is a `CREATE TABLE ... LIKE` of the table that `temporary` defines. Readers lack that table.
 pub fn with_columns_of(temporary: &[u8], copy: &[u8]) -> Option<Vec<u8>> {
-    Some([&copy[..end_of_name(copy)?], b" ", &temporary[end_of_name(temporary)?..]].concat())
+    // The start goes without its comments, since one that holds SQL may end only after the name.
+    let (mut spelled, mut end) = (Vec::new(), copy.as_ptr());
+    for word in tokens(&copy[..end_of_name(copy)?]) {
+        spelled.extend((word.as_ptr() != end).then_some(b' '));
+        spelled.extend(word);
+        end = word.as_ptr_range().end;
+    }
+    Some([spelled.trim_ascii_start(), b" ", &temporary[end_of_name(temporary)?..]].concat())
 }
 
 /// Where a `CREATE TABLE` goes on after the table's name.

@@ -52,6 +52,8 @@ struct Entry {
     /// The bytes of a database's `db.opt`.
     options: Option<Vec<u8>>,
     defines_table: bool,
+    /// It defines a view or triggers.
+    is_text: bool,
     /// It defines a table, and InnoDB has no file for that. The server writes such a file before it turns to InnoDB, so
     /// it comes and goes on the primary alone for a `CREATE TABLE ... SELECT`, which is refused there.
     is_draft: bool,
@@ -99,6 +101,7 @@ impl SchemaFiles {
             identity: is_settled.then_some(identity),
             version: xxh3_64(&bytes),
             defines_table: has_extension(path, &["frm", "par"]) && !bytes.starts_with(b"TYPE="),
+            is_text: bytes.starts_with(b"TYPE="),
             is_draft: false,
             options: path.ends_with("db.opt").then(|| bytes.clone()),
             meaning: meaning(bytes),
@@ -115,6 +118,18 @@ impl SchemaFiles {
             }
         }
         Ok(())
+    }
+
+    /// The files of views and triggers, each with the sum of its bytes.
+    pub fn texts(&self) -> BTreeMap<PathBuf, u64> {
+        let texts = self.0.iter().filter(|(_, entry)| entry.is_text);
+        texts.map(|(path, entry)| (path.clone(), entry.version)).collect()
+    }
+
+    /// The files of the views that have gone since `before`.
+    pub fn views_gone_since(&self, before: &Self) -> Vec<PathBuf> {
+        let texts = before.texts().into_keys();
+        texts.filter(|path| has_extension(path, &["frm"]) && !self.0.contains_key(path)).collect()
     }
 
     /// What has come, gone or perhaps been written since `before`, and so must be synced.

@@ -8,6 +8,7 @@ mod replaying;
 mod restoring;
 mod secrets;
 mod summing;
+mod texts;
 mod voids;
 mod witnesses;
 
