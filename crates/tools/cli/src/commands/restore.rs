@@ -72,6 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let engine = engine_of(&inventory)?;
     let (folder, plan) = (Folder::new(&args.dir), args.plan(engine, inventory.catalog.database.clone()));
+    folder.remove_unfinished()?;
     let mut draft = folder.draft(&plan)?;
     ensure!(draft.template.engine == engine, Usage(format!("the archive can be restored only on {engine}")));
 

@@ -16,6 +16,7 @@ mod plan;
 mod processes;
 mod salvage;
 mod scratch;
+mod unfinished;
 
 use std::fmt;
 use std::path::{Path, PathBuf};

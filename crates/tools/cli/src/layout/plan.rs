@@ -183,6 +183,9 @@ impl Folder {
     /// Writes a new cluster's configuration and certificates. Starts nothing, and creates no data unless it
     /// adopts some.
     pub fn lay_out(&self, plan: &Plan) -> Result<()> {
+        if plan.adopt.is_some() {
+            self.remove_unfinished()?;
+        }
         let mut draft = self.draft(plan)?;
         // This comes first, so that a backup which is refused leaves no part of a cluster behind.
         let rows = match (&plan.adopt, plan.after) {
@@ -210,6 +213,7 @@ impl Folder {
     /// The second half, for a cluster that may be founded with `rows`.
     pub fn write_cluster(&self, plan: &Plan, draft: Draft, rows: Option<FoundingRows>) -> Result<()> {
         let Draft { template, login } = draft;
+        let begun = if rows.is_some() { self.begin_layout()? } else { None };
         let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
         for (peer, host) in template.peers.iter().zip(&plan.hosts) {
             self.write_member(template.clone(), peer.id, host, plan, authority.as_ref(), Serial::default())?;
@@ -243,7 +247,7 @@ impl Folder {
         }
 
         // This file is written last, because its presence says that the layout is complete.
-        Ok(AdminConfig {
+        let admin = AdminConfig {
             version: VERSION,
             cluster,
             binlog,
@@ -251,8 +255,8 @@ impl Folder {
             login: Some(login),
             peers,
             zones: plan.zones.clone(),
-        }
-        .save(self.admin_file())?)
+        };
+        self.end_layout(begun, &admin)
     }
 
     /// The block of ports that the cluster was laid out on.

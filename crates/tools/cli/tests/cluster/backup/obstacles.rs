@@ -44,3 +44,23 @@ async fn an_archiver_that_must_leave_commits_out_exits_with_1() {
     drop(lock);
     archiver.finish().await.fails(1, "the log may reach further");
 }
+
+#[tokio::test]
+async fn a_restore_that_ends_while_it_writes_the_members_starts_over() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    place.back_up(&cluster).await;
+    let new = Cluster::laid_out_in(Home::new(1), "restored");
+    let layout = format!("--dir {} --port {} --members 2 --password {PASSWORD}", new.folder, new.ports.0);
+    let restore = format!("restore --from PLACE {layout} --set store.memory=64MiB --set store.threads=2");
+    // This ends it after the members have their rows, and it cleans up no more than if it were killed.
+    fs::create_dir_all(new.folder.router_file()).unwrap();
+    place.synod(&restore).await.fails(1, "router.toml");
+    fs::remove_dir(new.folder.router_file()).unwrap();
+    assert_eq!(new.folder.members().len(), 2);
+
+    place.synod(&restore).await.ok();
+    place.synod(&restore).await.fails(1, "already holds a cluster");
+    new.synod("up").await.ok();
+    assert_eq!(scalar(&new, "SELECT COUNT(*) FROM account").await, "3");
+}
