@@ -28,7 +28,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use synod_client::{Client, Credentials, Error, Identity, Status};
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
-use synod_types::{Addresses, ClusterId, MemberId};
+use synod_types::{Addresses, ClusterId, Epoch, Member, MemberId};
 use tokio::time::{sleep, timeout};
 
 pub use self::archives::ArchiveReport;
@@ -61,6 +61,8 @@ pub struct Remote {
     /// Each host's zone, as far as the file says.
     zones: BTreeMap<String, String>,
     memory: Arc<Mutex<Memory>>,
+    /// The members that the last poll has found, and its epoch. They may outlast all that the file lists.
+    last_found: Arc<Mutex<(Epoch, Vec<Member>)>>,
 }
 
 impl Remote {
@@ -101,7 +103,15 @@ impl Remote {
     ) -> Result<Self> {
         let credentials = Credentials::load(cluster, identity, tls.as_ref().map(TlsFiles::paths))?;
         let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
-        Ok(Self { credentials, login, binlog: None, peers, zones: BTreeMap::new(), memory: Arc::default() })
+        Ok(Self {
+            credentials,
+            login,
+            binlog: None,
+            peers,
+            zones: BTreeMap::new(),
+            memory: Arc::default(),
+            last_found: Arc::default(),
+        })
     }
 
     /// The zone of the member at these addresses, if the file says.

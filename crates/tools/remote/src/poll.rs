@@ -41,7 +41,7 @@ enum PollAnswer {
 }
 
 impl Remote {
-    /// Asks the members in the file, and any others that they name. Takes at most `limit`. One that
+    /// Asks the members in the file or in the last poll, and any others that they name. Takes at most `limit`. One that
     /// [has been removed](synod_types::Hearsay) counts as giving no answer.
     pub async fn poll(&self, limit: Duration) -> ClusterPoll {
         self.poll_over(&mut Connections::default(), limit).await
@@ -52,6 +52,10 @@ impl Remote {
         let (mut asked, mut asking) = (Vec::<(MemberId, PolledMember)>::new(), JoinSet::new());
         for (&id, addresses) in &self.peers {
             asked.push((id, self.ask(id, addresses, asked.len(), connections, &mut asking)));
+        }
+        let (known_in, known) = self.last_found.lock().clone();
+        for Member { id, addresses, .. } in known.iter().filter(|it| !self.peers.contains_key(&it.id)) {
+            asked.push((*id, self.ask(*id, addresses, asked.len(), connections, &mut asking)));
         }
         while let Ok(Some(Ok((index, answer)))) = timeout_at(deadline, asking.join_next()).await {
             // A newcomer is asked at every address that is given for it, since the first may be a removed member's lie.
@@ -77,7 +81,11 @@ impl Remote {
         self.memory.lock().weigh(&mut asked);
         // Of several answers for one member the last is kept, so the newest goes there.
         asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));
-        ClusterPoll(asked.into_iter().collect())
+        let poll = ClusterPoll(asked.into_iter().collect());
+        if let Some(membership) = poll.membership().filter(|_| poll.epoch() >= known_in) {
+            *self.last_found.lock() = (poll.epoch(), membership.members().to_vec());
+        }
+        poll
     }
 
     fn ask(

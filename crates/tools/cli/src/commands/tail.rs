@@ -1,6 +1,7 @@
 //! `synod tail`.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -57,7 +58,11 @@ pub async fn run(args: Args) -> Result<()> {
         describer: Describer::default(),
     };
     loop {
-        let Err(error) = tail.relay(&log).await else { return Ok(()) };
+        let relayed = tokio::select! {
+            relayed = tail.relay(&log) => relayed,
+            never = keep_track_of_members(&remote) => match never {},
+        };
+        let Err(error) = relayed else { return Ok(()) };
         match error.downcast_ref() {
             None if error
                 .downcast_ref::<io::Error>()
@@ -93,6 +98,14 @@ pub async fn run(args: Args) -> Result<()> {
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
+    }
+}
+
+/// Those that the file lists may all be replaced while the log is never quiet.
+async fn keep_track_of_members(remote: &Remote) -> Infallible {
+    loop {
+        sleep(SILENCE).await;
+        remote.poll(ANSWER_WITHIN).await;
     }
 }
 

@@ -44,6 +44,7 @@ mod runbook;
 mod sql;
 mod store_disk;
 mod switchover;
+mod tailing;
 mod trimming;
 mod verify;
 mod witnesses;

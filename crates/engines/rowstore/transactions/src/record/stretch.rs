@@ -7,7 +7,8 @@
 //! - Ahead, in case the log is trimmed in the middle of the stretch: in the first record of the next one,
 //!   or sooner in a schema change, which may be the drop of that table.
 //!
-//! Under a steady load these are the same maps, so each is written once a stretch.
+//! Under a steady load these are the same maps, so each is written once a stretch. Where records are large, they are also
+//! written after every [`BYTES`], since the log may be trimmed within its last stretch.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -24,6 +25,9 @@ use crate::{Catalog, Table, TableId};
 /// Maps then add one or two bytes to a payment, and a reader has little to search.
 const POSITIONS: u64 = 128;
 
+/// A quarter of the smallest segment of the log, and about a stretch of payments.
+const BYTES: usize = 16 << 10;
+
 /// A record that is this many times as long as a map always carries it. That costs little, and keeps
 /// stretches that depend on their maps much smaller than the least that the log retains.
 const ALWAYS_CARRIED_RATIO: usize = 32;
@@ -35,6 +39,8 @@ const MAX_INHERITED_BYTES: usize = 256 << 10;
 pub(crate) struct Stretch {
     tables: BTreeMap<TableId, Described>,
     is_new_term: bool,
+    /// The size of the records since `tables` last started over.
+    bytes: usize,
 }
 
 struct Described {
@@ -53,7 +59,7 @@ impl Stretch {
         });
         let owed =
             inherited.map(|table| (table.id(), Described { map: table.table_map().clone(), is_owed: true }));
-        Self { tables: owed.collect(), is_new_term: true }
+        Self { tables: owed.collect(), is_new_term: true, bytes: 0 }
     }
 
     pub(super) fn starts_at(position: Position) -> bool {
@@ -76,10 +82,13 @@ impl Stretch {
     ) -> Cow<'a, [u8]> {
         let envelope = Envelope::open(record).expect("this store wrote the record");
         let mut maps = Vec::new();
-        if Self::starts_at(position) {
+        let starts_over = Self::starts_at(position) || self.bytes + record.len() > BYTES;
+        if starts_over {
             self.tables.retain(|_, table| table.is_owed);
+            self.bytes = 0;
         }
-        if std::mem::take(&mut self.is_new_term) || Self::starts_at(position) || envelope.kind == SCHEMA {
+        self.bytes += record.len();
+        if std::mem::take(&mut self.is_new_term) || starts_over || envelope.kind == SCHEMA {
             for table in self.tables.values_mut().filter(|table| table.is_owed) {
                 varint::put_bytes(&mut maps, &table.map);
                 table.is_owed = false;
