@@ -66,7 +66,10 @@ impl<E: Engine> Supervisor<E> {
         };
         let mut donors = self.peers(carryover);
         match dispute.verdict {
-            Verdict::Void => return self.reopen().await.map_err(Interruption::Fatal),
+            Verdict::Void => {
+                carryover.forget_engine();
+                return self.reopen().await.map_err(Interruption::Fatal);
+            }
             // Once the trusted member has been removed, the others' rows are the nearest thing to its own.
             Verdict::Trusted(member) if donors.iter().all(|(id, _)| *id != member) => {}
             Verdict::Trusted(member) => donors.retain(|(id, _)| *id == member),

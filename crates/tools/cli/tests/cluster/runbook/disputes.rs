@@ -49,6 +49,22 @@ async fn a_record_that_nobody_can_apply_is_voided_on_the_row_store() {
 }
 
 #[tokio::test]
+async fn a_store_goes_on_scrubbing_after_a_void() {
+    let cluster = Cluster::of(1).set("store.scrub_interval=1s").start().await;
+    let created = commit(&cluster, ACCOUNTS).await;
+    assert!(cluster.stop(store(1)).await.success());
+    let (position, _) = append_again(&cluster, created).await;
+    cluster.spawn(store(1));
+    cluster.wait_for_output(store(1), "stopping there").await;
+    wait_for_dispute(&cluster, position, |_| true).await;
+    cluster.synod(&format!("dispute void {position} --yes")).await.ok();
+    cluster.write(OPENING).await;
+    let scrubs = async || cluster.metric(store(1), "synod_store_scrubs_total").await;
+    let before = scrubs().await;
+    wait_until("two more scrubs", async || scrubs().await > before + 1.0).await;
+}
+
+#[tokio::test]
 async fn a_schema_change_that_nobody_can_apply_is_voided_on_the_row_store() {
     void_what_nobody_can_apply(Cluster::of(3), ACCOUNTS).await;
 }
