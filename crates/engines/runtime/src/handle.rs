@@ -78,6 +78,11 @@ impl<E: Engine> Runtime<E> {
         self.state.role()
     }
 
+    /// Whether it is the primary, or a replica that hears from one and keeps up.
+    pub fn is_current(&self) -> bool {
+        self.role() == Role::Primary || (self.role() == Role::Replica && self.state.lag.lock().is_fresh)
+    }
+
     /// The role, as it changes.
     pub fn watch_role(&self) -> watch::Receiver<Role> {
         self.state.watch_role()

@@ -26,23 +26,37 @@ pub enum HoldupCause {
     Log,
     /// The primary's own engine or its disk.
     Store,
+    /// A lock that another session holds.
+    Lock,
+    /// A free connection.
+    Connections,
+    /// A setting with which the machine's owner has made the primary refuse them.
+    Setting,
 }
 
 impl Holdup {
     /// Nothing, unless commits have waited for long enough to tell an operator.
-    pub(crate) fn after(waited: Duration, cause: HoldupCause) -> Option<Self> {
+    pub fn after(waited: Duration, cause: HoldupCause) -> Option<Self> {
         (waited >= Duration::from_secs(1)).then_some(Self { ms: waited.as_millis() as u64, cause })
     }
 }
 
 impl fmt::Display for Holdup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let cause = match self.cause {
-            HoldupCause::SchemaChange => "a schema change is running on the primary",
-            HoldupCause::Replicas => "the primary is waiting for a replica to catch up",
-            HoldupCause::Log => "no majority of the log nodes has saved the latest commits",
-            HoldupCause::Store => "the primary's store is stuck",
-        };
-        write!(f, "writes have been held up for {} s, because {cause}", self.ms / 1000)
+        write!(f, "writes have been held up for {} s, because {}", self.ms / 1000, self.cause)
+    }
+}
+
+impl fmt::Display for HoldupCause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::SchemaChange => "a schema change is running on the primary",
+            Self::Replicas => "the primary is waiting for a replica to catch up",
+            Self::Log => "no majority of the log nodes has saved the latest commits",
+            Self::Store => "the primary's store is stuck",
+            Self::Lock => "they wait for another session's lock",
+            Self::Connections => "all of the primary's connections are taken",
+            Self::Setting => "`read_only` or `wsrep_reject_queries` is set on the primary",
+        })
     }
 }

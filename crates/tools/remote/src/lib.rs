@@ -16,11 +16,12 @@ mod poll;
 mod process;
 mod quick_report;
 mod report;
+mod router;
 mod versions;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,6 +64,8 @@ pub struct Remote {
     memory: Arc<Mutex<Memory>>,
     /// The members that the last poll has found, and its epoch. They may outlast all that the file lists.
     last_found: Arc<Mutex<(Epoch, Vec<Member>)>>,
+    /// The file of the router that has been started from the same folder, if one has.
+    router: Option<PathBuf>,
 }
 
 impl Remote {
@@ -91,7 +94,7 @@ impl Remote {
         }
         let config = AdminConfig::load(file)?;
         let remote = Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)?;
-        Ok(Self { binlog: config.binlog, zones: config.zones, ..remote })
+        Ok(Self { binlog: config.binlog, zones: config.zones, router: router::beside(file), ..remote })
     }
 
     fn new(
@@ -111,6 +114,7 @@ impl Remote {
             zones: BTreeMap::new(),
             memory: Arc::default(),
             last_found: Arc::default(),
+            router: None,
         })
     }
 

@@ -1,19 +1,20 @@
 //! A cheap report on a cluster that is probably healthy.
 //!
 //! A poll makes two TLS handshakes for each member, and 200 polls at once are more than a small
-//! machine can do in time. A leader already knows whether all is well, so it is asked first.
+//! machine can do in time. A leader already knows whether the log nodes are well, so it is asked first.
 
 use std::time::Duration;
 
 use synod_client::Status;
 use synod_runtime::admin;
 use synod_types::Member;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::{ArchiveReport, ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
-    /// Reports from the leader's status alone if that shows a healthy cluster, and otherwise polls every
+    /// Reports from the status of the leader and of the stores if those show a healthy cluster, and otherwise polls every
     /// member. It takes at most `limit`.
     ///
     /// A leader may need half a lease period to notice that a member has fallen silent.
@@ -25,15 +26,23 @@ impl Remote {
             if self.peers.keys().any(|&id| leader.view.membership.get(id).is_none()) {
                 return None;
             }
-            let id = leader.node.member;
-            let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
-            if store.comparison.is_some_and(|comparison| !comparison.findings.is_empty()) {
-                return None;
+            let mut stores = JoinSet::new();
+            for Member { id, addresses, .. } in leader.view.membership.members() {
+                let (credentials, id) = (self.credentials.clone(), *id);
+                let address = self.peers.get(&id).unwrap_or(addresses).store.clone();
+                stores.spawn(async move { admin::status(&credentials, &address, id).await.ok() });
             }
-            // Only the primary's store knows whether writes are held back.
-            let is_flowing = store.throttling.is_none() && store.holdup.is_none();
-            (is_flowing && store.disputes.is_empty() && store.unreadable.is_empty())
-                .then(|| self.vouched_by(&leader, store.engine))?
+            let mut engine = None;
+            while let Some(store) = stores.join_next().await {
+                // A leader hears of none of this.
+                let store = store.ok()??;
+                let is_flowing = store.throttling.is_none() && store.holdup.is_none();
+                let is_alike =
+                    store.disputes.is_empty() && store.comparison.is_none_or(|it| it.findings.is_empty());
+                engine =
+                    Some((is_flowing && is_alike && store.unreadable.is_empty()).then_some(store.engine)?);
+            }
+            self.vouched_by(&leader, engine?)
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
@@ -94,6 +103,7 @@ impl Remote {
             health: Health::Healthy,
             lacks_successor: false,
             disputes: Vec::new(),
+            router_error: None,
             survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
             advice: archives.iter().filter_map(ArchiveReport::advice).collect(),

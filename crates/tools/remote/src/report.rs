@@ -46,6 +46,9 @@ pub struct ClusterReport {
     /// The records that some stores cannot apply.
     #[serde(default)]
     pub disputes: Vec<Dispute>,
+    /// Why the router gave no answer, if it was asked.
+    #[serde(default)]
+    pub router_error: Option<String>,
     /// What is wrong and what to do about it, the most urgent first.
     pub advice: Vec<String>,
 }
@@ -237,6 +240,7 @@ impl ClusterReport {
             archives,
             differences,
             disputes,
+            router_error: None,
             survives: best.map(|_| margin),
             members,
         }
@@ -255,6 +259,8 @@ impl ClusterReport {
             Some("not all members can apply the log")
         } else if self.holdup().is_some() {
             Some("writes are held up")
+        } else if self.router_error.is_some() {
+            Some("the router does not answer")
         } else if self.health == Health::Unavailable {
             Some("the cluster takes no writes")
         } else if self.members.iter().any(|member| !member.unreadable.is_empty()) {
@@ -332,7 +338,7 @@ impl MemberReport {
         Some(match (self.role, &self.progress) {
             _ if self.is_healthy() => return self.sick.map(|symptom| format!("sick: {symptom}")),
             (Role::Down, _) => "down".into(),
-            _ if self.holdup.is_some() => "holding up writes".into(),
+            _ if let Some(holdup) = self.holdup => format!("holding up writes ({})", holdup.cause),
             _ if !self.unreadable.is_empty() => "unable to read a table".into(),
             (_, Some(progress)) => self.describe_lag(progress),
             (Role::Recovering, _) => "recovering".into(),

@@ -43,6 +43,11 @@ fn on_holdup(member: &MemberReport) -> Option<String> {
         HoldupCause::Replicas => "Check the replicas' CPU and disks.".into(),
         HoldupCause::Log => "Check the log nodes' disks, and the network between them.".into(),
         HoldupCause::Store => format!("Check member {id}'s disk, or run `synod switchover`."),
+        HoldupCause::Lock => {
+            format!("SHOW PROCESSLIST on member {id} lists the sessions. KILL the one that holds it.")
+        }
+        HoldupCause::Connections => "Close some, or raise `store.max_connections`.".into(),
+        HoldupCause::Setting => format!("Turn it off on member {id} with SET GLOBAL."),
     };
     Some(format!("No writes: {holdup}. {remedy}"))
 }

@@ -68,6 +68,12 @@ impl Server {
         symbols().opt_readonly.store(is_read_only.into(), SeqCst);
     }
 
+    /// Sets `wsrep_cluster_status`, by which Galera's proxies know a good node. The server only shows it.
+    pub fn show_majority(&self, has_majority: bool) {
+        let status = if has_majority { c"Primary" } else { c"non-Primary" };
+        symbols().wsrep_cluster_status.store(status.as_ptr().cast_mut(), SeqCst);
+    }
+
     /// Lets clients read tables, which until now they could not. Call it after [`Applier::join`].
     pub fn set_ready(&self) {
         assert!(crate::snapshot::is_proven(), "snapshots must be guarded before anybody reads");

@@ -42,7 +42,10 @@ pub async fn run(args: Args) -> Result<()> {
     let is_redrawn = args.watch && !args.json && io::stdout().is_terminal();
     loop {
         let next = tokio::time::sleep(WATCH_EVERY);
-        let (report, binlog_listens) = tokio::join!(remote.report(), listens(remote.binlog.as_deref()));
+        let (report, binlog_listens) = tokio::join!(
+            remote.with_router(ANSWER_WITHIN, remote.report()),
+            listens(remote.binlog.as_deref())
+        );
         let text = match &remote.binlog {
             binlog if args.json => serde_json::to_string(&Json { report: &report, binlog, binlog_listens })?,
             // The binlog server is optional, so nothing is said of one that does not run.

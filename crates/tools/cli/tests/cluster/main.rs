@@ -35,6 +35,7 @@ mod monitoring;
 mod old_disks;
 mod old_voters;
 mod older_folders;
+mod outages;
 mod package;
 mod protocol;
 mod reads;

@@ -47,10 +47,11 @@ pub async fn run(fleet: &Path, json: bool) -> Result<()> {
 
 impl Line {
     fn row(&self) -> String {
-        let Self { cluster, report: ClusterReport { members, primary, health, .. } } = self;
+        let Self { cluster, report: ClusterReport { members, primary, health, router_error, .. } } = self;
         let trouble = |member: &MemberReport| Some(format!("{} is {}", member.id, member.trouble()?));
-        let trouble: Vec<String> = members.iter().filter_map(trouble).collect();
+        let mut trouble: Vec<String> = members.iter().filter_map(trouble).collect();
         let well = format!("{}/{}", members.len() - trouble.len(), members.len());
+        trouble.extend(router_error.iter().map(|why| format!("the router: {why}")));
         let chosen = or_dash(members.iter().filter_map(|member| member.chosen).max());
         let (health, primary, trouble) = (word(health), or_dash(*primary), trouble.join("; "));
         format!("{cluster:<7}  {health:<11}  {well:<7}  {primary:<7}  {chosen:>11}  {trouble}")
@@ -60,7 +61,10 @@ impl Line {
 /// One cluster's unreadable file must not hide the state of all the others.
 async fn look(folder: Folder, deadline: Instant) -> Line {
     let report = match Remote::load(&folder.admin_file()) {
-        Ok(remote) => remote.quick_report(deadline.saturating_duration_since(Instant::now())).await,
+        Ok(remote) => {
+            let limit = deadline.saturating_duration_since(Instant::now());
+            remote.with_router(limit, remote.quick_report(limit)).await
+        }
         Err(error) => ClusterReport::of_unusable(&error),
     };
     Line { cluster: folder.path().file_name().unwrap_or_default().to_string_lossy().into(), report }

@@ -1,0 +1,71 @@
+//! Finds what keeps writes from getting as far as their commits. The runtime sees only those that have been sequenced.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use synod_runtime::{Holdup, HoldupCause, Role};
+use synod_types::Position;
+use wsrep::{Sql, SqlError};
+
+use crate::member::Member;
+
+/// Looks are a second apart, so a cause that is this old has been seen twice, and has begun less than 3 s ago.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+const SETTINGS: &str =
+    "SELECT @@global.read_only <> 0 OR @@global.wsrep_reject_queries <> 'NONE', @@global.max_connections";
+
+/// A write that waits for a table, for a backup's or a global read lock, or for a row. A plain read may wait as it likes.
+const WAITING: &str = "SELECT 1 FROM information_schema.PROCESSLIST \
+    WHERE STATE LIKE 'Waiting for %lock' AND USER <> 'system user' \
+    AND (INFO NOT RLIKE '(?i)^[[:space:]]*(SELECT|SHOW)' OR INFO RLIKE '(?i)FOR[[:space:]]+UPDATE') \
+    UNION SELECT 1 FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'";
+
+#[derive(Default)]
+pub struct Holdups(Mutex<Option<Seen>>);
+
+#[derive(Clone, Copy)]
+struct Seen {
+    cause: HoldupCause,
+    /// Nothing has been committed beyond this since.
+    position: Position,
+    since: Instant,
+}
+
+impl Seen {
+    /// A setting stops ordinary users, whatever the owner commits meanwhile.
+    fn lasts_at(&self, position: Position) -> bool {
+        self.position == position || self.cause == HoldupCause::Setting
+    }
+}
+
+impl Holdups {
+    /// What holds up writes, if the last commit is at `position`.
+    pub fn current(&self, position: Position) -> Option<Holdup> {
+        let seen =
+            self.0.lock().filter(|seen| seen.lasts_at(position) && seen.since.elapsed() >= PATIENCE)?;
+        Holdup::after(seen.since.elapsed(), seen.cause)
+    }
+
+    pub fn look(&self, member: &Member, sql: &mut Sql) -> Result<(), SqlError> {
+        let position = member.order.position();
+        let is_primary = member.runtime().is_some_and(|runtime| runtime.role() == Role::Primary);
+        let cause = if is_primary { find_cause(member, sql)? } else { None };
+        let mut seen = self.0.lock();
+        let earlier = seen.filter(|seen| Some(seen.cause) == cause && seen.lasts_at(position));
+        *seen = earlier.or(cause.map(|cause| Seen { cause, position, since: Instant::now() }));
+        Ok(())
+    }
+}
+
+fn find_cause(member: &Member, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
+    let settings = sql.cells(SETTINGS)?;
+    let limit = settings[1].parse().unwrap_or(usize::MAX).min(member.config.store.max_connections);
+    Ok(if settings[0] == "1" {
+        Some(HoldupCause::Setting)
+    } else if !member.sessions.matching(|it| it.is_busy()).is_empty() && !sql.query(WAITING)?.is_empty() {
+        Some(HoldupCause::Lock)
+    } else {
+        (member.sessions.count() >= limit).then_some(HoldupCause::Connections)
+    })
+}

@@ -1,0 +1,123 @@
+//! Status, `fleet status` and the health checks, when the members are well and yet no write completes.
+
+use synod_mysql_protocol::client::Connection;
+
+use crate::mariadb::{as_owner, mariadb};
+use crate::runbook::disputes::{ACCOUNTS, OPENING};
+use crate::support::*;
+
+/// Of a fleet that has only this cluster.
+async fn fleet_status(cluster: &Cluster) -> String {
+    let fleet = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(cluster.folder.path(), fleet.path().join("c001")).unwrap();
+    synod(&format!("fleet status --dir {}", fleet.path().display())).await.ok()
+}
+
+async fn wait_for_outage(cluster: &Cluster, cause: &str) {
+    wait_until(&format!("status to say `{cause}`"), async || {
+        let status = cluster.synod("status").await;
+        status.code == Some(1) && status.stdout.starts_with("unavailable") && status.stdout.contains(cause)
+    })
+    .await;
+    wait_until("fleet status to say so", async || {
+        let fleet = fleet_status(cluster).await;
+        fleet.contains("1 unavailable") && fleet.contains(cause)
+    })
+    .await;
+}
+
+async fn wait_for_holdup(cluster: &Cluster, cause: &str) {
+    wait_for_outage(cluster, cause).await;
+    wait_until("the health check to fail", async || {
+        let (code, body) = cluster.get(store(1), "/health").await;
+        code == 503 && body.contains(cause)
+    })
+    .await;
+}
+
+async fn wait_until_healthy(cluster: &Cluster) {
+    cluster.wait_for("health", |report| report.health == Health::Healthy).await;
+}
+
+#[tokio::test]
+async fn status_names_what_keeps_writes_from_their_commits() {
+    let cluster = mariadb(1).set("store.max_connections=12").start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    for lock in ["LOCK TABLES account WRITE", "BEGIN; SELECT * FROM account FOR UPDATE"] {
+        let (mut holder, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+        holder.query(lock).await.unwrap();
+        let write =
+            writer.query("SET innodb_lock_wait_timeout = 900; UPDATE account SET balance = balance + 1");
+        let (written, ()) = tokio::join!(write, async {
+            wait_for_holdup(&cluster, "another session's lock").await;
+            drop(holder);
+        });
+        written.unwrap();
+        wait_until_healthy(&cluster).await;
+    }
+    for (name, on, off) in [("read_only", "1", "0"), ("wsrep_reject_queries", "ALL", "NONE")] {
+        as_owner(&cluster, 1, &format!("SET GLOBAL {name} = {on}")).await.ok();
+        wait_for_holdup(&cluster, name).await;
+        let socket = format!("--socket={}/mariadb.sock", cluster.data(store(1)).display());
+        run("mariadb", &["--no-defaults", &socket, "-e", &format!("SET GLOBAL {name} = {off}")]).await.ok();
+        wait_until_healthy(&cluster).await;
+    }
+    let mut held = Vec::new();
+    let fill = async {
+        loop {
+            held.extend(Connection::open(&cluster.options(1)).await);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        () = wait_for_holdup(&cluster, "connections are taken") => {}
+        _ = fill => {}
+    }
+    drop(held);
+    wait_until_healthy(&cluster).await;
+}
+
+#[tokio::test]
+async fn status_looks_at_the_router() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.freeze(Process::Router);
+    wait_for_outage(&cluster, "it is frozen").await;
+    cluster.kill(Process::Router);
+    wait_for_outage(&cluster, "it is down").await;
+    cluster.restart(Process::Router).await;
+    wait_until_healthy(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_replicas_unreadable_table_shows_in_fleet_status_and_a_lost_majority_in_wsrep_status() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let replica = cluster.others(primary)[0];
+    assert!(cluster.stop(store(replica)).await.success());
+    // InnoDB opens no table whose file it finds in two places.
+    let (folder, far) =
+        (cluster.data(store(replica)).join("engine").join(DATABASE), tempfile::tempdir().unwrap());
+    let copy = far.path().join(DATABASE).join("account.ibd");
+    std::fs::create_dir(copy.parent().unwrap()).unwrap();
+    std::fs::copy(folder.join("account.ibd"), &copy).unwrap();
+    std::fs::write(folder.join("account.isl"), copy.to_str().unwrap()).unwrap();
+    cluster.spawn(store(replica));
+    cluster
+        .wait_for("the table", |it| it.members.iter().any(|it| it.ready && !it.unreadable.is_empty()))
+        .await;
+    let fleet = fleet_status(&cluster).await;
+    assert!(!fleet.contains("1 healthy"), "{fleet}");
+
+    let says = async |member, status: &str| {
+        let show = "SET wsrep_sync_wait = 0; SHOW STATUS LIKE 'wsrep_cluster_status'";
+        as_owner(&cluster, member, show).await.stdout == format!("wsrep_cluster_status\t{status}\n")
+    };
+    wait_until("a majority", async || says(primary, "Primary").await && says(replica, "Primary").await).await;
+    cluster.kill(log(replica));
+    for member in [primary, replica] {
+        wait_until("no majority", async || says(member, "non-Primary").await).await;
+    }
+    cluster.restart(log(replica)).await;
+    wait_until("a majority again", async || says(primary, "Primary").await).await;
+}

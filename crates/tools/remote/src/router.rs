@@ -1,0 +1,56 @@
+//! Whether the router answers. No member can tell, and yet no client gets a write through without it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use synod_config::{ConfigFile, RouterConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::{ClusterReport, Health, Remote};
+
+/// The router's file beside an operator's, if a router has been started there. Otherwise it is for other machines.
+pub(crate) fn beside(admin_file: &Path) -> Option<PathBuf> {
+    let has_run = ["router.pid", "router.out"].iter().any(|name| admin_file.with_file_name(name).exists());
+    has_run.then(|| admin_file.with_file_name("router.toml"))
+}
+
+impl Remote {
+    /// Adds to `report` whether the router of this folder answers within `limit`.
+    pub async fn with_router(
+        &self,
+        limit: Duration,
+        report: impl Future<Output = ClusterReport>,
+    ) -> ClusterReport {
+        let (mut report, trouble) = tokio::join!(report, self.router_trouble(limit));
+        // Without a primary there is more urgent advice.
+        if let Some(trouble) = trouble.filter(|_| report.primary.is_some()) {
+            report.health = Health::Unavailable;
+            report.advice.insert(
+                0,
+                format!("No writes through the router: {trouble}. Start it again, as `synod up` does, or remove `router.out` and \
+                     `router.pid` if none is meant to run here."),
+            );
+            report.router_error = Some(trouble);
+        }
+        report
+    }
+
+    async fn router_trouble(&self, limit: Duration) -> Option<String> {
+        let RouterConfig { listen, metrics, .. } = RouterConfig::load(self.router.as_ref()?).ok()?;
+        let ask = async {
+            let mut stream = TcpStream::connect(metrics.unwrap_or(listen)).await?;
+            // The kernel takes connections for a frozen process too.
+            if metrics.is_some() {
+                stream.write_all(b"GET /health HTTP/1.1\r\nHost: router\r\n\r\n").await?;
+                stream.read_u8().await?;
+            }
+            Ok::<_, std::io::Error>(())
+        };
+        match timeout(limit, ask).await {
+            Ok(answer) => answer.err().map(|_| format!("it is down at {listen}")),
+            Err(_) => Some(format!("it is frozen at {listen}")),
+        }
+    }
+}
