@@ -5,8 +5,9 @@
 **Cause.** The primary watched only commits that had been sequenced, and nothing asked the router.
 
 **Fix.** On MariaDB the keeper looks each second for those settings, for writes that wait for a lock of a table or a row, and for a full set of connections. One that lasts for two looks with no commit
-between is a holdup. The settings are reported and not put back, since the owner may mean them. Status asks the `/health` of a router that was started from its folder, so a frozen one shows too.
+between is a holdup. The settings are reported and not put back, since the owner may mean them. The row store counts the logins that it refuses instead.
+Status asks the `/health` of a router that was started from its folder, so a frozen one shows too.
 
-**Test.** `outages::status_names_what_keeps_writes_from_their_commits` and `outages::status_looks_at_the_router`.
+**Test.** `outages::status_names_what_keeps_writes_from_their_commits`, `outages::status_names_used_up_connections_on_the_row_store` and `outages::status_looks_at_the_router`.
 
 **Cost.** Up to two more queries a second on the primary; not measured. On an idle cluster, a single write that waits for a lock makes status say unavailable. Status of an earlier build does not show the new causes.

@@ -83,6 +83,11 @@ impl<E: Engine> Runtime<E> {
         self.role() == Role::Primary || (self.role() == Role::Replica && self.state.lag.lock().is_fresh)
     }
 
+    /// A user who may write has been refused, since all connections are taken. Status says so if that stops all writes.
+    pub fn note_refused_login(&self) {
+        self.state.refusals.lock().note(self.state.engine().position());
+    }
+
     /// The role, as it changes.
     pub fn watch_role(&self) -> watch::Receiver<Role> {
         self.state.watch_role()

@@ -1,9 +1,10 @@
 //! A primary that keeps its lease, and yet completes no commit.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use synod_types::Position;
 
 /// Commits have been waiting on a primary, and none has completed, for a second or more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,31 @@ impl Holdup {
     /// Nothing, unless commits have waited for long enough to tell an operator.
     pub fn after(waited: Duration, cause: HoldupCause) -> Option<Self> {
         (waited >= Duration::from_secs(1)).then_some(Self { ms: waited.as_millis() as u64, cause })
+    }
+}
+
+/// Logins that are refused for lack of a connection, one soon after another and with no commit between them.
+#[derive(Default)]
+pub(crate) struct Refusals(Option<(Position, Instant, Instant)>);
+
+impl Refusals {
+    /// The longest pause within such a run.
+    const PAUSE: Duration = Duration::from_secs(3);
+
+    /// Another, with the last commit at `position`.
+    pub fn note(&mut self, position: Position) {
+        let now = Instant::now();
+        self.0 = Some((position, self.run_at(position).map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn holdup(&self, position: Position) -> Option<Holdup> {
+        let (first, last) = self.run_at(position)?;
+        Holdup::after(last - first, HoldupCause::Connections)
+    }
+
+    fn run_at(&self, position: Position) -> Option<(Instant, Instant)> {
+        let (at, first, last) = self.0?;
+        (at == position && last.elapsed() < Self::PAUSE).then_some((first, last))
     }
 }
 

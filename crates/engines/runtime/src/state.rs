@@ -139,6 +139,7 @@ pub(crate) struct State<E: Engine> {
     /// The local log node's view; `None` while it is silent.
     pub view: watch::Receiver<Option<View>>,
     pub lag: Mutex<Lag>,
+    pub refusals: Mutex<crate::holdup::Refusals>,
     pub flow: Mutex<Flow>,
     pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
@@ -177,6 +178,7 @@ impl<E: Engine> State<E> {
             role: watch::Sender::new(Role::Recovering),
             view,
             lag: Mutex::default(),
+            refusals: Mutex::default(),
             flow: Mutex::default(),
             pressure: Mutex::default(),
             rebuild: Mutex::default(),

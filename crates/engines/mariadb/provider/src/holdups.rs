@@ -66,6 +66,7 @@ fn find_cause(member: &Member, sql: &mut Sql) -> Result<Option<HoldupCause>, Sql
     } else if !member.sessions.matching(|it| it.is_busy()).is_empty() && !sql.query(WAITING)?.is_empty() {
         Some(HoldupCause::Lock)
     } else {
-        (member.sessions.count() >= limit).then_some(HoldupCause::Connections)
+        // The last hundredth may be kept for administrators.
+        (member.sessions.count() >= (limit - limit.div_ceil(100)).max(1)).then_some(HoldupCause::Connections)
     })
 }

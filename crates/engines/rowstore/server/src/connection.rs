@@ -41,7 +41,12 @@ struct SessionPermit {
 impl SessionPermit {
     fn take(client: &Client, access: Access) -> Result<Self, ServerError> {
         let take = |permits: &Arc<Semaphore>| {
-            permits.clone().try_acquire_owned().map_err(|_| errors::too_many_connections())
+            permits.clone().try_acquire_owned().map_err(|_| {
+                if access != Access::ReadOnly {
+                    client.shared.runtime.note_refused_login();
+                }
+                errors::too_many_connections()
+            })
         };
         let is_rationed = access == Access::ReadOnly && client.admission.primary().is_some();
         Ok(Self {

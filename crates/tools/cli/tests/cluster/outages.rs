@@ -62,6 +62,15 @@ async fn status_names_what_keeps_writes_from_their_commits() {
         run("mariadb", &["--no-defaults", &socket, "-e", &format!("SET GLOBAL {name} = {off}")]).await.ok();
         wait_until_healthy(&cluster).await;
     }
+    use_up_connections(&cluster).await;
+}
+
+#[tokio::test]
+async fn status_names_used_up_connections_on_the_row_store() {
+    use_up_connections(&Cluster::of(1).set("store.max_connections=12").start().await).await;
+}
+
+async fn use_up_connections(cluster: &Cluster) {
     let mut held = Vec::new();
     let fill = async {
         loop {
@@ -70,11 +79,11 @@ async fn status_names_what_keeps_writes_from_their_commits() {
         }
     };
     tokio::select! {
-        () = wait_for_holdup(&cluster, "connections are taken") => {}
+        () = wait_for_holdup(cluster, "connections are taken") => {}
         _ = fill => {}
     }
     drop(held);
-    wait_until_healthy(&cluster).await;
+    wait_until_healthy(cluster).await;
 }
 
 #[tokio::test]
