@@ -55,5 +55,7 @@ async fn tail_outlasts_all_the_members_that_its_file_had_listed() {
     see("meanwhile").await;
     cluster.wait_until_settled().await;
     cluster.synod("member remove 1").await.ok();
+    cluster.kill(log(2));
+    cluster.restart(log(2)).await;
     see("later").await;
 }
