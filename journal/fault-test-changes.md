@@ -1395,3 +1395,11 @@ The expected failure beside it now expects the refusal, and runs its range over 
 
 `mariadb::crashes::an_update_of_a_join_that_must_open_its_tables_again_fails` expected 1205 of a prepared statement that starts over before it has resolved its columns, since the guard could not
 tell that from the harmful case. It now expects that one to succeed, and counts its change of the row. The plain statement must still fail. *Check: pending*
+
+### A restore of a wrong backup may fail
+
+`backup::witnesses::a_restore_has_no_wrong_row_that_nobody_has_noticed` was expected to fail, and demanded the right balance. Neither of its two backups is confirmed, so nothing tells which is right.
+It now demands that the restore fails and names the table, and that `--backup` with the older one gives every right balance. Its fault is the same.
+The tests that damage each file of a place pass over `.reserve`, as they do `.lock`. Nothing reads it.
+
+*Check: pending*

@@ -11,7 +11,7 @@ And `verify` and `prune` replay an older backup up to the newer, and compare the
 
 Neither is enough alone. Sums cannot tell which of two backups is wrong, and the comparison may be off, or not have got to the row yet.
 
-A restore does not compare by itself, which would take a second restore. So if nobody has noticed a wrong row yet, it gives that row, with a note that the backup is unconfirmed.
+A restore of an unconfirmed backup [compares it too](restore-has-an-unnoticed-wrong-row.md).
 `prune` goes on as before if an unconfirmed backup can be compared with no other, and none stands better.
 
 **Tests.** `backup::witnesses::a_backup_needs_a_second_witness_on_*`, on both engines, and `a_backup_that_nothing_vouches_for_does_not_replace_a_better_one` in the crate `synod-backup`.
@@ -23,6 +23,6 @@ Format: two fields of a backup in the catalog, which earlier builds keep.
 **Attack.** It found another way for `prune` to drop the right backup. If the wrong row's table was dropped before the pass, the members confirmed the wrong backup, and it was
 compared with none. Now it is compared with the last confirmed one (`a_backup_is_compared_even_if_it_is_confirmed`). The fix had also made one damaged segment after the oldest backup
 end all pruning, unless a backup was confirmed. Now the next older backup is asked. If none can be compared and a sound one stands better, nothing is dropped
-(`damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning`). That also holds if the rows cannot be summed, which has no test. The restore that compares nothing is a known issue, with a test
-that is expected to fail. Under load, `verify` raised no false alarm on partitions, history, cascades, a sequence or a schema change. Archives that da5c29de had written or was writing were
+(`damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning`). That also holds if the rows cannot be summed, which has no test.
+ Under load, `verify` raised no false alarm on partitions, history, cascades, a sequence or a schema change. Archives that da5c29de had written or was writing were
 verified, pruned, continued and restored by this build on both engines, and the other way round.

@@ -16,7 +16,7 @@ use crate::{RowRange, Snapshot, TableList, folder};
 /// Rows summed at a time.
 const RANGE_ROWS: usize = 1 << 15;
 
-/// A hash of each table's rows. Definitions and accounts are left out, since a replay has other configured users.
+/// A hash of each table's definition and rows. The catalog is left out, since a replay has other configured users.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowSums(BTreeMap<(String, String), u64>);
 
@@ -68,9 +68,11 @@ impl Moment {
 impl RowSums {
     fn of(snapshot: &impl Snapshot) -> io::Result<Self> {
         let mut sums = BTreeMap::new();
-        for table in snapshot.tables()?.tables.into_iter().filter(|table| *table != TableList::catalog()) {
+        for (table, definition) in
+            snapshot.definitions()?.into_iter().filter(|it| it.0 != TableList::catalog())
+        {
             let (mut range, mut sum) =
-                (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, 0);
+                (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, definition);
             loop {
                 let digest = snapshot.sum(&range)?;
                 let Some(last) = digest.last else { break };

@@ -65,7 +65,8 @@ impl Trial {
         };
         if let Some(table) = replayed.first_difference(copied) {
             bail!(
-                "backup {} has other rows in {table} than backup {} and the log lead to, so one of them is wrong",
+                "backup {} has other rows in {table}, or another definition of it, than backup {} and the log lead to, so one \
+                 of them is wrong",
                 newer.name(),
                 older.name()
             );
@@ -218,6 +219,33 @@ impl<'a> Replayer<'a> {
             end: Moment::End.sums(&config),
         };
         Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options, trial })
+    }
+
+    /// The same for rows that are to be used. Unless the members have confirmed the backup, it must have the rows that an
+    /// older one leads to, if there is one that can be replayed.
+    pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
+        let backup = &plan.backup;
+        let witnesses = self.inventory.witnesses_of(backup).into_iter();
+        let best = witnesses.filter(|it| it.standing != Standing::Suspect).max_by_key(|it| it.standing);
+        let Some(older) = best.filter(|_| backup.standing != Standing::Confirmed) else {
+            return self.run(plan, &[]).await;
+        };
+        tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
+        let theirs = match self.try_out(older, backup.position, &[Moment::End]).await {
+            Ok(theirs) => theirs,
+            Err(error) => {
+                tracing::warn!("backup {} cannot be compared: {error:#}", backup.name());
+                return self.run(plan, &[]).await;
+            }
+        };
+        let replayed = self.run(plan, &[Moment::Start]).await?;
+        match theirs.bears_out(older, backup, &replayed.trial) {
+            Ok(_) => Ok(replayed),
+            Err(error) if older.standing == Standing::Confirmed => {
+                Err(error.context(Unusable(backup.name())))
+            }
+            Err(error) => bail!("{error}: name the one to believe with --backup"),
+        }
     }
 
     /// Restores `position` from `backup`, and throws the rows away.

@@ -140,7 +140,10 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
     };
     let replay_from = async |backup| {
         let plan = replayer.plan(backup, position, args.before.is_some()).await?;
-        let replayed = replayer.run(&plan, &[]).await?;
+        let replayed = match args.backup {
+            Some(_) => replayer.run(&plan, &[]).await?,
+            None => replayer.run_witnessed(&plan).await?,
+        };
         tell_standing(backup);
         Ok::<_, anyhow::Error>((plan.position, replayed))
     };

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::{Background, Place, scalar};
+use super::{Background, Place};
 use crate::mariadb::behind_the_logs_back;
 use crate::runbook::disputes::{ACCOUNTS, assert_balances, kept};
 use crate::support::*;
@@ -111,27 +111,38 @@ async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() 
     refused.fails(1, "could not be compared");
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the restore has the wrong row")]
 async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
     let (_cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
-    let balance = scalar(&place.restore(1, "").await, "SELECT balance FROM account WHERE id = 1").await;
-    assert_eq!(balance, "100", "the restore has the wrong row");
+    place.try_restore(1, "").await.1.fails(1, "has other rows in synod.account");
+    let right = place.list().await["backups"][0]["name"].as_str().unwrap().to_owned();
+    assert_balances(&place.restore(1, &format!("--backup {right}")).await, "100 99 100").await;
 }
 
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the wrong definition has passed")]
-async fn a_backup_with_a_wrong_definition_fails_verification() {
+/// What `verify` says once a member has run `sql` alone, and has been backed up.
+async fn verify_after(sql: &str) -> Run {
     let ((cluster, _, [wrong, _]), place) = (ledger("mariadb", "0s").await, Place::folder());
     let _archiver = place.follow(&cluster).await;
     place.back_up(&cluster).await;
     cluster.write("UPDATE account SET balance = 99 WHERE id = 2").await;
     cluster.wait_until_settled().await;
-    behind_the_logs_back(&cluster, wrong, "ALTER TABLE account ALTER balance SET DEFAULT 7").await;
+    behind_the_logs_back(&cluster, wrong, sql).await;
     assert!(place.back_up(&cluster).await.contains(&format!("from member {wrong},")));
     place.catch_up(&cluster).await;
-    let said = place.synod(&format!("backup verify {MODEST}")).await;
+    place.synod(&format!("backup verify {MODEST}")).await
+}
+
+#[tokio::test]
+async fn a_backup_with_a_wrong_definition_fails_verification() {
+    let said = verify_after("ALTER TABLE account ALTER balance SET DEFAULT 7").await;
     assert!(!said.stdout.contains("Restorable"), "the wrong definition has passed");
+    said.fails(1, "synod.account, or another definition of it");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the wrong routine has passed")]
+async fn a_backup_with_a_wrong_routine_fails_verification() {
+    let said = verify_after("CREATE PROCEDURE stray() SELECT 1").await;
+    assert!(!said.stdout.contains("Restorable"), "the wrong routine has passed");
 }

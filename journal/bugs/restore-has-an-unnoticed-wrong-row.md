@@ -1,0 +1,12 @@
+# A restore had a wrong row that nobody had noticed
+
+**How it showed.** A backup came from a member with a wrong row, before any pass of the comparison. A restore had that row. And one with a wrong default in a table passed `verify`.
+
+**Cause.** A restore compared its backup with nothing, and the sums covered only rows.
+
+**Fix.** A restore of an unconfirmed backup first replays an older one up to it. If the two differ, it takes the older if that is confirmed, and otherwise fails, since nothing tells which is right.
+`--backup` names one, and skips the comparison. The sums now cover each table's definition. Views, triggers, routines and accounts are still open: they share the catalog with the configured users, which a replay has others of.
+
+**Test.** `backup::witnesses::a_restore_has_no_wrong_row_that_nobody_has_noticed` and `a_backup_with_a_wrong_definition_fails_verification`.
+
+**Cost.** Such a restore fetches two backups, replays the log between them, and sums all rows twice; not measured. With one member, or without the comparison, that is every restore that has an older backup.
