@@ -5,7 +5,8 @@
 //! - It commits the list before the rows. When such a transaction is applied again, InnoDB stops at the first number that is in
 //!   the list already, and never adds the new documents. So those numbers are [left out](wsrep::skip_deleted_documents).
 //! - It goes on from the highest number that it has saved or that a row has. A new row then gets the number of a deleted one, and
-//!   is hidden. Only emptying the list helps against that.
+//!   is hidden. So the counter is [raised](wsrep::number_documents_above). Should it not be found in some build of the server, the
+//!   list is emptied instead, which takes long.
 
 use std::collections::BTreeMap;
 
@@ -19,10 +20,10 @@ const TABLES: &str = "SELECT t.TABLE_ID, t.NAME,
     FROM (SELECT TABLE_ID, MIN(INDEX_ID) AS INDEX_ID FROM information_schema.INNODB_SYS_INDEXES WHERE TYPE & 32 GROUP BY 1) i
     JOIN information_schema.INNODB_SYS_TABLES t USING (TABLE_ID) WHERE t.NAME NOT LIKE '%/#sql%'";
 
-/// The number that InnoDB will give next, or a lower one.
-const NEXT_NUMBER: &str = "SELECT GREATEST(
+/// The number that InnoDB has saved, and the one after its unsaved documents. It will give the higher next, or one above that.
+const NEXT_NUMBERS: &str = "SELECT
     (SELECT CAST(VALUE AS UNSIGNED) FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'),
-    (SELECT IFNULL(MAX(DOC_ID), 0) + 1 FROM information_schema.INNODB_FT_INDEX_CACHE))";
+    (SELECT IFNULL(MAX(DOC_ID), 0) + 1 FROM information_schema.INNODB_FT_INDEX_CACHE)";
 
 pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
     sql.query("SET NAMES utf8mb4, sql_mode = '', group_concat_max_len = 65536")?;
@@ -31,9 +32,10 @@ pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
         .replace("$)", " USING utf8mb4), '`', '``'), '`')");
     let mut deleted = BTreeMap::new();
     for [number, path, name, columns] in sql.cells(&quoted)?.as_chunks().0 {
+        let Ok(number) = number.parse() else { continue };
         // A table that cannot be read is the scrub's to find.
-        match mend_table(server, sql, path, name, columns) {
-            Ok(documents) => deleted.extend(number.parse().ok().zip(Some(documents))),
+        match mend_table(server, sql, number, path, name, columns) {
+            Ok(documents) => drop(deleted.insert(number, documents)),
             Err(error) => tracing::warn!("cannot check the FULLTEXT indexes of {name}: {error}"),
         }
         sql.query("SET GLOBAL innodb_ft_aux_table = NULL")?;
@@ -46,6 +48,7 @@ pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
 fn mend_table(
     server: &Server,
     sql: &mut Sql,
+    number: u64,
     path: &str,
     name: &str,
     columns: &str,
@@ -56,12 +59,14 @@ fn mend_table(
     sql.query(&format!("SET GLOBAL innodb_ft_aux_table = '{path}'"))?;
     let mut deleted = numbers(sql, "SELECT DOC_ID FROM information_schema.INNODB_FT_DELETED")?;
     deleted.sort_unstable();
-    let Some(highest) = deleted.last() else { return Ok(deleted) };
+    let Some(&highest) = deleted.last() else { return Ok(deleted) };
     // At its first search, InnoDB reads the documents that it had not saved.
     sql.query(&format!(
         "SELECT 1 FROM {name} WHERE MATCH ({columns}) AGAINST ('synod_no_such_word') LIMIT 1"
     ))?;
-    if numbers(sql, NEXT_NUMBER)?.first().is_some_and(|next| next > highest) {
+    if let [saved, unsaved] = numbers(sql, NEXT_NUMBERS)?[..]
+        && (saved.max(unsaved) > highest || wsrep::number_documents_above(sql, name, number, saved, highest)?)
+    {
         return Ok(deleted);
     }
     tracing::info!("purging the FULLTEXT indexes of {name}, which may take long");

@@ -87,3 +87,20 @@ async fn a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one() {
     assert_eq!(ask(&mut session, FRESH).await, "10");
     assert_eq!(ask(&mut session, &FRESH.replace("fresh", "stale")).await, "5");
 }
+
+/// A purge takes as long as the index is large, and after a power cut every member would need one.
+#[tokio::test]
+async fn a_start_purges_no_index_and_new_rows_are_found_all_the_same() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write(&format!("{TEXTS}; ALTER TABLE a ADD v INT AS (id)")).await;
+    for change in
+        ["DO 0", "ALTER TABLE a DROP v", "ALTER TABLE a ADD KEY (t(3))", "RENAME TABLE a TO z, z TO a"]
+    {
+        cluster.write("INSERT a (id) SELECT seq FROM seq_21_to_40; DELETE FROM a WHERE id > 5").await;
+        crash_after_a_deletion(&cluster).await;
+        cluster.write(&format!("{change}; INSERT a (id, t) SELECT seq, 'fresh' FROM seq_11_to_20")).await;
+        assert_eq!(ask(&mut cluster.connect_primary().await, FRESH).await, "10", "{change}");
+    }
+    let output = cluster.output(store(1));
+    assert!(!output.contains("FULLTEXT indexes of"), "{output}");
+}
