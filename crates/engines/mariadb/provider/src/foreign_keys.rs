@@ -25,6 +25,8 @@ use crate::table_rules::{innodb_name, look};
 const OBJECTIONS: [u32; 10] = [1005, 1025, 1215, 1217, 1451, 1553, 1701, 1832, 1833, 1834];
 /// The server's error for dropping an index that a key needs.
 const INDEX_IS_NEEDED: u32 = 1553;
+/// Its error for giving a table a name whose children it does not fit.
+const CANNOT_RENAME: u32 = 1025;
 
 // The bits of a key's `TYPE` that stand for `CASCADE` or `SET NULL`, and for the latter.
 const CASCADES: u8 = 15;
@@ -90,13 +92,18 @@ impl Key {
 
 /// The definition of the table that InnoDB lists under `name`, if there is one.
 fn stored(name: &str) -> Option<Indexes> {
-    let mut path = PathBuf::from(format!("{name}.frm"));
-    if name.len() >= LISTED_LENGTH {
-        let mut files = std::fs::read_dir(path.parent()?).ok()?.filter_map(|it| Some(it.ok()?.path()));
-        path =
-            files.find(|it| innodb_name(it).starts_with(name) && it.extension() == Some("frm".as_ref()))?;
-    }
-    Indexes::parse(&std::fs::read(path).ok()?)
+    let path =
+        if name.len() < LISTED_LENGTH { format!("{name}.frm").into() } else { listed_as(name).next()? };
+    Indexes::parse(&std::fs::read::<PathBuf>(path).ok()?)
+}
+
+/// The definitions' files of the tables whose names InnoDB's list cuts to `name`.
+fn listed_as(name: &str) -> impl Iterator<Item = PathBuf> {
+    let files =
+        Path::new(name).parent().and_then(|folder| std::fs::read_dir(folder).ok()).into_iter().flatten();
+    files
+        .filter_map(|it| Some(it.ok()?.path()))
+        .filter(move |it| innodb_name(it).starts_with(name) && it.extension() == Some("frm".as_ref()))
 }
 
 /// The keys that meet `condition`. This opens no table.
@@ -132,16 +139,30 @@ pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Resul
     let Some(indexes) = Indexes::parse(definition) else { return Ok(()) };
     let planned = Planned { name, indexes: &indexes, renamed: Vec::new() };
     let keys = keys_of(member, name)?;
+    // The list does not say whether such a key is this table's own, or that of a child whose name begins alike.
+    let own_file = PathBuf::from(format!("{name}.frm"));
+    let is_in_doubt = |key: &Key| {
+        let [child, parent] = &key.tables;
+        child == parent && child.len() >= LISTED_LENGTH && listed_as(child).any(|it| it != own_file)
+    };
+    if keys.iter().any(is_in_doubt) {
+        return Err(Failure::unrepeatable(
+            "the name is too long to be told from that of a table with a foreign key; use a shorter one",
+        ));
+    }
     let mut children = keys.iter().filter(|key| !key.is_of(0, name));
     children.try_for_each(|key| key.flaw(Some(&planned)).map_or(Ok(()), |flaw| Err(key.refusal(flaw))))
 }
 
 /// InnoDB is about to give a table another name. Its own keys and those of its children go along.
+///
+/// An `ALTER TABLE` has done the rest of its work by then, so replicas run it too. Those of an earlier build must get the same error.
 pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Failure> {
     // A partition that becomes a table has its former table's definition.
     let from = innodb_name(from);
     match std::fs::read(format!("{}.frm", from.split_once("#P#").map_or(&*from, |(table, _)| table))) {
-        Ok(definition) => check_new_parent(member, &innodb_name(to), &definition),
+        Ok(definition) => check_new_parent(member, &innodb_name(to), &definition)
+            .map_err(|refusal| Failure { code: CANNOT_RENAME, ..refusal }),
         Err(_) => Ok(()),
     }
 }

@@ -29,15 +29,16 @@ async fn no_statement_leaves_a_key_that_does_not_fit() {
         &format!("CREATE TABLE IF NOT EXISTS p {unfit} | 1050 CREATE TABLE p {unfit}"),
         &format!(
             "{orphan} PARTITION BY LIST (id) (PARTITION a VALUES IN (1), PARTITION b VALUES IN (2)) | INSERT x VALUES (1, 1)
-            | 1235 ALTER TABLE x CONVERT PARTITION a TO TABLE p | SELECT * FROM x PARTITION (a)
+            | 1025 ALTER TABLE x CONVERT PARTITION a TO TABLE p | SELECT * FROM x PARTITION (a)
             | RENAME TABLE x TO p | 1235 ALTER TABLE p REMOVE PARTITIONING"
         ),
-        &format!("{orphan} | 1235 ALTER TABLE x ADD v INT, RENAME TO p | SELECT * FROM x"),
+        // A stock server keeps the column too, and so do replicas of an earlier build, with this error.
+        &format!("{orphan} | 1025 ALTER TABLE x ADD v INT, RENAME TO p | SELECT v FROM x"),
         &format!(
             "{orphan} | 1235 CREATE TABLE p {unfit} | 1235 CREATE TABLE synod.`p` LIKE x | 1235 CREATE SEQUENCE p NOCACHE
             | 1235 CREATE TABLE p (id INT PRIMARY KEY, k CHAR(9), KEY (k(3))) | 1235 CREATE TABLE p (id INT PRIMARY KEY)
-            | 1235 RENAME TABLE x TO p | 1235 RENAME TABLE x TO y, y TO p | 1235 ALTER TABLE x RENAME TO p
-            | 1235 ALTER TABLE x ADD v INT, RENAME TO p, ALGORITHM = COPY | SELECT * FROM x
+            | 1025 RENAME TABLE x TO p | 1025 RENAME TABLE x TO y, y TO p | 1025 ALTER TABLE x RENAME TO p
+            | 1025 ALTER TABLE x ADD v INT, RENAME TO p, ALGORITHM = COPY | SELECT * FROM x
             | ALTER TABLE x MODIFY k VARCHAR(20) | RENAME TABLE x TO p"
         ),
         "1553 ALTER TABLE c DROP INDEX by_a, ALGORITHM = COPY | 1553 DROP INDEX by_a ON c | 1553 DROP INDEX by_k ON p
@@ -62,6 +63,19 @@ async fn no_statement_leaves_a_key_that_does_not_fit() {
         | 1451 DELETE FROM p";
     play(&mut cluster.connect_primary().await, rows).await;
     assert_agreement(&cluster, 0).await;
+}
+
+/// InnoDB's list of keys cuts both names to the same.
+#[tokio::test]
+async fn a_long_name_hides_no_key_that_does_not_fit() {
+    let cluster = mariadb(1).start().await;
+    let long = "漢".repeat(40);
+    let script = format!(
+        "SET NAMES utf8mb4, foreign_key_checks = 0
+        | CREATE TABLE {long}c (id INT PRIMARY KEY, CONSTRAINT k FOREIGN KEY (id) REFERENCES {long}p (id))
+        | 1235 CREATE TABLE {long}p (id BIGINT PRIMARY KEY)"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
 }
 
 /// InnoDB itself judges a key that is made after its parent.
