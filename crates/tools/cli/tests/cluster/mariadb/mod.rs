@@ -27,6 +27,7 @@ mod holdups;
 mod hostile;
 mod id_owners;
 mod ids;
+mod inherited;
 mod kills;
 mod last_copy;
 mod migrations;
