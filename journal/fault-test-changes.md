@@ -1379,22 +1379,30 @@ The row store now runs it, so the test leaves the hint out for the row store alo
 
 Unfit foreign keys, and indexes on virtual columns under a cascade, are now refused. Three tests in `mariadb::generated`, two in `mariadb::private_state` and
 `mariadb::definitions::a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent` need them, and now make them on each member behind the log's back. Their checks are the same.
-`a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them` gives the replicas alone the child, since the primary would refuse the `ALTER` whatever its cache says. *Check: pending*
+`a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them` gives the replicas alone the child, since the primary would refuse the `ALTER` whatever its cache says.
+
+*Check,* by reading: as strict. Each table is whole before the first checked statement, and a logged change then has the members look again. The last test still waits for a replica's second run, and for agreement.
 
 ## A crash in a transaction
 
 `mariadb::crashes::a_crash_in_a_transaction_undoes_it` crashed the primary with a temporary table's default from a sequence, which is now refused. It sends `SIGSEGV` to the
-session's thread instead, at the same point: after the first row of an `INSERT`. Its checks are the same. *Check: pending*
+session's thread instead, at the same point: after the first row of an `INSERT`. Its checks are the same.
+
+*Check,* by reading: as strict. Linux gives a signal that is sent to a thread's ID to that thread if it can take it, and the first row is written by then.
 
 ## Keys of the most parts
 
 An index of 32 parts is now refused. `mariadb::sums::a_key_of_the_most_parts_is_compared` makes its tables on each member behind the log's back, and checks the same.
-The expected failure beside it now expects the refusal, and runs its range over 31 parts. *Check: pending*
+The expected failure beside it now expects the refusal, and runs its range over 31 parts.
+
+*Check,* by reading: as strict. The old crash has its expected failure again, in `mariadb::inherited`.
 
 ## An update of a join that starts over early
 
 `mariadb::crashes::an_update_of_a_join_that_must_open_its_tables_again_fails` expected 1205 of a prepared statement that starts over before it has resolved its columns, since the guard could not
-tell that from the harmful case. It now expects that one to succeed, and counts its change of the row. The plain statement must still fail. *Check: pending*
+tell that from the harmful case. It now expects that one to succeed, and counts its change of the row. The plain statement must still fail.
+
+*Check,* by reading: as strict. A success that changed nothing would spoil the count, and a crash would fail the test.
 
 ### A restore of a wrong backup may fail
 
