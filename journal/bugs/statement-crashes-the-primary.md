@@ -5,6 +5,9 @@ was prepared, a `SET NULL` that went on as an update, and a `NULL` for a primary
 
 Test: `mariadb::foreign_keys::no_cascade_leads_to_an_index_on_a_virtual_column`.
 
+A reader got both past the rule with a copy that seemed to drop the key, and kept it: in an executable comment, or by `DROP CONSTRAINT` beside another `DROP FOREIGN KEY`.
+For a copy, a key now counts as dropped only if a plain `DROP FOREIGN KEY` names it.
+
 Cost: that refusal, at adoption too. A table that has both from an earlier build keeps them, and can still crash the primary. `synod check` names it.
 
 The fourth was a function that made a temporary table with a default from a sequence, and inserted into it. The rule against such defaults saw no temporary table. The server's own check

@@ -219,11 +219,23 @@ pub fn check_table(member: &Member, table: &NewTable) -> Result<(), Failure> {
     Ok(())
 }
 
-/// For a copy, InnoDB looks in the statement's text for the keys to drop, and does not know `DROP CONSTRAINT`.
+/// For a copy, InnoDB looks in the statement's text for the keys to drop. It does not know `DROP CONSTRAINT`, and takes out each
+/// comment, even one that the server runs.
 fn names_dropped_keys(table: &NewTable) -> bool {
-    let words = Vec::from_iter(tokens(&table.statement));
-    let drops = words.windows(2).filter(|it| is_listed("drop", it[0]) && is_listed("foreign", it[1]));
-    drops.count() >= table.dropped_keys.len()
+    let text = &table.statement;
+    let has = |text: &[u8], marks: &[u8]| text.windows(marks.len()).any(|it| it == marks);
+    let place = |word: &[u8]| word.as_ptr().addr() - text.as_ptr().addr();
+    let words = Vec::from_iter(tokens(text).filter(|it| !is_listed("if exists", it)));
+    let is_plain_drop = |it: &&[&[u8]]| {
+        let mut clause = text[place(it[0])..place(it[3])].split(u8::is_ascii_whitespace);
+        is_listed("drop", it[0])
+            && is_listed("foreign", it[1])
+            && clause.all(|word| word.iter().all(u8::is_ascii_alphabetic))
+    };
+    let names =
+        Vec::from_iter(words.windows(4).filter(is_plain_drop).map(|it| crate::trial::unquoted(it[3])));
+    let is_named = |key: &String| names.iter().any(|it| it.eq_ignore_ascii_case(key.as_bytes()));
+    !has(text, b"/*!") && !has(text, b"/*M!") && table.dropped_keys.iter().all(is_named)
 }
 
 /// Refuses a `TRUNCATE`, an `OPTIMIZE` or a `REPAIR` of a table that has an unfit key already. No statement that comes before its

@@ -136,6 +136,11 @@ async fn no_cascade_leads_to_an_index_on_a_virtual_column() {
         | 1235 CREATE TABLE c (id INT PRIMARY KEY, a INT, n INT, UNIQUE (n) USING HASH, {key} ON UPDATE SET NULL)
         | CREATE TABLE c (id INT PRIMARY KEY, a INT, t TEXT, v INT AS (id + 1), s INT AS (id) STORED, KEY (s), {key} ON DELETE CASCADE)
         | 1235 CREATE INDEX v ON c (v) | 1235 ALTER TABLE c ADD UNIQUE (t) | 1235 ALTER TABLE c ADD KEY (a, v), ALGORITHM = COPY
+        | 1235 ALTER TABLE c DROP FOREIGN KEY IF EXISTS other, DROP CONSTRAINT k, ADD KEY (v), ALGORITHM = COPY
+        | 1235 ALTER TABLE c /*!DROP FOREIGN KEY k,*/ ADD KEY (v), ALGORITHM = COPY
+        | 1235 ALTER TABLE c DROP/**/FOREIGN KEY k, ADD KEY (v), ALGORITHM = COPY
+        | ALTER TABLE c DROP FOREIGN KEY IF EXISTS `k`, ADD KEY v (v), ALGORITHM = COPY /* a tag */
+        | DROP INDEX v ON c | ALTER TABLE c ADD {key} ON DELETE CASCADE
         | ALTER TABLE c DROP FOREIGN KEY k, ADD KEY (v) | 1235 ALTER TABLE c ADD {key} ON UPDATE CASCADE | ALTER TABLE c ADD {key}"
     );
     play(&mut cluster.connect_primary().await, &script).await;
