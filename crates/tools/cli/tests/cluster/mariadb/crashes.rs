@@ -176,3 +176,20 @@ async fn a_stored_program_changes_no_portion_of_a_period() {
     play(&mut session, &script).await;
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM u").await, "2");
 }
+
+/// A known issue: the rules for tables see no temporary one.
+#[tokio::test]
+#[should_panic(expected = "the server has gone")]
+async fn a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let list =
+        |suffix: &str, between: &str| Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between);
+    let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
+    let mut session = cluster.connect_primary().await;
+    let script = format!(
+        "CREATE TEMPORARY TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n)) | INSERT wide (n) SELECT seq FROM seq_1_to_200"
+    );
+    play(&mut session, &script).await;
+    let range = format!("SELECT COUNT(*) FROM wide WHERE {} AND n > 5", list(" = 0", " AND "));
+    session.query(range).await.expect("the server has gone");
+}

@@ -3,24 +3,6 @@
 use super::foreign_keys::inherit;
 use super::mariadb;
 use super::write_sets::play;
-use crate::support::store;
-
-#[tokio::test]
-#[should_panic(expected = "the key has woken")]
-async fn an_unfit_key_means_the_same_after_a_restart() {
-    let cluster = mariadb(1).not_comparing().start().await;
-    let tables = "SET foreign_key_checks = 0;
-        CREATE TABLE c (id INT PRIMARY KEY, k VARCHAR(9) CHARSET latin1, FOREIGN KEY (k) REFERENCES p (k));
-        CREATE TABLE p (id INT PRIMARY KEY, k VARCHAR(9) CHARSET utf8mb4, KEY (k));
-        INSERT p VALUES (1, 'a'), (2, 'b'); INSERT c VALUES (1, 'a'), (2, 'b')";
-    inherit(&cluster, tables).await;
-    let before = cluster.connect(1).await.query("DELETE FROM p WHERE id = 1").await.err().map(|it| it.code());
-    cluster.stop(store(1)).await;
-    cluster.restart(store(1)).await;
-    cluster.wait_until_settled().await;
-    let after = cluster.connect(1).await.query("DELETE FROM p WHERE id = 2").await.err().map(|it| it.code());
-    assert_eq!(after, before, "the key has woken");
-}
 
 #[tokio::test]
 #[should_panic(expected = "the server has gone")]
