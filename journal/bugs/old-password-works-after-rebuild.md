@@ -4,7 +4,7 @@
 not the second. It had applied today's entry as it started, and the old statement afterwards. The members' comparison passes over configured accounts.
 
 The primary now logs, with the result of each statement about accounts, the rows that the configured users had before it. An applier whose entries are others puts
-those rows in place, runs the statement, and applies its own entries again. It ends the sessions that such a user has opened in between.
+those rows in place, runs the statement, and applies its own entries again. Such a user cannot log in meanwhile.
 
 A user that was removed and added again looks in the log like one that has stayed, and an earlier build's log has no such rows. So a primary also logs them by themselves, once its entries are not the
 last in the log, or the level first allows it. A member that replays the log takes them for the users that it has too.
@@ -12,6 +12,9 @@ last in the log, or the level first allows it. A member that replays the log tak
 Tests: `mariadb::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others` and `a_user_that_is_added_again_has_no_former_grant_on_a_rebuilt_member`.
 
 Cost: format level 3, and a few kilobytes for each configured user in each such result, with its password's hash. An old statement takes a `FLUSH PRIVILEGES` more, and
-meanwhile a login meets the password of that time. The speed was not measured.
+meanwhile a login of a user whose entry differs gets 1040 or 1045. The speed was not measured.
 
 Refusing such statements would have broken what the documents promise. The first attempt ran the start's own blocks of SQL, which a session inside the server passes over without an error.
+
+An attack found that the replaced password opened a session while the rows were in place, which could read until it was ended. Such logins are now refused, also one that began then and ends
+later, and so is `COM_CHANGE_USER` to that user on an older connection. The test is `a_replaced_password_opens_no_session_while_a_statement_meets_it`.

@@ -75,8 +75,6 @@ pub struct Loan {
     /// The rest, and their rows. The statement has met another account of that name, if any, so they stay as they were.
     own: Vec<String>,
     own_lines: String,
-    /// The sessions that they had before.
-    sessions: Vec<String>,
 }
 
 impl Loan {
@@ -111,12 +109,12 @@ impl Loan {
                 others.iter().cloned().partition(|it| theirs.contains_key(it));
             let statements = shared.iter().flat_map(|user| reapply_entry(&config, &unhex(user))).collect();
             let own_lines = lines_of(sql, &own)?;
-            let sessions = sessions_of(sql, &others)?;
+            Member::get().logins.bar(others.iter().map(|it| unhex(it)));
             for user in users {
                 put_in_place(sql, user, &rows)?;
             }
             sql.query("FLUSH PRIVILEGES")?;
-            Ok(Some(Self { others, statements, own, own_lines, sessions }))
+            Ok(Some(Self { others, statements, own, own_lines }))
         })
     }
 
@@ -129,13 +127,16 @@ impl Loan {
             self.statements.iter().try_for_each(|statement| sql.query(statement).map(drop))?;
             self.own.iter().try_for_each(|user| put_in_place(sql, user, &split(&self.own_lines)))?;
             sql.query("FLUSH PRIVILEGES")?;
-            // These may have logged in with a password that the entry has replaced. One that has ended gives an error.
-            for session in sessions_of(sql, &self.others)?.iter().filter(|it| !self.sessions.contains(it)) {
-                let _ = sql.query(&format!("KILL {session}"));
-            }
             Ok(())
         });
+        end_bars(member);
     }
+}
+
+/// The accounts are this member's own again. A new session has a higher ID than any connection that has seen them otherwise.
+pub fn end_bars(member: &Member) {
+    let id = run(member, |sql| sql.cells("SELECT CONNECTION_ID()"));
+    member.logins.admit_from(id.concat().parse().expect("an ID is a number"));
 }
 
 /// The user's entry is written last, and is blank until then. So after a crash, the next start applies its own or drops it.
@@ -162,12 +163,6 @@ fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
         .iter()
         .map(|[name, entry]| (hex(name.as_bytes()), hex(entry.as_bytes())))
         .collect())
-}
-
-fn sessions_of(sql: &mut Sql, users: &[String]) -> Result<Vec<String>, SqlError> {
-    let cells = sql.cells("SELECT id, user FROM information_schema.processlist WHERE host <> ''")?;
-    let theirs = cells.as_chunks().0.iter().filter(|[_, user]| users.contains(&hex(user.as_bytes())));
-    Ok(theirs.map(|[id, _]| id.clone()).collect())
 }
 
 /// A configured user's host is always `%`.

@@ -38,6 +38,8 @@ const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Logins {
     seats: Mutex<Seats>,
+    /// The users that have had another password or other rights for a moment, and the first connection that may log in as each.
+    barred: Mutex<HashMap<String, u64>>,
     queues: Vec<Arc<Semaphore>>,
     hasher: RandomState,
     denied: Counter,
@@ -72,6 +74,7 @@ impl Logins {
     pub fn new(metrics: &Metrics) -> Self {
         Self {
             seats: Mutex::default(),
+            barred: Mutex::default(),
             queues: (0..QUEUES).map(|_| Semaphore::new(GUESSES).into()).collect(),
             hasher: RandomState::new(),
             denied: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
@@ -95,9 +98,25 @@ impl Logins {
         Ok(())
     }
 
+    /// Keeps these users from logging in, while an applier gives them what [the primary had](crate::configured).
+    pub fn bar(&self, users: impl Iterator<Item = String>) {
+        self.barred.lock().extend(users.map(|user| (user, u64::MAX)));
+    }
+
+    /// Ends that for new connections. An older one may have been shown the other account, and finish its login later.
+    pub fn admit_from(&self, connection: u64) {
+        self.barred.lock().values_mut().filter(|it| **it == u64::MAX).for_each(|it| *it = connection);
+    }
+
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
     fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
         let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
+        // The empty name matches every other.
+        let is_barred = |name| self.barred.lock().get(name).is_some_and(|&it| thread.connection() < it);
+        if is_barred(name.as_str()) || is_barred("") {
+            let why = "this member was applying a statement about that user; connect again";
+            return Err(Failure::new(failure::UNAVAILABLE, why));
+        }
         let otherwise = if users.is_empty() { Access::Admin } else { Access::ReadWrite };
         let access = users.iter().find(|user| user.name == name).map_or(otherwise, |user| user.access);
         let is_replica = member.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);

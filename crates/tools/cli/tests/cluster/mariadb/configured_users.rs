@@ -67,6 +67,35 @@ async fn a_member_that_replays_the_log_ends_with_the_accounts_of_the_others() {
     cluster.synod("verify").await.ok();
 }
 
+/// Restarts one member with other users, as a change of them does to each in turn.
+async fn configure_one(cluster: &Cluster, member: u8, change: impl Fn(&mut Vec<User>)) {
+    cluster.stop(store(member)).await;
+    cluster.edit(member, |config| change(&mut config.users));
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+}
+
+#[tokio::test]
+async fn a_replaced_password_opens_no_session_while_a_statement_meets_it() {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "leaked"))).await;
+    let replica = cluster.others(primary)[0];
+    configure_one(&cluster, replica, |users| *users.last_mut().unwrap() = User::new("ann", "last")).await;
+    let login = Options { user: "ann".into(), password: "leaked".into(), ..cluster.options(replica) };
+    let mut thieves = tokio::task::JoinSet::new();
+    for login in vec![login; 40] {
+        thieves.spawn(async move { while Connection::open(&login).await.is_err() {} });
+    }
+    as_owner(&cluster, cluster.primary().await, &"GRANT RELOAD ON *.* TO ann;".repeat(40)).await.ok();
+    cluster.wait_until_settled().await;
+    assert!(thieves.try_join_next().is_none(), "the replaced password has worked");
+    thieves.shutdown().await;
+    wait_until("the present password to work", async || {
+        log_in(&cluster, replica, "ann", "last").await.is_some()
+    })
+    .await;
+}
+
 /// Waits until the primary has logged its users, and every member has applied that.
 pub async fn wait_until_users_are_logged(cluster: &Cluster, change: impl Future) -> u8 {
     let noted = async || {
