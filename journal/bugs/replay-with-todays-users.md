@@ -9,3 +9,6 @@ earlier build has logged the statement, a member that catches up forgives an err
 Test: `mariadb::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others`.
 
 Cost: a true difference in accounts that such an old statement would have shown is left to the comparison.
+
+An attack stopped all writes in two more ways: with a new view while the replicas had already lost the definer's entry and the primary had not, and with an old one whose definer
+had since been made read-only. Every applier now stands in for both kinds of definer, which cannot log in meanwhile. The test is `a_view_stops_no_replica_that_lacks_its_definer_or_has_made_it_read_only`.

@@ -19,9 +19,12 @@ const ABOUT_ACCOUNTS: [u32; 10] = [1133, 1141, 1147, 1269, 1396, 1403, 1410, 195
 /// The errors of a statement that opens a view or a function whose definer is missing, or lacks a right.
 const ABOUT_DEFINERS: [u32; 6] = [1044, 1142, 1143, 1356, 1370, 1449];
 
-/// The definers of views and routines, each with its account's entry if it has one. A configured user's host is always `%`.
+/// The definers of views and routines, each with its account's entry if it has one, and whether that is a configured user who
+/// may call no function. Such a user's host is always `%`.
 const DEFINERS: &str = "
-    SELECT definer, HEX(Priv) FROM (
+    SELECT definer, HEX(Priv), JSON_EXISTS(Priv, '$.synod_configured')
+        AND User NOT IN (SELECT User FROM mysql.db WHERE Host = '%' AND Db = '%' AND Execute_priv = 'Y')
+    FROM (
         SELECT BINARY definer AS definer FROM information_schema.views UNION SELECT BINARY definer FROM mysql.proc
     ) AS definers LEFT JOIN mysql.global_priv ON definer = BINARY CONCAT(User, '@', Host)
     WHERE RIGHT(definer, 2) = '@%'";
@@ -68,14 +71,15 @@ fn for_each_account(text: &[u8]) -> Vec<Vec<u8>> {
 /// Runs a schema change that has ended with `expected` on the primary. A statement that opens a view or a function needs
 /// its definer's rights, and fails before it has changed anything without them. The definer had them on the primary, so
 /// the statement is run again while every definer has an account with all rights. A member has clients meanwhile, so it only
-/// makes the accounts that are missing, and lets them read.
+/// lets those read and call that its own entries leave out, or make read-only. The primary's may differ at any time.
 pub fn run_with_definers(member: &'static Member, expected: u32, run: impl Fn() -> Vec<u32>) -> Vec<u32> {
     let errors = run();
     if errors.contains(&expected) || !errors.iter().any(|error| ABOUT_DEFINERS.contains(error)) {
         return errors;
     }
     let mut definers: Vec<Definer> = query(member, DEFINERS.into()).iter().map(Definer::from_row).collect();
-    definers.retain(|definer| member.is_replaying || definer.entry.is_none());
+    definers.retain(|definer| member.is_replaying || definer.entry.is_none() || definer.is_reader);
+    member.logins.bar(definers.iter().map(|definer| definer.name.clone()));
     for definer in &definers {
         definer.lend_rights(member);
     }
@@ -83,6 +87,7 @@ pub fn run_with_definers(member: &'static Member, expected: u32, run: impl Fn() 
     for definer in &definers {
         definer.take_rights_back(member);
     }
+    crate::configured::end_bars(member);
     errors
 }
 
@@ -90,6 +95,7 @@ struct Definer {
     name: String,
     /// Its row in `mysql.global_priv` in hexadecimal, which holds its global rights. It has none if it has no account.
     entry: Option<String>,
+    is_reader: bool,
 }
 
 impl Definer {
@@ -97,7 +103,7 @@ impl Definer {
         let text = |index: usize| row[index].as_deref().map(|it| String::from_utf8_lossy(it).into_owned());
         let definer = text(0).unwrap_or_default();
         let name = definer.strip_suffix("@%").expect("only such definers are selected");
-        Self { name: name.into(), entry: text(1) }
+        Self { name: name.into(), entry: text(1), is_reader: text(2).is_some_and(|it| it == "1") }
     }
 
     fn account(&self) -> String {
@@ -108,22 +114,26 @@ impl Definer {
         query(member, format!("CREATE USER IF NOT EXISTS {} ACCOUNT LOCK", self.account()));
         let rights: &[&str] = match member.is_replaying {
             true => &["ALL ON *.*"],
+            // A session that is open gets no global right.
+            false if self.is_reader => &["EXECUTE ON *.*"],
             false => &["SHOW VIEW ON mysql.*", "SELECT, SHOW VIEW, EXECUTE ON `%`.*"],
         };
         for right in rights {
             query(member, format!("GRANT {right} TO {}", self.account()));
         }
+        // The server has the rights in its memory now, and a crash must not leave them behind.
+        if let Some(entry) = &self.entry {
+            let name: String = self.name.bytes().map(|byte| format!("{byte:02x}")).collect();
+            let is_this = format!("Host = '%' AND BINARY User = x'{name}'");
+            query(member, format!("UPDATE mysql.global_priv SET Priv = x'{entry}' WHERE {is_this}"));
+        }
     }
 
     fn take_rights_back(&self, member: &'static Member) {
-        let Some(entry) = &self.entry else {
-            query(member, format!("DROP USER {}", self.account()));
-            return;
+        match self.entry {
+            Some(_) => query(member, "FLUSH PRIVILEGES".into()),
+            None => query(member, format!("DROP USER {}", self.account())),
         };
-        let name: String = self.name.bytes().map(|byte| format!("{byte:02x}")).collect();
-        let is_this = format!("Host = '%' AND BINARY User = x'{name}'");
-        query(member, format!("UPDATE mysql.global_priv SET Priv = x'{entry}' WHERE {is_this}"));
-        query(member, "FLUSH PRIVILEGES".into());
     }
 }
 

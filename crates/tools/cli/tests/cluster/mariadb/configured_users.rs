@@ -96,6 +96,27 @@ async fn a_replaced_password_opens_no_session_while_a_statement_meets_it() {
     .await;
 }
 
+#[tokio::test]
+async fn a_view_stops_no_replica_that_lacks_its_definer_or_has_made_it_read_only() {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "first"))).await;
+    let statements = "CREATE DEFINER = ann FUNCTION one() RETURNS INT DETERMINISTIC RETURN 1;
+        CREATE DEFINER = ann VIEW inner_view AS SELECT one() AS one";
+    as_owner(&cluster, primary, statements).await.ok();
+    let [lacking, reading] = cluster.others(primary)[..] else { panic!("there are two replicas") };
+    configure_one(&cluster, lacking, |users| drop(users.pop())).await;
+    configure_one(&cluster, reading, |users| users.last_mut().unwrap().access = Access::ReadOnly).await;
+    cluster.synod(&format!("switchover --to {primary}")).await.ok();
+    let grants = as_owner(&cluster, reading, "SHOW GRANTS FOR ann").await.ok();
+
+    as_owner(&cluster, primary, "CREATE VIEW outer_view AS SELECT * FROM inner_view").await.ok();
+    cluster.wait_until_settled().await;
+    assert!(kept(&cluster, lacking).is_empty() && kept(&cluster, reading).is_empty());
+    assert_eq!(as_owner(&cluster, reading, "SHOW GRANTS FOR ann").await.ok(), grants);
+    as_owner(&cluster, lacking, "SHOW GRANTS FOR ann").await.fails(1, "ERROR 1141");
+    assert!(log_in(&cluster, reading, "ann", "first").await.is_some());
+}
+
 /// Waits until the primary has logged its users, and every member has applied that.
 pub async fn wait_until_users_are_logged(cluster: &Cluster, change: impl Future) -> u8 {
     let noted = async || {
