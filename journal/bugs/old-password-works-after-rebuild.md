@@ -18,3 +18,6 @@ Refusing such statements would have broken what the documents promise. The first
 
 An attack found that the replaced password opened a session while the rows were in place, which could read until it was ended. Such logins are now refused, also one that began then and ends
 later, and so is `COM_CHANGE_USER` to that user on an older connection. The test is `a_replaced_password_opens_no_session_while_a_statement_meets_it`.
+
+A binlog server of da5c29de that was left running at level 3 sent its readers `DROP TABLE` and those rows, hashes and all, in place of each such statement. The result now has a kind
+that it does not read, so it stops there. The test is `the_users_beside_a_statement_are_in_no_record_that_an_earlier_build_reads`.
