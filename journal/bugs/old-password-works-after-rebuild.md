@@ -21,3 +21,5 @@ later, and so is `COM_CHANGE_USER` to that user on an older connection. The test
 
 A binlog server of da5c29de that was left running at level 3 sent its readers `DROP TABLE` and those rows, hashes and all, in place of each such statement. The result now has a kind
 that it does not read, so it stops there. The test is `the_users_beside_a_statement_are_in_no_record_that_an_earlier_build_reads`.
+
+A primary that could not read the rows within a second logged the statement without them. It now voids it, with 1213. The test is `no_statement_about_accounts_is_run_while_the_users_cannot_be_read`.

@@ -35,7 +35,7 @@ const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', a
     sql_select_limit = 18446744073709551615";
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
-pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Vec<u8> {
+pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> {
     let read = move |sql: &mut Sql| {
         sql.query(SESSION)?;
         let mut users = BTreeSet::from_iter(entries(sql)?.into_keys());
@@ -48,7 +48,7 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Vec<u8> {
         );
         lines_of(sql, &Vec::from_iter(users)).map(String::into_bytes)
     };
-    look(member, read).unwrap_or_default()
+    look(member, read)
 }
 
 fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {

@@ -38,10 +38,7 @@ impl Roster {
         };
         // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
         if let Some(logged) = logged.first() {
-            let users = configured::describe(member, None);
-            if users.is_empty() {
-                return;
-            }
+            let Some(users) = configured::describe(member, None) else { return };
             if *logged != sum_of_entries(&users) {
                 if !sequencer.log_users(&users, before) {
                     return;

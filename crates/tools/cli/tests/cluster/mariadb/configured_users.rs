@@ -179,6 +179,18 @@ async fn a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user() {
 }
 
 #[tokio::test]
+async fn no_statement_about_accounts_is_run_while_the_users_cannot_be_read() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    as_owner(&cluster, 1, "CREATE USER keeper IDENTIFIED BY 'first'; GRANT ALL ON *.* TO keeper").await.ok();
+    let mut keeper = log_in(&cluster, 1, "keeper", "first").await.unwrap();
+    keeper.query("SET wsrep_on = OFF; LOCK TABLES mysql.synod_users WRITE").await.unwrap();
+    as_owner(&cluster, 1, "CREATE USER clerk").await.fails(1, "the tables of accounts are locked");
+    keeper.query("UNLOCK TABLES").await.unwrap();
+    as_owner(&cluster, 1, "CREATE USER clerk").await.ok();
+}
+
+#[tokio::test]
 async fn a_reader_of_the_binlog_makes_no_trigger_by_any_name() {
     const DEEDS: [&str; 2] = [
         "CREATE TRIGGER veto BEFORE INSERT ON t FOR EACH ROW SIGNAL SQLSTATE '45000'",
