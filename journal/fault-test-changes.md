@@ -1359,14 +1359,15 @@ connector's log came in between. In the one failure that was traced, the five mi
 
 This build reads level 3, so `next-release.patch` and `runbook::upgrade` now go from 3 to 4, where they went from 2 to 3. Nothing else in them has changed.
 
-*Check:* pending.
+*Check,* by reading the difference from da5c29de: as strict. Each of the four places is one level higher, so the older release is still refused by exactly one level.
 
 ### A replay no longer warns of newer users
 
 `backup::replaying::every_kind_of_statement_is_replayed_with_the_clusters_options_and_without_its_newer_users` demanded the warning that a statement had ended otherwise, which was
 [a bug](bugs/restore-keeps-revoked-right.md). It now demands that there is none, and waits for the record that follows its last change of users before it ends the archive. All else is the same.
 
-*Check: pending*
+*Check,* by reading: stricter. The same statements must now end as on the primary, and the two clusters are compared as before. The wait only fixes the archive's end, which is
+still demanded exactly. No test demands the warning any more, which a log from below level 3 still gives.
 
 ### The comparison with MariaDB strips its index hint
 
