@@ -16,7 +16,7 @@ meanwhile a login of a user whose entry differs gets 1040 or 1045. The speed was
 
 Refusing such statements would have broken what the documents promise. The first attempt ran the start's own blocks of SQL, which a session inside the server passes over without an error.
 
-An attack found that the replaced password opened a session while the rows were in place, which could read until it was ended. Such logins are now refused, also one that began then and ends
+An attack found that the replaced password opened a session while the rows were in place, and only a race ended that before it read. Five kills of a replica amid such statements left no trace. Such logins are now refused, also one that began then and ends
 later, and so is `COM_CHANGE_USER` to that user on an older connection. The test is `a_replaced_password_opens_no_session_while_a_statement_meets_it`.
 
 A binlog server of da5c29de that was left running at level 3 sent its readers `DROP TABLE` and those rows, hashes and all, in place of each such statement. The result now has a kind

@@ -9,3 +9,5 @@ It also refuses a session whose account is gone, since that keeps its rights thr
 Test: `mariadb::configured_users::a_reader_of_the_binlog_makes_no_trigger_by_any_name`.
 
 Cost: one query for each such statement, which was not measured. A session whose account has been dropped or renamed gets 1142 for them, and must log in again.
+
+An attack tried `DROP TRIGGER`, `ALTER EVENT` and `DROP EVENT` from an account of another host, also in `EXECUTE IMMEDIATE` and `SET STATEMENT`. All were refused.
