@@ -236,14 +236,14 @@ async fn after_a_change_of_user_only_the_new_one_can_abort_a_transaction() {
     cluster.edit(1, |config| config.users.extend(["first", "second"].map(|name| User::new(name, PASSWORD))));
     cluster.restart(store(1)).await;
     cluster.connect_primary().await;
-    for (asker, status) in [("first", "pending"), ("second", "aborted")] {
+    for (key, asker, status) in [(1, "first", "pending"), (2, "second", "aborted")] {
         let mut raw = log_in(&cluster, "first").await;
         let change =
             [&[command::CHANGE_USER][..], b"second\0\0", DATABASE.as_bytes(), b"\0\x2d\0\0"].concat();
         let AuthSwitch(challenge) = AuthSwitch::decode(&raw.request(&change).await.unwrap()).unwrap();
         assert_eq!(raw.reply(&challenge.proof(PASSWORD)).await.unwrap()[0], Done::OK);
         query(&mut raw, "BEGIN").await.unwrap();
-        query(&mut raw, "REPLACE t VALUES (1)").await.unwrap();
+        query(&mut raw, &format!("INSERT t VALUES ({key})")).await.unwrap();
         // The answer is the number of columns, the column, the row with its length, and an end.
         query(&mut raw, "SELECT synod_txn_id()").await.unwrap();
         raw.receive().await.unwrap();
