@@ -1412,3 +1412,9 @@ It now demands that the restore fails and names the table, and that `--backup` w
 The tests that damage each file of a place pass over `.reserve`, as they do `.lock`. Nothing reads it.
 
 *Check: pending*
+
+### `id_owners::after_a_change_of_user_only_the_new_one_can_abort_a_transaction` writes a row each time
+
+It failed twice in about 90 runs. Its second `REPLACE` changed no row, so the `COMMIT` had nothing to refuse, and raced with the closing of the session. Each round now inserts a row of its own.
+
+*Check,* by reading: the old test was wrong, and the new one is as strict. The assertions are the same, and the second round now has a write that must not get in.
