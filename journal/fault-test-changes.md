@@ -1374,7 +1374,16 @@ still demanded exactly. No test demands the warning any more, which a log from b
 `random_statements_give_what_mariadb_gives` sent both servers `/*M! IGNORE INDEX (PRIMARY) */`, and counted on the row store to skip it. That was a bug: such a comment can hold a condition.
 The row store now runs it, so the test leaves the hint out for the row store alone. Seeds, statements and assertions are the same.
 
-*Check: pending*
+*Check,* by reading: as strict. That hint is the generator's only such comment, MariaDB still gets it, and the row store gets the tokens that it ran before.
+
+### Three calls that try again under an ID
+
+Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` expected `committed`
+of a procedure that commits after a failure or a `ROLLBACK`. They now expect 1235 and `aborted`, since [that commit is refused](bugs/id-before-a-call-says-committed.md).
+
+*Check,* by reading: as strict. Each still compares the ID's status with the rows, and now also demands the error. Only the outcome that they pin has changed. The page at da5c29de described
+the old one, but said to settle such a call by key, which still works. Its promise holds too: `aborted` means that the call committed nothing.
+A fourth, `second_try` in `mariadb::id_owners`, had been changed too, though nothing fails in it. That refusal was wrong, and the case is as it was.
 
 ## Tables that only an earlier build can make
 

@@ -60,7 +60,7 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("DECLINE; ID | PAY", "committed"),
         ("MANUAL | DECLINE | COMMIT; ID | BEGIN | PAY | COMMIT", "committed"),
         ("CALL next_id() | PAY", "committed"),
-        ("ID | 1235 CALL second_try()", "aborted"),
+        ("ID | CALL second_try()", "committed"),
     ] {
         let steps = script.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
         let steps = steps.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999");
@@ -117,7 +117,10 @@ async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_trans
 async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE note (id SERIAL PRIMARY KEY);
-        INSERT t VALUES (1, 0); CREATE SEQUENCE s NOCACHE;
+        INSERT t VALUES (1, 0); CREATE SEQUENCE s NOCACHE; CREATE TABLE logged (id INT PRIMARY KEY);
+        CREATE TRIGGER log BEFORE INSERT ON logged FOR EACH ROW BEGIN DELETE FROM note; INSERT note VALUES (); END;
+        CREATE FUNCTION give_up() RETURNS INT BEGIN UPDATE t SET n = n + 1; RETURN (SELECT 1 UNION SELECT 2); END;
+        CREATE FUNCTION overdraw() RETURNS INT BEGIN UPDATE t SET n = -1; RETURN 1; END;
         CREATE FUNCTION swallow() RETURNS INT BEGIN
             DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO 0;
             DELETE FROM note WHERE id = 0; INSERT note VALUES ('x'); INSERT note VALUES (); RETURN 1;
@@ -132,23 +135,40 @@ async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
             "1235 aborted 0",
         ),
         ("ID | CALL p()", "START TRANSACTION; SELECT n INTO @n FROM t; ROLLBACK; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "START TRANSACTION; FAIL; COMMIT; NOTE", "1235 aborted 0"),
+        (
+            "ID | CALL p()",
+            "START TRANSACTION; SAVEPOINT s; PAY; ROLLBACK TO s; COMMIT; NOTE",
+            "1235 aborted 0",
+        ),
+        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = give_up(); NOTE; END", "1235 aborted 0"),
+        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = overdraw(); NOTE; END", "1235 aborted 0"),
+        ("ID | CALL p()", "IF give_up() THEN DO 0; END IF; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "SET @x = give_up(); NOTE", "1235 aborted 0"),
         ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK AND CHAIN; NOTE; COMMIT", "1235 aborted 0"),
         ("ID | CALL p()", "FAIL; NOTE", "1235 aborted 0"),
         ("ID | CALL p()", "INSERT nowhere VALUES (1); NOTE", "1235 aborted 0"),
         ("ID | CALL p()", "EXECUTE IMMEDIATE 'FAIL'; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "DECLINE; NOTE", "1235 aborted 0"),
         ("ID | CALL p()", "FAIL; TRUNCATE note", "1235 aborted 0"),
         ("ID | CALL p()", "FAIL; FOR i IN 1..3 DO NOTE; END FOR", "1235 aborted 0"),
-        ("ID | BEGIN NOT ATOMIC DECLINE; NOTE; END", "DO 0", "1235 aborted 0"),
+        ("ID | BEGIN NOT ATOMIC START TRANSACTION; PAY; ROLLBACK; NOTE; END", "DO 0", "1235 aborted 0"),
         ("MANUAL | ID | CALL p()", "PAY; ROLLBACK; NOTE; COMMIT", "1235 aborted 0"),
-        ("MANUAL | ID | CALL p()", "DECLINE; START TRANSACTION; NOTE; COMMIT", "1235 aborted 0"),
+        ("MANUAL | ID | CALL p()", "FAIL; START TRANSACTION; NOTE; COMMIT", "1235 aborted 0"),
         ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE", "1235 aborted 0"),
         ("MANUAL | ID | CALL p() | ROLLBACK | NOTE | COMMIT", "PAY; ROLLBACK; NOTE", "0 aborted 1"),
         ("MANUAL | ID | CALL p() | ID | COMMIT", "PAY; ROLLBACK; NOTE", "0 committed 1"),
         ("CALL p()", "START TRANSACTION; ID; PAY; ROLLBACK; NOTE", "0 aborted 1"),
         ("ID | CALL p()", "START TRANSACTION; FAIL; DECLINE; PAY; COMMIT; NOTE", "0 committed 2"),
         ("ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
+        // A write that succeeds and changes no lasting row is like a read.
+        ("ID | CALL p()", "INSERT IGNORE t VALUES (1, 0); DELETE FROM note; PAY", "0 committed 1"),
+        ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; PAY", "0 committed 1"),
+        ("MANUAL | ID | CALL p()", "DECLINE; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
+        ("ID | CALL p()", "CREATE TEMPORARY TABLE w (a INT); INSERT w VALUES (1); PAY", "0 committed 1"),
+        ("ID | CALL p()", "DROP TEMPORARY TABLE IF EXISTS w; PAY", "0 committed 1"),
+        ("ID | CALL p()", "SELECT n INTO @n FROM t WHERE id = 9; PAY", "0 committed 1"),
+        ("ID | CALL p()", "INSERT logged VALUES (NEXTVAL(s)); PAY", "0 committed 2"),
+        ("ID | CALL p()", "DECLINE", "0 aborted 0"),
         ("ID | CALL p()", "SELECT NEXTVAL(s) INTO @n; PAY", "0 committed 1"),
         ("ID | CALL p()", "UPDATE t SET n = swallow()", "0 committed 2"),
         ("ID | UPDATE t SET n = swallow()", "DO 0", "0 committed 2"),
