@@ -18,3 +18,6 @@ without an ID. After a deadlock or the like it gets 1213, so the client tries ag
 **Attack.** The refusal also hit procedures in which nothing had failed: those that began with an `INSERT IGNORE` of a key that was there, a `DELETE` of nothing, or a row of a temporary table.
 Such a write now counts as a read, and the test has those cases. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, so reads `committed`, as it did after a `SELECT`.
 Triggers, sequences, `ROLLBACK TO` and functions that fail in a `SET` or an `IF` showed nothing wrong.
+
+A lookup right behind the refusal closed the caller's session, 8 times in 4,000, since the ID was let go only after the answer had left. That also failed
+`a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` once. It is now let go first: `mariadb::id_owners::a_lookup_right_after_a_refused_call_leaves_its_session_open`.
