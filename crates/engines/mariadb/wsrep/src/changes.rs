@@ -550,6 +550,9 @@ pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
     innodb.return_to_savepoint = Some(return_to_savepoint);
     binlog.set_savepoint = Some(ignore_savepoint);
     binlog.return_to_savepoint = Some(ignore_savepoint);
+    // That only notes a place in a binlog which is never written. But it gives the session a cache of changes, and any later
+    // `SAVEPOINT` then marks its transaction as one that writes, which a replica does not commit.
+    binlog.take_snapshot = None;
 }
 
 // The rest is called by the server in place of InnoDB's functions, and passes the server's arguments on to those. That

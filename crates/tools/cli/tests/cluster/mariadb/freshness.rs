@@ -165,3 +165,14 @@ async fn a_read_reports_the_position_of_its_own_snapshot() {
     };
     tokio::select! { () = write => {}, () = read => {} }
 }
+
+#[tokio::test]
+async fn a_replica_commits_a_reader_that_has_a_snapshot_and_a_savepoint() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let mut reader = cluster.connect(cluster.others(cluster.primary().await)[0]).await;
+    for opening in ["START TRANSACTION WITH CONSISTENT SNAPSHOT", "BEGIN"] {
+        play(&mut reader, &format!("{opening} | SAVEPOINT s | SELECT * FROM t | ROLLBACK TO s | COMMIT"))
+            .await;
+    }
+}
