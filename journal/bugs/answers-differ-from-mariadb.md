@@ -14,3 +14,6 @@ so they cannot be refused. Keeping them takes collations in the stored keys, whi
 
 **Cost.** [The reference](../../docs/sql.md#differences-from-mariadb) lists the new refusals. An update with an unsigned parameter shares no hot row, and a statement that compares
 two string constants is planned each time. Speed was not measured.
+
+**Attack.** `mariadb-dump` failed against the row store before and after the change, with each of six sets of options, and its output's user variables were always refused. Its `/*M! */` settings now get 1235 too.
+Collations in the keys would break another promise of the reference, that `'a'`, `'A'` and `'a '` all differ, and would make duplicates of keys that tables hold today.

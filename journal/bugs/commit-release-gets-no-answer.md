@@ -11,3 +11,6 @@ Nor does an `EXECUTE` of one in a request that has a semicolon.
 **Test.** `mariadb::answers::a_commit_that_releases_its_connection_is_answered_first`.
 
 **Cost.** That OK has no warnings and no flags. Speed was not measured.
+
+**Attack.** 6,077 commits in eight forms, text and prepared, raced kills, schema changes, time limits, switchovers, a paused log node and shutdowns. No OK lacked its rows, and none came twice.
+It is answered with TLS, with compression and through the router too.

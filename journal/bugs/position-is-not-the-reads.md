@@ -5,9 +5,14 @@
 **Cause.** The function gave the member's position, and nothing knew that of a snapshot.
 
 **Fix.** Each snapshot notes the position at which it is taken, and the function gives that until the snapshot ends. A `SELECT` whose text names the function takes its snapshot
-between two commits, so its position is exact. Any other may overlap one commit, so its position is a lower bound.
+between two commits, so its position is exact. Any other may overlap one commit, which on a replica can hold several transactions, so its position is a lower bound.
 
 **Test.** `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot`.
 
 **Cost.** Such a `SELECT` waits for the commit that is under way, and the next commit waits for it. Each commit takes one more mutex twice. Neither was measured.
 Within a transaction that has read, the function no longer follows the member: `synod_wait(0, 0)` does.
+
+**Attack.** In 20,946 reads beside three writers, over isolation levels, locks, resets and prepared statements, no position went back within a session or lay beyond its rows.
+
+**Still open.** Three of them lay below their rows, where an earlier statement had taken the snapshot. As the minimum for a read elsewhere, such a position can give older rows. Every transaction's first read would have to
+wait for a commit, and the next commit for it, which was not tried. `mariadb::freshness::a_position_that_is_asked_for_after_the_read_is_exact` is expected to fail.
