@@ -14,3 +14,7 @@ This replaces the search for two fields of `Prepared_statement`, and a guess at 
 The tests are `mariadb::parsing::a_prepared_change_runs_only_under_the_settings_of_its_preparation` and `a_change_in_a_program_runs_only_under_the_settings_in_which_that_was_parsed`.
 
 It costs those refusals, for which `EXECUTE IMMEDIATE` serves, and one more replaced method of the server's. Each instruction of a stored program does a little more, which was not measured.
+
+An attack found a sixth form. The parser works out the bounds of partitions, so `VALUES LESS THAN (UNIX_TIMESTAMP('...'))` that was prepared in one time zone and executed in another stopped all writes.
+A bound can also take the date of its parsing, or `default_week_format`. In a statement that was parsed earlier, a bound may now have only listed words, and `UNIX_TIMESTAMP` if the zone is the same.
+The test is `mariadb::parsing::a_partitions_bound_is_logged_only_as_the_parser_has_worked_it_out`. Packages, repeated executions and other variables that were changed in between did no harm.

@@ -8,6 +8,9 @@ use wsrep::{Parsing, Subject, Thread};
 use crate::expressions::{UNITS, are_repeatable, is_listed};
 use crate::failure::Failure;
 
+/// The words in a partition's bound that mean the same at any time, in any zone, and under any variable that is not the parser's.
+const TIMELESS: &str = "b date day maxvalue month null timestamp to_days to_seconds x year yearweek";
+
 /// Checks the schema change that the thread is about to log as `events`.
 pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     let typed = thread.with_query(<[u8]>::to_ascii_lowercase);
@@ -46,6 +49,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         && has(&logged, "system_time interval")
     {
         "the server has dated the first partition as it parsed the statement; use EXECUTE IMMEDIATE"
+    } else if thread.subject() == Some(Subject::Tables) && may_have_other_bounds(thread, &logged) {
+        "the server has worked out a partition's bound as it parsed the statement; give a number, or use EXECUTE IMMEDIATE"
     } else if thread.is_altering_table() && thread.has_temporary_tables() && has(&logged, "convert table") {
         "the server crashes if that table is a temporary one; drop this session's temporary tables first"
     } else if thread.subject() == Some(Subject::StoredProgram) && has_gained_escapes(thread, &typed, &logged)
@@ -131,6 +136,27 @@ fn is_interval_constant(tokens: &[&[u8]]) -> bool {
         let is_literal = matches!(window[2][0], b'0'..=b'9' | b'\'');
         is_literal && is_listed(UNITS, window[3])
     })
+}
+
+/// Whether a replica might get other `VALUES` for a partition than the parser did, if that was before the statement began.
+fn may_have_other_bounds(thread: &Thread, tokens: &[&[u8]]) -> bool {
+    let is_the_same = |token: &[u8], next: &[u8]| match token[0] {
+        b'\'' | b'"' | b'_' | b'0'..=b'9' => next != b"(",
+        b'`' => false,
+        first if first.is_ascii_punctuation() => true,
+        _ => is_listed(TIMELESS, token) || (token == b"unix_timestamp" && thread.is_in_zone_of_parsing()),
+    };
+    let may_differ = |bound: &[&[u8]]| {
+        let mut depth = 0;
+        let mut inside = bound.windows(2).take_while(|pair| {
+            depth += i32::from(pair[0] == b"(") - i32::from(pair[0] == b")");
+            depth > 0
+        });
+        !inside.all(|pair| is_the_same(pair[0], pair[1]))
+    };
+    let begins_bound = |before: &[&[u8]]| has(before, "less than") || has(before, "values in");
+    thread.parsing() != Parsing::Now
+        && (2..tokens.len()).any(|at| begins_bound(&tokens[at - 2..at]) && may_differ(&tokens[at..]))
 }
 
 fn is_schedule_repeatable(tokens: &[&[u8]]) -> bool {

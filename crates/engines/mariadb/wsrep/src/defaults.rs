@@ -81,6 +81,13 @@ pub(crate) fn for_parsing(thread: &Thread) -> [u64; 4] {
     FOR_PARSING.get().expect("they are found first").map(|it| unsafe { *thread.0.byte_add(it.place).cast() })
 }
 
+/// The address of the session's time zone.
+pub(crate) fn time_zone(thread: &Thread) -> u64 {
+    let [zone, ..] = FOR_COMPUTING.get().expect("they are found first");
+    // SAFETY: only this thread changes its session's values.
+    unsafe { *thread.0.byte_add(zone.place).cast() }
+}
+
 /// Where a session has the variables that were replaced, its own values of them, and the bits that have stayed its own.
 #[derive(Clone, Copy)]
 #[must_use]

@@ -48,6 +48,9 @@ impl Dialect {
     }
 }
 
+/// The address of a time zone, which the server never frees. The parser reads that only for the bounds of partitions.
+type Zone = u64;
+
 /// One run of a stored program or a block.
 #[derive(Clone, Copy)]
 struct Run {
@@ -55,6 +58,7 @@ struct Run {
     place: usize,
     /// The one in which it has started.
     dialect: Dialect,
+    zone: Zone,
     /// A block's text, which outlives the run.
     block: Option<(*const u8, usize)>,
 }
@@ -62,10 +66,12 @@ struct Run {
 #[derive(Default)]
 struct Session {
     /// The prepared statements that may be schema changes, by their addresses. Each has the statement that prepared it.
-    prepared: HashMap<usize, (Dialect, u64)>,
+    prepared: HashMap<usize, (Dialect, u64, Same<Zone>)>,
     /// Whether all of its blocks were prepared in one dialect, and all of its routines loaded under the same settings.
     blocks: Same<Dialect>,
     routines: Same<(u64, bool)>,
+    /// Whether all of both were in one time zone.
+    zones: Same<Zone>,
     runs: Vec<Run>,
 }
 
@@ -122,15 +128,18 @@ fn note_prepared(thread: &Thread) {
     let is_block = is_block(thread);
     let may_matter = is_block || thread.subject().is_some();
     let Some(address) = thread.prepared_statement().filter(|_| may_matter) else { return };
-    let dialect = Dialect::of(thread);
+    let (dialect, zone) = (Dialect::of(thread), defaults::time_zone(thread));
     SESSION.with_borrow_mut(|session| match thread.is_preparing() {
-        true if is_block => session.blocks.note(dialect),
-        true => drop(session.prepared.insert(address, (dialect, thread.statement()))),
+        true if is_block => {
+            session.blocks.note(dialect);
+            session.zones.note(zone);
+        }
+        true => drop(session.prepared.insert(address, (dialect, thread.statement(), Same::Always(zone)))),
         // The server may have parsed it anew as it ran.
         false if session.prepared.get(&address).is_some_and(|it| it.0 != dialect) => {
             session.prepared.remove(&address);
         }
-        false => {}
+        false => session.prepared.get_mut(&address).into_iter().for_each(|it| it.2.note(zone)),
     });
 }
 
@@ -141,7 +150,10 @@ fn is_block(thread: &Thread) -> bool {
 
 /// The thread has locked `mysql.proc`.
 pub(crate) fn note_routines(thread: &Thread) {
-    SESSION.with_borrow_mut(|session| session.routines.note(Dialect::of(thread).of_session));
+    SESSION.with_borrow_mut(|session| {
+        session.routines.note(Dialect::of(thread).of_session);
+        session.zones.note(defaults::time_zone(thread));
+    });
 }
 
 /// The thread's session is new, or has been reset.
@@ -157,7 +169,7 @@ pub(crate) fn run_instruction<T>(thread: &Thread, place: usize, execute: impl Fn
         session.runs.last().copied().filter(|it| it.place == place).unwrap_or_else(|| {
             // At a block's first instruction, the block is still the current statement.
             let block = is_block(thread).then(|| thread.with_query(|text| (text.as_ptr(), text.len())));
-            let run = Run { place, dialect: Dialect::of(thread), block };
+            let run = Run { place, dialect: Dialect::of(thread), zone: defaults::time_zone(thread), block };
             session.runs.push(run);
             run
         })
@@ -175,10 +187,10 @@ impl Thread {
         let now = Dialect::of(self);
         SESSION.with_borrow(|session| match (self.prepared_statement(), CURRENT.get()) {
             (Some(address), _) => match session.prepared.get(&address) {
-                Some(&(dialect, statement)) if dialect == now && statement == self.statement() => {
+                Some(&(dialect, statement, _)) if dialect == now && statement == self.statement() => {
                     Parsing::Now
                 }
-                Some(&(dialect, _)) if dialect == now => Parsing::Earlier,
+                Some(&(dialect, ..)) if dialect == now => Parsing::Earlier,
                 _ => Parsing::Otherwise,
             },
             (None, Some(run)) => {
@@ -189,6 +201,16 @@ impl Thread {
                 if has_started_alike && run.dialect == now { Parsing::Earlier } else { Parsing::Otherwise }
             }
             (None, None) => Parsing::Now,
+        })
+    }
+
+    /// Whether the current statement is known to have been parsed in the time zone that it has now.
+    pub fn is_in_zone_of_parsing(&self) -> bool {
+        let now = defaults::time_zone(self);
+        SESSION.with_borrow(|session| match (self.prepared_statement(), CURRENT.get()) {
+            (Some(address), _) => session.prepared.get(&address).is_some_and(|it| it.2.allows(&now)),
+            (None, Some(run)) => run.zone == now && session.zones.allows(&now),
+            (None, None) => true,
         })
     }
 

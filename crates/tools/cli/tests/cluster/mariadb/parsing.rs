@@ -89,6 +89,50 @@ async fn a_change_in_a_program_runs_only_under_the_settings_in_which_that_was_pa
 }
 
 #[tokio::test]
+async fn a_partitions_bound_is_logged_only_as_the_parser_has_worked_it_out() {
+    let cluster = start().await;
+    let table = |bound: &str| {
+        format!(
+            "CREATE OR REPLACE TABLE p (id INT KEY) PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN ({bound}))"
+        )
+    };
+    let (zoned, east) = (table("UNIX_TIMESTAMP('2020-01-01')"), "SET time_zone = '+05:00'");
+    let added = "ALTER TABLE l ADD PARTITION (PARTITION b VALUES IN (2, (3) + UNIX_TIMESTAMP('2020-01-01')))";
+    let setup = format!(
+        "CREATE PROCEDURE zoned(go INT) IF go THEN {zoned}; END IF;
+         CREATE TABLE l (id INT KEY) PARTITION BY LIST (id) (PARTITION a VALUES IN (1))"
+    );
+    cluster.write(&setup).await;
+    let prepare = |text: &str| format!("PREPARE s FROM \"{text}\"");
+    let refused: [&str; _] = [
+        &format!("{}; {east}; EXECUTE s", prepare(&zoned)),
+        &format!("{}; {east}; EXECUTE s", prepare(added)),
+        &format!("SET STATEMENT time_zone = '+05:00' FOR {}; EXECUTE s", prepare(&zoned)),
+        &format!("{}; {east}; EXECUTE s", prepare(&format!("BEGIN NOT ATOMIC {zoned}; END"))),
+        &format!("BEGIN NOT ATOMIC {east}; {zoned}; END"),
+        &format!("CALL zoned(0); {east}; CALL zoned(1)"),
+        // A time of day gets the date of the parsing.
+        &format!(
+            "SET timestamp = 1700000000; {}; SET timestamp = 0; EXECUTE s",
+            prepare(&table("YEAR(TIME '01:00')"))
+        ),
+        &format!(
+            "SET default_week_format = 3; {}; SET default_week_format = DEFAULT; EXECUTE s",
+            prepare(&table("EXTRACT(WEEK FROM '2021-01-01')"))
+        ),
+    ];
+    assert_all_refused(&cluster, &refused).await;
+    let allowed = format!(
+        "{east}; {}; EXECUTE s; EXECUTE s; CALL zoned(1); BEGIN NOT ATOMIC {added}; END;
+         {}; SET time_zone = '-03:00'; EXECUTE s; EXECUTE IMMEDIATE \"{zoned}\"",
+        prepare(&zoned),
+        prepare(&table("TO_DAYS('2020-01-01') + 1")),
+    );
+    cluster.write(&allowed).await;
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
 async fn no_table_is_altered_without_explicit_defaults_for_timestamps() {
     let cluster = start().await;
     let off = "SET explicit_defaults_for_timestamp = 0";
