@@ -80,7 +80,10 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
 
 /// A virtual column's constants are in the server's time zone, but an `ALTER TABLE` would fill its index in the session's.
 pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
-    let is_of_constant = |call: &[&[u8]]| call[0] == b"unix_timestamp" && call[2][0] != b'`';
+    // A column's `DEFAULT()` is a constant too. The present time is none.
+    let is_of_constant = |call: &[&[u8]]| {
+        call[0] == b"default" || (call[0] == b"unix_timestamp" && !b"`)".contains(&call[2][0]))
+    };
     let reads_zone =
         |(_, text): &(usize, Vec<u8>)| Vec::from_iter(tokens(text)).windows(3).any(is_of_constant);
     if thread.is_altering_table()

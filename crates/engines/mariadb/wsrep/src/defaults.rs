@@ -9,8 +9,9 @@ use crate::symbols::symbols;
 /// The bits of `sql_mode` that only decide whether a bad value is an error: both strict modes, and
 /// `ERROR_FOR_DIVISION_BY_ZERO`.
 const STRICTNESS: u64 = 1 << 21 | 1 << 22 | 1 << 26;
-/// Those that bear on the value of a constant: `NO_UNSIGNED_SUBTRACTION`, the three on dates, and `TIME_ROUND_FRACTIONAL`.
-const VALUES: u64 = 1 << 6 | 1 << 23 | 1 << 24 | 1 << 25 | 1 << 34;
+/// Those that bear on the value of a constant: the three on dates, and `TIME_ROUND_FRACTIONAL`. The server puts nothing
+/// in an index that `NO_UNSIGNED_SUBTRACTION` bears on, and the defaults and checks of an `ALTER TABLE` need the session's.
+const VALUES: u64 = 1 << 23 | 1 << 24 | 1 << 25 | 1 << 34;
 /// Without this bit of `old_mode`, a `TIME` that is used as a `DATETIME` gets the current date.
 const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
 

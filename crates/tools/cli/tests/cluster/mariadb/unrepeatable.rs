@@ -127,6 +127,7 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
     for (column, partitions) in [
         ("UNIX_TIMESTAMP(at) IN (UNIX_TIMESTAMP('2020-01-01 00:00:00'), 5)", ""),
         ("UNIX_TIMESTAMP(at) IN (UNIX_TIMESTAMP('2020-01-01 00:00:00'), 5)", HALVES),
+        ("CAST(at AS CHAR) IN (CAST(DEFAULT(at) AS CHAR), '')", ""),
         ("id IN (MONTH(CAST('2020-01-00' AS DATE)), 5)", ""),
     ] {
         let table = format!(
@@ -142,7 +143,7 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
 
         for rebuild in ["OPTIMIZE TABLE t", "ALTER TABLE t FORCE", "ALTER TABLE t FORCE, ALGORITHM = COPY"] {
             let error = session.query(rebuild).await.err().and_then(|it| it.code());
-            assert_eq!(error, (rebuild.starts_with("ALTER") && column.contains("UNIX")).then_some(1235));
+            assert_eq!(error, (rebuild.starts_with("ALTER") && column.contains("(at")).then_some(1235));
             assert_eq!(ask(&mut session, count).await, "1", "{column}: {rebuild}");
         }
         let own = "SELECT CONCAT(column_default, @@time_zone, @@sql_mode) FROM information_schema.columns
@@ -158,4 +159,14 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
         );
         assert_eq!(ask(&mut session, &request).await, "1970-01-01 06:00:00 7", "{algorithm}");
     }
+}
+
+/// Earlier builds have logged such changes.
+#[tokio::test]
+async fn an_alter_table_subtracts_in_its_sessions_mode() {
+    let cluster = start().await;
+    let request = "CREATE TABLE u (id INT UNSIGNED KEY, age INT AS (UNIX_TIMESTAMP() - 5)); INSERT u (id) VALUES (1);
+        SET sql_mode = NO_UNSIGNED_SUBTRACTION, time_zone = '+05:00'; ALTER TABLE u ADD d BIGINT DEFAULT (id - 5); SELECT d FROM u";
+    assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "-4");
+    assert_members_agree(&cluster).await;
 }
