@@ -4,7 +4,7 @@
 //! any other variable must have its global value, unless it is known to be harmless or the text itself sets it.
 //! The lists spell each name out, so that one which a later server adds is refused.
 
-use synod_mariadb_server::tokens;
+use synod_mariadb_server::{Footprint, tokens};
 use wsrep::{Parsing, Subject, Thread};
 
 use crate::expressions::is_listed;
@@ -118,7 +118,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     }
     // The server then reads a field of each column that it has not set, and by that gives a `TIMESTAMP` a default or none.
     let rebuilds = thread.is_altering_table() || thread.is_dropping_index() || thread.is_rebuilding_tables();
-    if rebuilds && !thread.has_explicit_timestamps() {
+    let is_of_dump = || Footprint::only_toggles_keys(&logged) && thread.may_alter_in_place();
+    if rebuilds && !thread.has_explicit_timestamps() && !is_of_dump() {
         return Err(Failure::unrepeatable(
             "some members might give a TIMESTAMP a default; first SET explicit_defaults_for_timestamp = ON",
         ));

@@ -29,6 +29,7 @@ impl Variable {
     const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
     const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
     const CHARACTER_SET: Self = Self { name: "character_set_client", storage: Storage::Text };
+    const ALGORITHM: Self = Self { name: "alter_algorithm", storage: Storage::Text };
     const LOCK_WAIT: Self = Self { name: "lock_wait_timeout", storage: Storage::Bytes(8) };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
 
@@ -80,6 +81,11 @@ impl Thread {
     /// The server's own `sql_mode`.
     pub fn global_mode(&self) -> String {
         String::from_utf8_lossy(&Variable::SQL_MODE.read(self, GLOBAL)).into()
+    }
+
+    /// Whether its `alter_algorithm` lets an `ALTER TABLE` do without a copy.
+    pub fn may_alter_in_place(&self) -> bool {
+        Variable::ALGORITHM.read(self, SESSION) != b"COPY"
     }
 
     /// The current statement's `lock_wait_timeout`.

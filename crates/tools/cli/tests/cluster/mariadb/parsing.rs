@@ -2,7 +2,7 @@
 
 use super::mariadb;
 use super::rights::{assert_members_agree, assert_refused};
-use crate::support::Cluster;
+use crate::support::{Cluster, store};
 
 /// Two members, with a table `t`.
 pub async fn start() -> Cluster {
@@ -148,6 +148,26 @@ async fn no_table_is_altered_without_explicit_defaults_for_timestamps() {
         .write(&format!("{off}; CREATE TABLE old (id INT KEY, d TIMESTAMP); CREATE TABLE twin LIKE u"))
         .await;
     assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_dump_loads_though_an_options_file_turns_explicit_defaults_off() {
+    let cluster = mariadb(1).start().await;
+    let file = cluster.folder.path().join("own.cnf");
+    cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
+    let dump = "SET explicit_defaults_for_timestamp = 1; CREATE OR REPLACE TABLE u (id INT KEY, d TIMESTAMP NOT NULL);
+        SET explicit_defaults_for_timestamp = DEFAULT; LOCK TABLES `u` WRITE; /*!40000 ALTER TABLE `u` DISABLE KEYS */;
+        INSERT u VALUES (1, NOW()); /*!40000 ALTER TABLE `u` ENABLE KEYS */; UNLOCK TABLES; SHOW CREATE TABLE u";
+    // A copy would define the table anew.
+    for (algorithm, expected) in [("DEFAULT", Ok(true)), ("COPY", Err(Some(1235)))] {
+        let options =
+            format!("[mysqld]\nexplicit_defaults_for_timestamp = 0\nalter_algorithm = {algorithm}\n");
+        std::fs::write(&file, options).unwrap();
+        cluster.stop(store(1)).await;
+        cluster.restart(store(1)).await;
+        let answer = cluster.connect_primary().await.query(dump).await.map_err(|it| it.code());
+        assert_eq!(answer.map(|it| it.text()[0][1].contains("`d` timestamp NOT NULL,")), expected);
+    }
 }
 
 #[tokio::test]
