@@ -96,6 +96,31 @@ async fn a_key_without_overlaps_is_not_partitioned() {
     assert!(check.fails(1, "cannot be adopted").stdout.starts_with("d.s: replicas would misjudge"));
 }
 
+/// A known issue: only the making of such a table is refused.
+#[tokio::test]
+#[should_panic(expected = "the replica has stopped")]
+async fn a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica() {
+    let cluster = start().await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        super::behind_the_logs_back(&cluster, member, &format!("CREATE TABLE s {STAYS} {HALVES}")).await;
+    }
+    let replica = cluster.others(cluster.primary().await)[0];
+    let has_stopped = || cluster.output(store(replica)).contains("cannot apply");
+    for key in [8, 5] {
+        let insert = format!("INSERT s VALUES ({key}, '2020-01-01', '2021-01-01')");
+        if cluster.connect_primary().await.query(insert).await.is_err_and(|it| it.code() == Some(1235)) {
+            return;
+        }
+        let has_row = async || {
+            let read = format!("SET wsrep_sync_wait = 0; SELECT id FROM s WHERE id = {key}");
+            !super::as_owner(&cluster, replica, &read).await.stdout.is_empty()
+        };
+        wait_until("the replica to stop or to go on", async || has_stopped() || has_row().await).await;
+        assert!(!has_stopped(), "the replica has stopped");
+    }
+}
+
 #[tokio::test]
 async fn a_default_that_calls_a_function_of_synods_stops_growing() {
     let cluster = start().await;
