@@ -195,3 +195,29 @@ async fn an_alter_table_subtracts_in_its_sessions_mode() {
     assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "-4");
     assert_members_agree(&cluster).await;
 }
+
+const CALLER: &str = "(id INT KEY, n INT, v INT AS (n + 1), KEY (v), txn TEXT DEFAULT (synod_txn_id()))";
+
+#[tokio::test]
+async fn no_table_has_a_function_of_synods_beside_a_virtual_key() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let allowed = "CREATE TABLE a (id INT KEY, b TEXT, v INT AS (id + 1), at BIGINT DEFAULT (synod_position()));
+        CREATE TABLE k (id INT KEY, synod_n INT, v INT AS (synod_n + 1), KEY (v), c TEXT DEFAULT 'synod_role()')";
+    session.query(allowed).await.unwrap();
+    for change in [
+        &format!("CREATE TABLE z {CALLER}"),
+        "ALTER TABLE a ADD KEY (v)",
+        "ALTER TABLE a ADD UNIQUE (b)",
+        "ALTER TABLE k ADD role TEXT AS (SYNOD_ROLE())",
+    ] {
+        assert_eq!(error_of(&mut session, change).await, Some(1235), "{change}");
+    }
+    super::behind_the_logs_back(&cluster, 1, &format!("CREATE TABLE z {CALLER}")).await;
+    let login = cluster.options(1);
+    let check =
+        format!("check --server {} --user {} --password {}", login.address, login.user, login.password);
+    let said = synod(&check).await.stdout;
+    assert_eq!(said.matches("a function of Synod's").count(), 1, "{said}");
+    assert!(said.contains("synod.z: a function of Synod's"), "{said}");
+}
