@@ -10,4 +10,5 @@ The test is `mariadb::unrepeatable::a_constant_in_a_virtual_key_is_worked_out_un
 
 An attack found that `DEFAULT(at)` is such a constant too, so the refusal now covers it, and no longer covers `UNIX_TIMESTAMP()` without an argument. The fix had also taken `NO_UNSIGNED_SUBTRACTION` from the server.
 `ADD ... DEFAULT (u - 5)` in that mode then got 1690, though da5c29de runs and logs it. The server indexes nothing that depends on that mode, so it is the session's again.
-The test is `mariadb::unrepeatable::an_alter_table_subtracts_in_its_sessions_mode`.
+And a `TIME` in the `IN` of a new default got no date, so members differed in a rolling upgrade. An `ALTER TABLE` that says `DEFAULT` now keeps the statement's date.
+The test of both is `mariadb::unrepeatable::an_alter_table_fills_a_column_in_its_sessions_modes`.

@@ -95,10 +95,13 @@ pub(crate) fn time_zone(thread: &Thread) -> u64 {
 pub(crate) struct Replaced<const N: usize>([(*mut u64, u64, u64); N]);
 
 /// Replaces those that matter while an expression is prepared.
-pub(crate) fn for_preparing(thread: &Thread, keeps_time_zone: bool) -> Replaced<5> {
+pub(crate) fn for_preparing(thread: &Thread, keeps_time_zone: bool, keeps_date: bool) -> Replaced<5> {
     let mut variables = *FOR_PREPARING.get().expect("they are found first");
     if keeps_time_zone {
         variables[0].kept = !0;
+    }
+    if keeps_date {
+        (variables[4].kept, variables[4].added) = (!0, 0);
     }
     replace(thread, &variables)
 }

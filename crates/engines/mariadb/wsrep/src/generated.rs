@@ -113,7 +113,10 @@ pub(crate) unsafe fn begin_opening(share: Opaque) {
             || unsafe { field::<Buffer>(share, SHARE_PATH).bytes().windows(5).any(|it| it == b"/#sql") };
         // An `ALTER TABLE` also works out the defaults of its new columns before we hear of it again.
         let keeps_time_zone = thread.is_altering_table() && is_draft();
-        OPENING.set(Some((defaults::for_preparing(&thread, keeps_time_zone), share)));
+        // In those, a time of day must get the statement's date.
+        let names_default = |text: &[u8]| text.windows(7).any(|it| it.eq_ignore_ascii_case(b"default"));
+        let keeps_date = keeps_time_zone && thread.with_query(names_default);
+        OPENING.set(Some((defaults::for_preparing(&thread, keeps_time_zone, keeps_date), share)));
     }
 }
 

@@ -188,11 +188,14 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
 
 /// Earlier builds have logged such changes.
 #[tokio::test]
-async fn an_alter_table_subtracts_in_its_sessions_mode() {
+async fn an_alter_table_fills_a_column_in_its_sessions_modes() {
     let cluster = start().await;
     let request = "CREATE TABLE u (id INT UNSIGNED KEY, age INT AS (UNIX_TIMESTAMP() - 5)); INSERT u (id) VALUES (1);
         SET sql_mode = NO_UNSIGNED_SUBTRACTION, time_zone = '+05:00'; ALTER TABLE u ADD d BIGINT DEFAULT (id - 5); SELECT d FROM u";
     assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "-4");
+    let request = "INSERT t (id) VALUES (1); SET timestamp = 90000;
+        ALTER TABLE t ADD e INT DEFAULT (NOW() IN (CAST(TIME '01:00:00' AS DATETIME), '2020-01-01')); SELECT e FROM t";
+    assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "1");
     assert_members_agree(&cluster).await;
 }
 
