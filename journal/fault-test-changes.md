@@ -1427,3 +1427,8 @@ The tests that damage each file of a place pass over `.reserve`, as they do `.lo
 It failed twice in about 90 runs. Its second `REPLACE` changed no row, so the `COMMIT` had nothing to refuse, and raced with the closing of the session. Each round now inserts a row of its own.
 
 *Check,* by reading: the old test was wrong, and the new one is as strict. The assertions are the same, and the second round now has a write that must not get in.
+
+## Two expected failures on what the parser reads
+
+`mariadb::rights` had one for a change that was prepared under another collation, and one for a block that ran in another `sql_mode`. Their requests are now the first cases of the first two tests in `mariadb::parsing`.
+*Check: as strict. The old ones passed on a refusal or on equal members. The new ones demand the refusal, and that nothing is logged.*
