@@ -15,4 +15,4 @@ Within a transaction that has read, the function no longer follows the member: `
 **Attack.** In 20,946 reads beside three writers, over isolation levels, locks, resets and prepared statements, no position went back within a session or lay beyond its rows.
 
 **Still open.** Three of them lay below their rows, where an earlier statement had taken the snapshot. As the minimum for a read elsewhere, such a position can give older rows. Every transaction's first read would have to
-wait for a commit, and the next commit for it, which was not tried. `mariadb::freshness::a_position_that_is_asked_for_after_the_read_is_exact` is expected to fail.
+wait for a commit, and the next commit for it, which was not tried. `tests/known-bugs/position-is-below-an-earlier-snapshot.py` shows it.

@@ -192,27 +192,3 @@ async fn a_replica_that_is_behind_denies_no_account() {
     let error = holding_commits(&cluster, replica, behind).await;
     assert_ne!(error, Some(1045), "an acknowledged account is denied");
 }
-
-/// It takes a snapshot that falls into a commit, as about one in a thousand did on a busy machine.
-#[tokio::test]
-#[should_panic(expected = "the position is below the rows")]
-async fn a_position_that_is_asked_for_after_the_read_is_exact() {
-    let cluster = mariadb(1).start().await;
-    let (mut writer, mut reader) = (cluster.connect_primary().await, cluster.connect_primary().await);
-    writer.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await.unwrap();
-    let start = ask(&mut writer, "SELECT synod_last_commit()").await;
-    reader.query("SET wsrep_sync_wait = 0").await.unwrap();
-    let writes = "FOR i IN 1..100 DO UPDATE t SET n = n + 1; END FOR";
-    let write = async {
-        loop {
-            writer.query(writes).await.unwrap();
-        }
-    };
-    let read = async {
-        let request = format!("BEGIN; SELECT n INTO @n FROM t; SELECT synod_position() < {start} + @n");
-        loop {
-            assert_eq!(ask(&mut reader, &request).await, "0", "the position is below the rows");
-        }
-    };
-    tokio::select! { () = write => {}, () = read => {}, () = tokio::time::sleep(Duration::from_secs(120)) => {} }
-}
