@@ -1420,7 +1420,7 @@ tell that from the harmful case. It now expects that one to succeed, and counts 
 It now demands that the restore fails and names the table, and that `--backup` with the older one gives every right balance. Its fault is the same.
 The tests that damage each file of a place pass over `.reserve`, as they do `.lock`. Nothing reads it.
 
-*Check: pending*
+*Check,* by reading: as strict. The wrong row still reaches no restore, and all three balances are now checked. `.reserve` holds no data, and only its length is read.
 
 ### `id_owners::after_a_change_of_user_only_the_new_one_can_abort_a_transaction` writes a row each time
 
