@@ -40,7 +40,16 @@ async fn changes_finish_though_the_primary_dies_midway() {
         // Member 1 outlives every change, so it can always be started again.
         cluster.synod("switchover --to 1").await.ok();
         let sabotage = async {
-            cluster.wait_for("the change to begin", |report| report.members.len() == kill_at_size).await;
+            // Six members last only until the sixth votes, which can be less than one look at the status takes.
+            let mut views = cluster.admin(1).watch();
+            let sixth_votes = views.wait_for(|view| {
+                let sixth = view.as_ref().and_then(|view| view.membership.get(MemberId::new(6)));
+                sixth.is_some_and(|it| it.vote.is_some())
+            });
+            tokio::select! {
+                _ = cluster.wait_for("the change to begin", |report| report.members.len() == kill_at_size) => {}
+                Ok(_) = sixth_votes, if kill_at_size == 6 => {}
+            }
             cluster.kill_member(1);
             cluster.primary_other_than(1).await;
             cluster.restart_member(1).await;

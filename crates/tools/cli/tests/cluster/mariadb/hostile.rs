@@ -112,15 +112,16 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
     assert_members_agree(&cluster).await;
 }
 
-/// The `RENAME` holds the lock of `t` while it waits at a named pipe for the triggers of `u`.
+/// The `RENAME` holds the lock of `t` while it waits at a named pipe for the triggers of `x`. Nobody else can
+/// open a table of that name, and get stuck there first.
 #[tokio::test]
 async fn a_schema_change_that_times_out_before_it_is_logged_does_not_run() {
     let cluster = mariadb(1).start().await;
     cluster.write(&format!("{TABLE}; CREATE TABLE u LIKE t")).await;
     let (mut renamer, mut session) = (cluster.connect_primary().await, cluster.connect_primary().await);
-    let pipe = cluster.data(store(1)).join("engine/synod/u.TRG");
+    let pipe = cluster.data(store(1)).join("engine/synod/x.TRG");
     run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
-    renamer.send("RENAME TABLE t TO swap, u TO w");
+    renamer.send("RENAME TABLE t TO swap, u TO x, x TO w");
     renamer.flush().await.unwrap();
     wait_until("the rename to begin", async || pipe.with_file_name("swap.frm").exists()).await;
     session.send("SET lock_wait_timeout = 1; TRUNCATE t");
