@@ -10,3 +10,7 @@ checkpoint. It goes on serving, since a mistake here that all members made alike
 **Test.** `backup::texts::no_backup_is_taken_of_an_altered_trigger_or_view`.
 
 **Cost.** One more small file is written at each schema change, without a sync; not measured. A member whose owner has altered a view outside the log is no donor. The sums start anew after a rebuild, or a crash inside a change.
+
+**Attack.** One schema change that failed without effect, and a restart, lost all the sums, since such a change leaves no marker. They are now saved for it too, and removed while a change runs. The test has that step.
+That costs a false alarm, found by reading, on a member that went back to an earlier build and changed a view there, if its last change under each build failed. The time before a member's first
+change stays open, with a test. Taking the sums at the start was not tried. `REPAIR VIEW` and renames raised no false alarm.

@@ -22,6 +22,9 @@ pub struct Texts {
 }
 
 impl Texts {
+    /// Stands for the last change where no marker names one, as after a change that has failed without effect.
+    pub const NO_CHANGE: Position = Position(0);
+
     /// What was saved in the data directory `dir`, if that was for the last `change`. A crash or an earlier build may
     /// have ended a change without saving.
     pub fn load(dir: &Path, change: Position) -> Self {
@@ -37,6 +40,11 @@ impl Texts {
         let body =
             String::from_iter(self.sums.iter().map(|(path, sum)| format!("{sum} {}\n", path.display())));
         let _ = fs::write(dir.join(FILE), format!("{}\n{body}", heading_of(change, &body)));
+    }
+
+    /// What is saved must not outlast a change that a crash cuts short.
+    pub fn remove(dir: &Path) {
+        let _ = fs::remove_file(dir.join(FILE));
     }
 
     /// A change is about to run on these files.
