@@ -61,9 +61,11 @@ impl Holdups {
 fn find_cause(member: &Member, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
     let settings = sql.cells(SETTINGS)?;
     let limit = settings[1].parse().unwrap_or(usize::MAX).min(member.config.store.max_connections);
+    // That query needs a temporary file. A full disk must not end the keeper's round, and with it the primary's term.
+    let mut has_waiter = || sql.query(WAITING).is_ok_and(|rows| !rows.is_empty());
     Ok(if settings[0] == "1" {
         Some(HoldupCause::Setting)
-    } else if !member.sessions.matching(|it| it.is_busy()).is_empty() && !sql.query(WAITING)?.is_empty() {
+    } else if !member.sessions.matching(|it| it.is_busy()).is_empty() && has_waiter() {
         Some(HoldupCause::Lock)
     } else {
         // The last hundredth may be kept for administrators.

@@ -159,6 +159,10 @@ impl Term for RowTerm {
         self.0.set_disputed(is_disputed);
     }
 
+    fn has_lock_waits(&self) -> bool {
+        self.0.has_lock_waits()
+    }
+
     fn set_clock(&self, clock: CommitClock) {
         self.0.set_clock(clock);
     }

@@ -65,9 +65,52 @@ async fn status_names_what_keeps_writes_from_their_commits() {
     use_up_connections(&cluster).await;
 }
 
+/// No temporary file can be made, as on a full disk.
+#[tokio::test]
+async fn a_look_for_lock_waits_that_fails_does_not_depose_the_primary() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let folder = cluster.data(store(1)).join("tmp");
+    std::fs::rename(&folder, folder.with_extension("away")).unwrap();
+    session.query("DO SLEEP(3)").await.unwrap();
+    let said = cluster.output(store(1));
+    assert!(!said.contains("cannot check on the server"), "{said}");
+}
+
 #[tokio::test]
 async fn status_names_used_up_connections_on_the_row_store() {
     use_up_connections(&Cluster::of(1).set("store.max_connections=12").start().await).await;
+}
+
+#[tokio::test]
+async fn status_names_a_wait_for_a_lock_on_the_row_store() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let (mut holder, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+    holder.query("BEGIN; SELECT * FROM account WHERE id = 1 FOR UPDATE").await.unwrap();
+    let write =
+        writer.query("SET innodb_lock_wait_timeout = 900; UPDATE account SET balance = 0 WHERE id = 1");
+    let (written, ()) = tokio::join!(write, async {
+        wait_for_holdup(&cluster, "another session's lock").await;
+        assert_eq!(cluster.get(store(1), "/health/primary").await.0, 200);
+        drop(holder);
+    });
+    written.unwrap();
+    wait_until_healthy(&cluster).await;
+}
+
+/// A known issue. A member's own file is beside no router's.
+#[tokio::test]
+#[should_panic(expected = "status has missed the router")]
+async fn status_on_a_members_machine_sees_that_the_router_is_down() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.kill(Process::Router);
+    let file = cluster.folder.member_file(synod_types::MemberId::new(1));
+    let said = eventually("an answer from the member", async || {
+        let said = synod(&format!("status --config {}", file.display())).await.stdout;
+        (said.starts_with("healthy") || said.contains("the router")).then_some(said)
+    });
+    assert!(said.await.contains("the router"), "status has missed the router");
 }
 
 async fn use_up_connections(cluster: &Cluster) {

@@ -299,6 +299,10 @@ impl RowTable {
         self.waits.lock().end();
     }
 
+    pub fn has_waits(&self) -> bool {
+        !self.waits.lock().is_empty()
+    }
+
     pub fn clear(&self) {
         for stripe in &self.stripes {
             let _freed_outside_the_lock = std::mem::take(&mut *stripe.shard.lock());

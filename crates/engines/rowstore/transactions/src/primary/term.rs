@@ -101,6 +101,11 @@ impl PrimaryTerm {
         was_holding_back
     }
 
+    /// Whether any transaction sleeps, waiting for a row.
+    pub fn has_lock_waits(&self) -> bool {
+        self.shared().rows.has_waits()
+    }
+
     /// Refuses all further commits with [`Error::Disputed`], or ends that.
     pub fn set_disputed(&self, is_disputed: bool) {
         self.shared().sequencer.lock().throttle.set_disputed(is_disputed);

@@ -183,6 +183,10 @@ impl Waits {
         sleeper
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting_for.is_empty()
+    }
+
     /// Fails every wait, now and later.
     pub fn end(&mut self) {
         *self = Self { ended: true, ..Self::default() };
