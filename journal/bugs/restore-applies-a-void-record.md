@@ -11,3 +11,5 @@ still cannot know, since it must work without the cluster.
 **Test.** `backup::voids::a_ruling_reaches_an_archive_without_its_archiver_or_names_the_place`. No engine has a part in the cause.
 
 **Cost.** A field in the membership, from format level 3. Below that level the command only warns of a place that it cannot reach, and status says nothing.
+
+**Attack.** What stays open has a test: `backup::voids::a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record`.

@@ -10,3 +10,5 @@
 **Test.** `backup::witnesses::a_restore_has_no_wrong_row_that_nobody_has_noticed` and `a_backup_with_a_wrong_definition_fails_verification`.
 
 **Cost.** Such a restore fetches two backups, replays the log between them, and sums all rows twice; not measured. With one member, or without the comparison, that is every restore that has an older backup.
+
+**Attack.** Two sound backups were not taken to differ, with partitions, history, a sequence, computed columns, `FULLTEXT`, rolled back inserts and another time zone, character set and mode between them.

@@ -9,3 +9,5 @@
 **Test.** `mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped`.
 
 **Cost.** One more short connection to a log node for each stream. A log node of an earlier build still sends a ruling only with a batch.
+
+**Attack.** The archiver, `tail` and binlog server of da5c29de went on running when a new log node pushed a ruling without a batch, and that node then used no CPU time.

@@ -117,3 +117,22 @@ async fn a_ruling_reaches_an_archive_without_its_archiver_or_names_the_place() {
     assert!(!is_named().await);
     assert_balances(&place.restore(1, "").await, "").await;
 }
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the restore has the void record")]
+async fn a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    cluster.write(ACCOUNTS).await;
+    place.back_up(&cluster).await;
+    let position = commit(&cluster, OPENING).await;
+    place.follow(&cluster).await.stop().await;
+    assert!(cluster.stop(store(1)).await.success());
+
+    let away = format!("{}.away", place.name);
+    std::fs::rename(&place.name, &away).unwrap();
+    cluster.synod(&format!("dispute void {position} --without-dispute --yes")).await.fails(1, &place.name);
+    std::fs::rename(&away, &place.name).unwrap();
+    let rows = scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM account").await;
+    assert_eq!(rows, "0", "the restore has the void record");
+}
