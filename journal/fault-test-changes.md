@@ -1438,11 +1438,11 @@ It failed twice in about 90 runs. Its second `REPLACE` changed no row, so the `C
 `membership::changes_finish_though_the_primary_dies_midway` polled status for six members, and once under load missed the second in which there were six. It then killed nobody, and waited in vain.
 It still polls, and now also watches member 1's view, so it kills at the latest when the sixth member has its vote. The changes, the load and the assertions are the same.
 
-*Check: pending*
+*Check,* by reading: the old test was wrong, and the new one is as strict. The kill is never later than before, and a vote comes before the old member is removed.
 
 ### Only the rename can open the pipe
 
 `mariadb::hostile::a_schema_change_that_times_out_before_it_is_logged_does_not_run` made the file of `u`'s triggers a pipe. The member reads its tables in the background, and a reader that is stuck
 there keeps the rename from beginning. That fits the one failure, which was not reproduced. The pipe is now that of a name which exists only inside the rename. The times and the assertions are the same.
 
-*Check: pending*
+*Check,* by reading: as strict. The rename still holds the lock of `t` while the `TRUNCATE` times out.
