@@ -262,6 +262,12 @@ fn unless_dropped<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
 }
 
+/// Whether `path` is InnoDB's file with this `id`, and has uncompressed pages of 16 KiB.
+pub fn has_usual_pages(path: &Path, id: u32) -> bool {
+    let first = File::open(path).and_then(|file| read_page(&file, 0));
+    first.is_ok_and(|it| it[FLAGS_AT..][..4] == USUAL_FLAGS && it[FILE_ID_AT..][..4] == id.to_be_bytes())
+}
+
 /// Whether a file's first page gives a format that we cannot check. A page of zeros has not been written yet,
 /// and gives none. Garbage does not pass for another format, since its two IDs would differ.
 fn is_of_another_format(page: &[u8]) -> bool {

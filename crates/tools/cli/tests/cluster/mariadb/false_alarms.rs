@@ -10,7 +10,7 @@ use super::caches::assert_alike;
 use super::copies::outgrow_the_log;
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
-use super::{behind_the_logs_back, mariadb};
+use super::{as_owner, behind_the_logs_back, mariadb};
 use crate::support::*;
 
 async fn replica(cluster: &Cluster) -> u8 {
@@ -223,4 +223,54 @@ async fn a_torn_page_that_is_free_costs_neither_the_rows_nor_their_copies() {
     cluster.wait_for_output(store(other), "its rows have been replaced").await;
     assert_no_rows_were_replaced(&cluster, &[replica]).await;
     cluster.synod("verify").await.ok();
+}
+
+/// `mariadb-backup` would clear the free page as if pages had 16 KiB, and so hit two that hold rows.
+#[tokio::test]
+async fn a_torn_free_page_of_a_compressed_table_spoils_no_copy() {
+    const PAGE_BYTES: usize = 8 << 10;
+    let cluster = mariadb(2).trimming().not_comparing().start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY, c INT, body VARBINARY(200)) KEY_BLOCK_SIZE = 8 | INSERT t (id) VALUES (0)
+        | CREATE INDEX i ON t (c) | INSERT t SELECT seq, 0, RANDOM_BYTES(200) FROM seq_1_to_400 | DROP INDEX i ON t";
+    play(&mut cluster.connect_primary().await, script).await;
+    outgrow_the_log(&cluster).await;
+    let replica = replica(&cluster).await;
+    as_owner(&cluster, replica, "SET GLOBAL innodb_fast_shutdown = 0").await.ok();
+    cluster.stop(store(replica)).await;
+    let path = folder(&cluster, replica).join("t.ibd");
+    let pages = std::fs::read(&path).unwrap();
+    assert_eq!(pages[175] & 1, 1, "the index began at page 4, which is free");
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], 4 * PAGE_BYTES as u64).unwrap();
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+
+    let other = cluster.others(replica)[0];
+    cluster.synod(&format!("switchover --to {replica}")).await.ok();
+    cluster.kill(store(other));
+    std::fs::remove_dir_all(cluster.data(store(other))).unwrap();
+    cluster.restart(store(other)).await;
+    let is_refused = || cluster.output(store(other)).contains("pages are corrupt: synod/t");
+    let has_arrived = || cluster.output(store(other)).contains("the checkpoint has arrived");
+    wait_until("the copy to end", async || is_refused() || has_arrived()).await;
+    assert!(is_refused());
+}
+
+/// A known issue: no copy could be made of such rows, so they count as damaged.
+#[tokio::test]
+#[should_panic(expected = "a free page counts as damage")]
+async fn a_torn_free_page_of_the_system_tablespace_costs_no_rows() {
+    const PAGE_BYTES: usize = 16 << 10;
+    let cluster = mariadb(1).start().await;
+    cluster.stop(store(1)).await;
+    let path = cluster.data(store(1)).join("engine/ibdata1");
+    let pages = std::fs::read(&path).unwrap();
+    let is_free = |page: &usize| pages[174 + page / 64 * 40 + page % 64 / 4] >> (page % 4 * 2) & 1 == 1;
+    let free = (192..pages.len() / PAGE_BYTES).find(is_free).unwrap();
+    let scrub =
+        || synod_mariadb_audit::find_damaged_page(path.parent().unwrap(), &mut |_| true, &mut || Ok(()));
+    assert_eq!(scrub().unwrap(), None);
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
+    assert_eq!(scrub().unwrap(), None, "a free page counts as damage");
 }
