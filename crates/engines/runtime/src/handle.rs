@@ -138,7 +138,9 @@ impl<E: Engine> Runtime<E> {
             Log::Solo(_) => return None,
         };
         let Some(status) = status else { return Some(Position(u64::MAX)) };
-        let oldest = status.history.trimmed.max(founded_at.unwrap_or_default());
+        // `trimmed` moves only once the disk has removed the files, but the log has given them up before.
+        let held_after = status.holdings.log.first().map(|(after, _)| *after);
+        let oldest = status.history.trimmed.max(held_after.max(founded_at).unwrap_or_default());
         (status.view.membership.members().len() > 1 && oldest > Position(0)).then_some(oldest)
     }
 

@@ -12,6 +12,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -21,7 +22,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, failure_in, operations_left;
+        clock_ahead_h, failure_in, removals_held, operations_left;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -68,6 +69,10 @@ static void crash_point(void) {
     if (knobs->operations_left > 0 && atomic_fetch_sub(&knobs->operations_left, 1) == 1) kill(getpid(), SIGKILL);
 }
 
+static void removal_point(const char *path) {
+    while (knobs->removals_held && !strstr(path, "outcome") && access(path, F_OK) == 0) usleep(10000);
+}
+
 static int fails_with(int error) {
     if (error) errno = error;
     return error;
@@ -105,6 +110,11 @@ ssize_t pwrite64(int file, const void *data, size_t size, off64_t offset) { retu
 
 int ftruncate(int file, off_t size) { return crash_point(), REAL(ftruncate)(file, size); }
 int ftruncate64(int file, off64_t size) { return ftruncate(file, size); }
-int rename(const char *from, const char *to) { return crash_point(), REAL(rename)(from, to); }
+int rename(const char *from, const char *to) {
+    if (strstr(to, "/spare")) removal_point(from);
+    return crash_point(), REAL(rename)(from, to);
+}
 int unlink(const char *path) { return crash_point(), REAL(unlink)(path); }
-int unlinkat(int folder, const char *path, int flags) { return crash_point(), REAL(unlinkat)(folder, path, flags); }
+int unlinkat(int folder, const char *path, int flags) {
+    return removal_point(path), crash_point(), REAL(unlinkat)(folder, path, flags);
+}

@@ -35,6 +35,8 @@ pub enum Knob {
     ClockAheadHours,
     /// Counts fsyncs and writes to files down; the last fails with `EIO`.
     FailureIn,
+    /// While it is set, no file of entries is removed or made a spare.
+    RemovalsHeld,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
 }

@@ -1,11 +1,14 @@
 //! Crashes inside schema changes never cost the last copy of the rows. The log is trimmed, so it cannot make them again.
 
+use std::time::Duration;
+
 use synod_cluster::{Knob, Process, Shim};
+use tokio::time::timeout;
 
 use super::copies::outgrow_the_log;
 use super::schema::DISGUISE;
 use super::{as_owner, ask, behind_the_logs_back, error_of, mariadb};
-use crate::support::{Cluster, run, store, wait_until};
+use crate::support::{Cluster, log, run, store, wait_until};
 
 const TABLES: &str =
     "CREATE TABLE p (id INT PRIMARY KEY); CREATE TABLE t (id INT PRIMARY KEY REFERENCES p (id))";
@@ -20,10 +23,7 @@ async fn a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_saf
     let mut session = cluster.connect(primary).await;
     let (copy, dump) = ("ALTER TABLE p FORCE, ALGORITHM = COPY", "/*!40000 ALTER TABLE `p` DISABLE KEYS */");
 
-    cluster.kill(store(replica));
-    let log = cluster.client(primary);
-    let is_missed = async || log.status().await.is_ok_and(|it| it.peer_stores.iter().all(|it| !it.is_live));
-    wait_until("the replica to be missed", is_missed).await;
+    kill_and_miss(&cluster, primary).await;
     for statement in [copy, "DROP TABLE t, p"] {
         assert_eq!(error_of(&mut session, statement).await, Some(1205), "{statement}");
     }
@@ -42,6 +42,45 @@ async fn a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_saf
     session.query(format!("ALTER TABLE other RENAME TO another; LOCK TABLES p WRITE; {dump}")).await.unwrap();
     assert_eq!(error_of(&mut session, copy).await, Some(1205));
     cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+}
+
+/// The log has given its oldest files up, and its disk has yet to remove them.
+#[tokio::test]
+async fn such_a_change_is_refused_while_the_log_is_trimmed_for_the_first_time() {
+    let cluster = mariadb(2).trimming().create();
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    let is_log = |process: &_| cluster.members().into_iter().any(|it| log(it) == *process);
+    for member in cluster.members() {
+        cluster.spawn_with(log(member), |command| shim.preload(Process::Log(member), command).unwrap());
+    }
+    cluster.folder.processes().into_iter().filter(|it| !is_log(it)).for_each(|it| cluster.spawn(it));
+    cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+    cluster.write(TABLES).await;
+    cluster.members().into_iter().for_each(|it| shim.set(Process::Log(it), Knob::RemovalsHeld, 1).unwrap());
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let (mut session, client) = (cluster.connect(primary).await, cluster.client(primary));
+    session.query("CREATE TABLE filler (id INT PRIMARY KEY, body LONGBLOB)").await.unwrap();
+    // Any write after the trimming has begun would bring the node's status up to date.
+    let is_trimmed = async || client.status().await.is_ok_and(|it| it.holdings.log[0].0.0 > 0);
+    loop {
+        session.query("REPLACE filler VALUES (1, REPEAT(RANDOM_BYTES(16), 40000))").await.unwrap();
+        if timeout(Duration::from_secs(2), wait_until("the trimming", is_trimmed)).await.is_ok() {
+            break;
+        }
+    }
+    kill_and_miss(&cluster, primary).await;
+    assert_eq!(error_of(&mut session, "DROP TABLE t, p").await, Some(1205));
+}
+
+/// Kills the store of the only replica, and waits until the primary's log node has been told.
+async fn kill_and_miss(cluster: &Cluster, primary: u8) {
+    let replica = cluster.others(primary)[0];
+    cluster.kill(store(replica));
+    cluster.wait_for_output(log(replica), "the store has gone").await;
+    let log = cluster.client(primary);
+    let is_missed =
+        async || log.status().await.is_ok_and(|it| matches!(it.peer_stores[..], [it] if !it.is_live));
+    wait_until("the replica to be missed", is_missed).await;
 }
 
 /// The view holds a lock for which the checkpoint waits, and waits itself for a replica that has a copy.
