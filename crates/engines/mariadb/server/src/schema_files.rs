@@ -186,6 +186,11 @@ impl Changes {
         self.0.keys().any(|path| has_extension(path, &["TRN"]))
     }
 
+    /// Whether there are some, and all define tables or views.
+    pub fn are_of_tables(&self) -> bool {
+        !self.is_empty() && self.0.keys().all(|path| has_extension(path, &["frm", "par"]))
+    }
+
     /// A sum that is the same on all members that have made the same changes, with the same release of the server.
     pub fn sum(&self) -> u64 {
         let mut sum = Xxh3::new();

@@ -239,7 +239,7 @@ async fn users_that_an_older_build_has_made_anew_get_their_rights_again() {
 }
 
 /// A cluster whose upgrade is not finished, and so logs statements about accounts as an earlier build does.
-async fn at_level_two(members: u8) -> Cluster {
+pub async fn at_level_two(members: u8) -> Cluster {
     let cluster = mariadb(members).create();
     for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
         std::fs::remove_dir_all(&config.log.dir).unwrap();
