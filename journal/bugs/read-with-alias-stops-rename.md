@@ -14,3 +14,5 @@ once more. That was not measured. The library relies on five more places in the 
 For caches that only a restart empties, a replica on which a change of a table fails without effect restarts, and tries it once more. If it fails
 again, that is a difference as before. Test: `a_change_that_fails_without_effect_on_a_replica_is_tried_again_after_a_restart`. Cost: a real difference
 of that kind is reported one restart later.
+
+An attack changed tables under `LOCK TABLES` with partitions, views, aliases, triggers, temporary tables and open transactions, and found nothing.
