@@ -32,14 +32,28 @@ pub fn before_creation(thread: &Thread) {
     }
 }
 
+/// The thread offers a statement to the log, and `names` begins with its database. A slow reader may have put into the cache
+/// what that database's file held before its last change. That counts as one more change.
+pub fn before_offer(thread: &Thread, names: &[Vec<&[u8]>]) {
+    if let Some(name) = names.iter().flatten().next().filter(|_| has_looked(thread))
+        && thread.cached_collation_of(name) != thread.collation_of(name)
+    {
+        CHANGES.fetch_add(1, SeqCst);
+    }
+}
+
+/// Whether the server has looked a database's collation up before it offers the thread's statement.
+fn has_looked(thread: &Thread) -> bool {
+    thread.is_creating_table()
+        || thread.is_creating_sequence()
+        || thread.is_altering_database()
+        || thread.subject() == Some(Subject::StoredProgram)
+}
+
 /// The thread's statement has its turn.
 pub fn check(thread: &Thread) -> Result<(), Failure> {
     let has_changed = thread.refresh_database() || SEEN.get() != CHANGES.load(SeqCst);
-    let has_looked = thread.is_creating_table()
-        || thread.is_creating_sequence()
-        || thread.is_altering_database()
-        || thread.subject() == Some(Subject::StoredProgram);
-    if has_changed && has_looked {
+    if has_changed && has_looked(thread) {
         return Err(Failure::new(failure::ABORTED, "a database has got another collation; try it again"));
     }
     Ok(())

@@ -87,13 +87,17 @@ impl Thread {
 
     /// A number for the collation that a database's file gives. For a missing one that is the session's `collation_server`.
     pub fn collation_of(&self, database: &[u8]) -> usize {
+        // SAFETY: it takes the lock that it needs.
+        unsafe { (symbols().forget_databases)() };
+        self.cached_collation_of(database)
+    }
+
+    /// The same as the server would look it up now.
+    pub fn cached_collation_of(&self, database: &[u8]) -> usize {
         let name = CString::new(database).unwrap_or_default();
         let mut options = [0usize; 8];
         // SAFETY: the options begin with the collation, and have room to spare.
-        unsafe {
-            (symbols().forget_databases)();
-            (symbols().read_database)(self.0, name.as_ptr(), options.as_mut_ptr().cast());
-        }
+        unsafe { (symbols().read_database)(self.0, name.as_ptr(), options.as_mut_ptr().cast()) };
         options[0]
     }
 

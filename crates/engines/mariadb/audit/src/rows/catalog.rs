@@ -105,6 +105,8 @@ impl Catalog {
     /// `tables` has the database, the name and the type of every table and view. Views are opened unless `is_as_stored`,
     /// since stores of earlier builds know no other way.
     pub fn read(sql: &mut dyn Session, tables: &[[String; 3]], is_as_stored: bool) -> io::Result<Self> {
+        // A slow reader may have put into the cache what a database's file held before its last change.
+        drop(sql.bypass_caches());
         let mut entries = BTreeMap::new();
         for (kind, name, rest) in SOURCES.into_iter().chain(is_as_stored.then_some(VIEWS)) {
             for row in sql.query(&format!("SELECT {name}, {}", rest.replace("{theirs}", NOT_THE_SERVERS)))? {

@@ -1,6 +1,9 @@
 //! What a member has in its caches depends on who has read there, and on when it started. No schema change and no comparison
 //! may depend on that.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
+
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
 use super::{as_owner, ask, mariadb};
@@ -182,6 +185,49 @@ async fn a_database_is_what_its_file_says() {
     let (altered, made) = tokio::join!(altering, making);
     assert!(altered.is_ok() && matches!(made, None | Some(Some(1213))), "{made:?}");
     assert_alike(&cluster, "a table that is made beside an ALTER DATABASE").await;
+}
+
+/// A lease on a copy of the database's file holds a reader up, who gets the old text once the file has changed.
+#[tokio::test]
+async fn a_slow_reader_of_a_databases_file_misleads_nobody() {
+    const F_SETSIG: i32 = 10;
+    let cluster = mariadb(2).not_comparing().start().await;
+    let (primary, _) = primary_and_replica(&cluster).await;
+    let (mut session, mut reader) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    let rows = cluster.data(store(primary)).join("engine");
+    let (file, copy, kept) = (rows.join("shop/db.opt"), rows.join("copy"), rows.join("kept"));
+    // The session is left without a default database.
+    play(&mut session, "CREATE DATABASE shop | CREATE DATABASE gone | USE gone | DROP DATABASE gone").await;
+    for (collation, change) in [
+        ("ascii_bin", "DO 0"),
+        ("latin1_bin", "ALTER DATABASE shop COMMENT 'x'"),
+        ("latin2_bin", "CREATE TABLE shop.t (id CHAR(1) PRIMARY KEY)"),
+        ("ascii_bin", "CREATE FUNCTION shop.f(a CHAR(1)) RETURNS CHAR(1) RETURN a"),
+    ] {
+        // Any schema change empties the cache.
+        play(&mut session, "CREATE OR REPLACE VIEW synod.v AS SELECT 1").await;
+        std::fs::copy(&file, &copy).and_then(|_| std::fs::hard_link(&file, &kept)).unwrap();
+        let leased = File::open(&copy).unwrap();
+        // SAFETY: these commands take a number, and touch no memory.
+        let control = |command, number: i32| unsafe { libc::fcntl(leased.as_raw_fd(), command, number) };
+        // Processes ignore that signal.
+        assert_eq!(control(F_SETSIG, libc::SIGURG), 0);
+        wait_until("the lease", async || control(libc::F_SETLEASE, libc::F_WRLCK) == 0).await;
+        std::fs::rename(&copy, &file).unwrap();
+        let altering = async {
+            wait_until("the reader", async || control(libc::F_GETLEASE, 0) != libc::F_WRLCK).await;
+            std::fs::rename(&kept, &file).unwrap();
+            session.query(format!("ALTER DATABASE shop COLLATE {collation}")).await.unwrap();
+            control(libc::F_SETLEASE, libc::F_UNLCK);
+        };
+        let read = "SELECT * FROM information_schema.schemata WHERE schema_name = 'shop'";
+        tokio::join!(reader.query(read), altering).0.unwrap();
+        if let Err(error) = session.query(change).await {
+            assert_eq!(error.code(), Some(1213), "{change}");
+            session.query(change).await.unwrap();
+        }
+        assert_alike(&cluster, change).await;
+    }
 }
 
 #[tokio::test]
