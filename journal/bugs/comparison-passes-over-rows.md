@@ -10,3 +10,5 @@ an error. The sums of backups go by the same rules.
 Test: `mariadb::false_alarms::rows_are_compared_though_their_index_sorts_otherwise_than_sql`. Cost: a large table with such a key is slow to compare,
 as one with a prefix is. That was not measured. Until all members read format level 3 they compare as before, since an earlier build would take the
 other sums for a difference. An attempt that failed: an expression in the column's own collation counted a row twice in `latin1`.
+
+An attack tried 14 more types and 11 more collations. With a prefix in `cp1250_czech_cs`, 387 rows counted as 388. Every prefix of a text now goes by its bytes. The same test shows it.

@@ -58,6 +58,8 @@ struct Column {
     hides_century: bool,
     /// Its collation counts trailing spaces.
     counts_spaces: bool,
+    /// It has a collation.
+    is_collated: bool,
 }
 
 impl Table {
@@ -93,6 +95,7 @@ impl Table {
                 prefix: None,
                 hides_century,
                 counts_spaces,
+                is_collated: is_as_stored && !collation.is_empty(),
             });
         }
         // The index that serves as the primary key comes first, whatever its name.
@@ -317,10 +320,10 @@ impl Column {
         if self.goes_by_bytes() { format!("CAST({held} AS BINARY)") } else { held }
     }
 
-    /// InnoDB sorts such a `CHAR` with its padding, and SQL compares it without. Nor does the server always sort an
-    /// expression in such a collation as it compares it.
+    /// InnoDB sorts such a `CHAR` with its padding, and SQL compares it without. Nor does the server sort a prefix in every
+    /// collation as it compares it.
     fn goes_by_bytes(&self) -> bool {
-        self.counts_spaces && (self.data_type == "char" || self.prefix.is_some())
+        (self.counts_spaces && self.data_type == "char") || (self.is_collated && self.prefix.is_some())
     }
 
     /// The condition that it is above `value`, or below. The server seeks to an `ENUM` only if its values are listed.
