@@ -1447,8 +1447,10 @@ there keeps the rename from beginning. That fits the one failure, which was not 
 
 *Check,* by reading: as strict. The rename still holds the lock of `t` while the `TRUNCATE` times out.
 
-## A replica that is missed
+### A replica that is missed
 
 `mariadb::last_copy::a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_safe` waited until no replica's store was listed as live. That is also so while the replica's log node
 is silent and not listed at all, and it may then still pass on the store's last report. No primary can know of a death that it has not been told of. The test now waits until that node has seen its store
-go, and the leader lists the store as dead. Its statements and checks are the same. *Check: pending*
+go, and the leader lists the store as dead. Its statements and checks are the same.
+
+*Check,* by reading: the old wait could end on an empty list, before the fault was known. The new one waits for just what the old one meant to, and demands the same refusals.
