@@ -90,7 +90,7 @@ async fn a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica(
     assert!(cluster.output(store(replica)).contains("holds up the log, and does not end"));
 
     let _deaf = holder(&cluster, primary, "DO 0", DEAF, "Sending data").await;
-    for change in ["ALTER TABLE t ADD b INT", "DROP DATABASE synod"] {
+    for change in ["ALTER TABLE t ADD b INT", "DROP DATABASE synod", "CREATE OR REPLACE DATABASE synod"] {
         assert_eq!(timeout(PATIENCE, error_of(&mut changer, change)).await.expect(change), Some(1205));
     }
     play(&mut changer, "UPDATE t SET v = 2 | 1054 SELECT b FROM t").await;
