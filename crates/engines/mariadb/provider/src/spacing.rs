@@ -10,13 +10,14 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use synod_runtime::PeerStore;
 use synod_types::Position;
-use wsrep::Thread;
+use wsrep::{Subject, Thread};
 
 use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
+use crate::order::Hold;
 use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
 
@@ -27,6 +28,8 @@ const BURST: u32 = 250;
 /// A member is silent while it starts on a checkpoint. After this long it counts as dead.
 const LONGEST_START: Duration = Duration::from_secs(120);
 const LONGEST_WAIT_WITH_LOCKS: Duration = Duration::from_secs(2);
+/// Commits wait as long as the copy does, and that may be waiting for the lock that a view's or a trigger's statement has.
+const LONGEST_WAIT_OF_VIEW: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(5);
 
 /// Its lock is held until a schema change has begun, so they pass one at a time.
@@ -113,6 +116,23 @@ impl Spacing {
             }
             give_up().map_or(Ok(()), Err)?;
             std::thread::sleep(POLL);
+        }
+    }
+}
+
+/// Waits for the last step of a copy of the rows, and lets none begin while the result lives. A change that was logged behind
+/// the copy's hold could have a lock for which the copy waits, and neither would ever end.
+pub fn keep_copies_off<'a>(
+    member: &'a Member,
+    thread: &Thread,
+) -> Result<RwLockReadGuard<'a, Vec<Hold<'static>>>, Failure> {
+    let (began, is_of_view) = (Instant::now(), thread.subject() == Some(Subject::ViewOrTrigger));
+    let patience = if is_of_view { LONGEST_WAIT_OF_VIEW } else { LONGEST_WAIT_WITH_LOCKS };
+    loop {
+        match member.pauses.try_read().filter(|pauses| pauses.is_empty()) {
+            Some(pauses) => return Ok(pauses),
+            None if began.elapsed() < patience => std::thread::sleep(POLL),
+            None => return Err(Failure::new(failure::TIMED_OUT, "this member is being copied; try again")),
         }
     }
 }

@@ -5,7 +5,7 @@ use tokio::time::timeout;
 
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
-use super::{ask, error_of, mariadb};
+use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, PATIENCE, store, wait_until};
 
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t VALUES (1, 0)";
@@ -136,4 +136,28 @@ async fn sessions_that_take_snapshots_without_a_pause_let_commits_through() {
     };
     timeout(PATIENCE, updates).await.expect("commits go on");
     wait_for_value(&cluster, cluster.others(primary)[0], "100").await;
+}
+
+/// The owner takes the last steps of a copy again and again. A view has a lock for which those wait before it is logged.
+#[tokio::test]
+async fn a_copy_and_a_schema_change_do_not_wait_for_each_other() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(TABLE).await;
+    let mut changer = cluster.connect(1).await;
+    for change in ["CREATE OR REPLACE VIEW v AS SELECT 1", "ALTER TABLE t COMMENT 'new'"] {
+        let migrate = async {
+            loop {
+                let code = changer.query(change).await.err().map(|it| it.code());
+                assert!(matches!(code, None | Some(Some(1205))), "{code:?}");
+            }
+        };
+        let copies =
+            "BACKUP STAGE START; BACKUP STAGE BLOCK_COMMIT; BACKUP STAGE END; DO SLEEP(0.01);".repeat(20);
+        tokio::select! {
+            _ = migrate => {}
+            copied = timeout(PATIENCE, as_owner(&cluster, 1, &copies)) => drop(copied.expect("they end").ok()),
+        }
+        changer = cluster.connect(1).await;
+    }
+    play(&mut changer, "CREATE OR REPLACE VIEW v AS SELECT 2 | UPDATE t SET v = 1").await;
 }
