@@ -99,6 +99,25 @@ async fn a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica(
     cluster.synod("verify").await.ok();
 }
 
+/// The server goes on to the next table after a wait has ended in vain.
+#[tokio::test]
+async fn a_change_of_many_tables_waits_in_vain_only_once() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(TABLE).await;
+    let tables = Vec::from_iter((0..40).map(|it| format!("t{it}")));
+    for table in &tables {
+        cluster
+            .write(&format!("CREATE TABLE {table} LIKE t; INSERT {table} SELECT seq, 0 FROM seq_1_to_20000"))
+            .await;
+    }
+    let reads = String::from_iter(tables.iter().map(|it| format!(" | SELECT * FROM {it} LIMIT 1")));
+    let _deaf = holder(&cluster, 1, &format!("BEGIN{reads}"), DEAF, "Sending data").await;
+    let (mut changer, change) = (cluster.connect(1).await, format!("OPTIMIZE TABLE {}", tables.join(",")));
+    timeout(PATIENCE, changer.query(change)).await.expect("it gives up").unwrap();
+    play(&mut changer, "UPDATE t0 SET v = 1 WHERE id = 1").await;
+    assert!(!cluster.output(store(1)).contains("does not end"));
+}
+
 /// The statement answers with two rows for each table that it lacks, and sends them while all writes wait.
 #[tokio::test]
 async fn a_schema_change_does_not_wait_for_its_own_client_to_read() {
