@@ -34,10 +34,21 @@ async fn a_read_only_user_keeps_no_row_from_a_writer() {
         play(&mut report, script).await;
         pay(&mut app).await;
     }
-    // This asks for no locks, and InnoDB takes some all the same.
+    // These ask for no locks, and InnoDB would take some all the same.
     assert_eq!(ask(&mut report, "COMMIT; BEGIN; SET @v = (SELECT SUM(n) FROM t); SELECT @v").await, "10");
-    pay(&mut app).await;
-    timeout(PATIENCE, report.closed()).await.expect("it is closed");
+    for script in [
+        "DO (SELECT SUM(n) FROM v)",
+        "IF (SELECT SUM(n) FROM t) THEN DO 0; END IF",
+        "SHOW TABLES WHERE (SELECT SUM(n) FROM t)",
+        "PREPARE s FROM 'SET @v = (SELECT SUM(n) FROM t)' | EXECUTE s",
+        "1142 SET @v = (SELECT SUM(n) FROM t FOR UPDATE)",
+        "COMMIT | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN | 1142 DO (SELECT SUM(n) FROM t)",
+        "COMMIT | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN | CHECKSUM TABLE t",
+    ] {
+        play(&mut report, script).await;
+        play(&mut app, "SET innodb_lock_wait_timeout = 0 | UPDATE t SET n = n + 1").await;
+    }
+    assert_eq!(ask(&mut report, "COMMIT; SET @v = (SELECT SUM(n) FROM t); SELECT @v").await, "24");
 }
 
 /// Opens sessions until one is refused with 1040.
