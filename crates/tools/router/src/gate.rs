@@ -52,14 +52,18 @@ impl Gate {
 
     /// Ends a turn in which the store has sent `answer`, or nothing.
     pub fn end_turn(&self, client: IpAddr, turn: OwnedSemaphorePermit, answer: &[u8]) {
-        let last_refusal = *self.queue(client).last_refusal.lock().expect("nothing panics under it");
         let is_tls = answer.starts_with(b"\x16\x03");
-        if is_tls && last_refusal.is_some_and(|it| it.elapsed() < SUSPICION) {
+        if is_tls && self.suspects(client) {
             tokio::spawn(async move {
                 tokio::time::sleep(LONGEST_TURN).await;
                 drop(turn);
             });
         }
+    }
+
+    pub fn suspects(&self, client: IpAddr) -> bool {
+        let last_refusal = *self.queue(client).last_refusal.lock().expect("nothing panics under it");
+        last_refusal.is_some_and(|it| it.elapsed() < SUSPICION)
     }
 
     pub fn note_refusal(&self, client: IpAddr) {

@@ -87,6 +87,25 @@ async fn bytes_pass_unchanged_and_a_client_that_leaves_is_seen_to() {
 }
 
 #[tokio::test]
+async fn a_client_that_leaves_without_a_word_is_not_taken_for_a_refused_one() {
+    let mut listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, (route, routes)) = (listener.address().unwrap(), watch::channel(Route::default()));
+    let router = Router::new(routes, Duration::from_secs(60), 10, &Metrics::new());
+    let relay = async {
+        let (client, _, login) = listener.accept().await;
+        router.clone().relay(client, login).await;
+    };
+    let leave = async {
+        let scene = Scene { address, route: route.clone() };
+        let (client, server) = scene.session(&scene.elect(A, 11).await).await;
+        drop(client);
+        rest(server).await;
+    };
+    tokio::join!(relay, leave);
+    assert!(!router.gate.suspects(address.ip()));
+}
+
+#[tokio::test]
 async fn a_client_is_held_past_a_frozen_store_and_a_replica() {
     let scene = Scene::with_lease(Duration::from_secs(60));
     let frozen = scene.elect(A, 11).await;
