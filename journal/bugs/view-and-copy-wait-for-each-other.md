@@ -8,6 +8,6 @@ the hold, with a lock for which the copy then waited.
 **Fix.** The provider declines to leave flow control, so the server makes no such check. A change waits for the hold itself, before it is logged, and no hold begins between then and its claim.
 It gets 1205 after two seconds. A view or a trigger gets that after a tenth, since the copy may be waiting for its lock.
 
-**Test.** `mariadb::holdups::a_copy_and_a_schema_change_do_not_wait_for_each_other`. The test that first showed it is unchanged.
+**Test.** `mariadb::holdups::a_copy_and_a_schema_change_do_not_wait_for_each_other`. Without the fix the two had not ended after 90 s. The test that first showed it is unchanged.
 
 **Cost.** The error is 1205 in place of 1040. The machine's owner cannot set `wsrep_desync`, which did nothing. Nothing was measured.

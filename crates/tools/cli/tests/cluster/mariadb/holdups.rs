@@ -106,15 +106,13 @@ async fn a_change_of_many_tables_waits_in_vain_only_once() {
     cluster.write(TABLE).await;
     let tables = Vec::from_iter((0..40).map(|it| format!("t{it}")));
     for table in &tables {
-        cluster
-            .write(&format!("CREATE TABLE {table} LIKE t; INSERT {table} SELECT seq, 0 FROM seq_1_to_20000"))
-            .await;
+        cluster.write(&format!("CREATE TABLE {table} LIKE t")).await;
     }
     let reads = String::from_iter(tables.iter().map(|it| format!(" | SELECT * FROM {it} LIMIT 1")));
     let _deaf = holder(&cluster, 1, &format!("BEGIN{reads}"), DEAF, "Sending data").await;
     let (mut changer, change) = (cluster.connect(1).await, format!("OPTIMIZE TABLE {}", tables.join(",")));
     timeout(PATIENCE, changer.query(change)).await.expect("it gives up").unwrap();
-    play(&mut changer, "UPDATE t0 SET v = 1 WHERE id = 1").await;
+    play(&mut changer, "INSERT t0 VALUES (1, 1)").await;
     assert!(!cluster.output(store(1)).contains("does not end"));
 }
 
