@@ -1455,7 +1455,9 @@ go, and the leader lists the store as dead. Its statements and checks are the sa
 
 *Check,* by reading: the old wait could end on an empty list, before the fault was known. The new one waits for just what the old one meant to, and demands the same refusals.
 
-## A read-only user's subquery
+### A read-only user's subquery
 
 `mariadb::users::a_read_only_user_keeps_no_row_from_a_writer` expected the session to be closed for the locks of its `SET @v = (SELECT ...)`. There are none now, so it expects a payment to succeed
-without any wait, after that statement and seven like it. *Check: pending*
+without any wait, after that statement and seven like it.
+
+*Check,* by reading: stricter. The payment used to wait until the reader was closed, and now may not wait at all.
