@@ -53,15 +53,17 @@ impl Core {
         if self.local.promised <= epoch && self.local.may_send_entries() {
             let Local { log, config, .. } = &self.local;
             let common = log.common(hint);
-            // Writes wait for a candidate, so it gets chosen entries later, if they are many.
-            let is_candidate = epoch.proposer() == Some(from.node.member);
-            let slice = match is_candidate && log.has_more_chosen_than(config.detour_bytes(), common) {
+            // Nobody may stand in for a candidate that an operator has forced.
+            let is_candidate = epoch.proposer() == Some(from.node.member) && self.forced_epoch != Some(epoch);
+            // A candidate's store would wait for a hole, so the base is its last resort, beside many chosen entries.
+            let lacks_many = is_candidate && log.has_more_chosen_than(4 * config.detour_bytes(), common);
+            let slice = match lacks_many {
                 true => log.slice_after_base(config.in_flight_bytes),
                 false => log.slice(common, config.in_flight_bytes),
             };
             // A large entry would miss the candidate's deadline, and then be in the way when this node sends it again.
             let is_large = slice.entries.iter().any(|entry| config.is_large(entry.bytes()));
-            if is_candidate && is_large && self.would_rather_lead() {
+            if is_candidate && (lacks_many || is_large) && self.would_rather_lead() {
                 return self.campaign(now);
             }
             self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });

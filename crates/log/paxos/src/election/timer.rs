@@ -14,7 +14,7 @@ use crate::{Config, Core, Time};
 pub(crate) struct ElectionTimer {
     /// The highest epoch that anyone is known to have promised or prepared.
     pub highest_seen: Epoch,
-    /// The chosen point at which this node last stood in place of a candidate that lacked a large entry.
+    /// The chosen point at which this node last stood in place of a candidate that lacked much of its log.
     pub stood_in_at: Option<Slot>,
     not_before: Time,
     /// Elections seen since the last one that gave a leader.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use synod_paxos::{Accept, Envelope, Message, Output, Time};
+use synod_paxos::{Accept, Envelope, Message, Output, Role, Time};
 use synod_sim::script::{A, B, C, Cluster, LEASE, TICK};
 use synod_types::{Entry, MemberId};
 
@@ -163,5 +163,24 @@ fn a_failover_does_not_wait_for_chosen_entries_to_cross_a_slow_link() {
         cluster.sends_probes = true;
         let took = Links::new(1).until_granted(&mut cluster, &[B, C], 60 * LEASE);
         assert!(took.is_some_and(|took| took < 5 * LEASE), "{holder} holds {entries} entries: {took:?}");
+    }
+}
+
+/// A primary's store would wait for the hole, and the first peer to be asked for it may be the frozen leader.
+#[test]
+fn a_candidate_that_lacks_chosen_entries_does_not_lead_with_a_hole() {
+    for (entries, leader) in [(30, B), (300, C)] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        for _ in 0..entries {
+            let batch = cluster.sequence(A, &vec![0; 100_000]);
+            cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
+            cluster.settle(&[A, C]);
+        }
+        cluster.run_for(LEASE / 10, &[A, C]);
+        cluster.campaign(B);
+        cluster.settle(&[B, C]);
+        assert_eq!(cluster.role(leader), Role::Leader, "after {entries} entries");
+        let has_skipped = cluster.machine(B).outputs.iter().any(|it| matches!(it, Output::Skipped { .. }));
+        assert!(!has_skipped, "after {entries} entries");
     }
 }
