@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use synod_types::MemberId;
 
+use crate::filling_disks::SmallDisk;
 use crate::support::*;
 
 /// Kills a member, and starts it again after `meanwhile`.
@@ -78,6 +79,10 @@ async fn roll_back(cluster: &Cluster, back_up: impl AsyncFnOnce(), restore: impl
 
 #[tokio::test]
 async fn a_disk_rolled_back_block_by_block_costs_no_commit() {
+    // Another test that takes mounts of its own would get a copy of this one, and keep it alive through each `umount`.
+    if !SmallDisk::may_mount().await {
+        return;
+    }
     for reboots in [true, false] {
         let cluster = Cluster::start().await;
         let disk = cluster.data(log(2)).with_file_name("disk");
