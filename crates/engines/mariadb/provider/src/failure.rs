@@ -121,9 +121,9 @@ impl Failure {
         )
     }
 
-    pub fn too_much_effort(wsrep::Effort { rows, time }: wsrep::Effort) -> Self {
+    pub fn too_much_effort(wsrep::Effort { rows, entries }: wsrep::Effort) -> Self {
         let limit = format!(
-            "a transaction may change at most {rows} rows, cascades included, in {time:?} of processor time"
+            "a transaction may change at most {rows} rows, cascades included, with {entries} entries in indexes"
         );
         Self::new(
             TOO_LARGE,

@@ -1,8 +1,6 @@
 //! The check that every write set passes before it is sequenced: it is well formed, and it has exactly the rows that
 //! InnoDB would commit. Once a wrong one is in the log, a majority agrees on it, so no later comparison could mend that.
 
-use std::time::Duration;
-
 use synod_mariadb_record::{Draft, Summary};
 use synod_types::MAX_TXN_BYTES;
 use wsrep::{Effort, Thread};
@@ -11,7 +9,9 @@ use crate::failure::{self, Failure};
 use crate::member::Member;
 
 /// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
-const MAX_EFFORT: Effort = Effort { rows: 500_000, time: Duration::from_secs(4) };
+const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000 };
+/// The documents promise a transaction of this many rows, so it may have more indexes than would be wise.
+const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: 2_000_000 };
 
 /// Holds the thread's write set against its changes in InnoDB.
 pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summary, Failure> {
@@ -22,7 +22,8 @@ pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summ
         return Err(refusal(member, thread, "InnoDB has undone some of its statements by itself"));
     };
     let effort = thread.effort();
-    if effort.rows > MAX_EFFORT.rows || effort.time > MAX_EFFORT.time {
+    let is_within = |limit: Effort| effort.rows <= limit.rows && effort.entries <= limit.entries;
+    if !is_within(MAX_EFFORT) && !is_within(PROMISED_EFFORT) {
         return Err(Failure::too_much_effort(MAX_EFFORT));
     }
     let Some(summary) = draft.summarize() else {

@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use synod_mariadb_record::{Digest, Version};
 
@@ -403,8 +403,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
     session.allow_cascades(kind);
     TRANSACTION.with_borrow_mut(|it| it.first_change = it.first_change.or_else(|| Some(Instant::now())));
-    let mut time = Duration::ZERO;
-    let mut watched = || cascades::watching(name, || Effort::timing(&mut time, || own(change)));
+    let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),
         // A session without `foreign_key_checks` takes no lock on a parent. Only a lock on the gap keeps it from
@@ -435,10 +434,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
             }
             _ if error == 0 || after > before => {
                 row.note(handler, change, before, after);
-                TRANSACTION.with_borrow_mut(|it| {
-                    it.opening = it.opening.or(Some(kind));
-                    it.tally.effort.time += time;
-                });
+                TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
             }
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
             _ => {
@@ -501,10 +497,12 @@ impl Row<'_> {
     unsafe fn note(&self, handler: Opaque, change: Change, undo_before: u64, undo: u64) {
         // SAFETY: the caller vouches for the records.
         let version = |record| unsafe { self.version(record) };
+        // SAFETY: the table is open.
+        let indexes = unsafe { self.session.fields.indexes(self.table) };
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
             it.last_insert = None;
-            it.tally.effort.rows += undo.saturating_sub(undo_before);
+            it.tally.effort.add(undo.saturating_sub(undo_before), indexes);
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);

@@ -3,32 +3,27 @@
 //! InnoDB numbers a transaction's undo records, and every rollback sets that number back, whether or not the server
 //! hears of it. So the tally follows that number, and trusts nothing that the server says about rollbacks.
 
-use std::time::Duration;
-
 use synod_mariadb_record::Digest;
+
+/// A cascade does not show its table, which is taken to have this many indexes.
+const INDEXES_OF_A_CHILD: u64 = 4;
 
 /// What a transaction's changes have cost InnoDB, and so would cost a replica.
 #[derive(Clone, Copy, Default)]
 pub struct Effort {
     /// The changes of rows, cascades included.
     pub rows: u64,
-    /// The processor's time for them and their indexes. Waits do not count, so a busy machine adds little.
-    pub time: Duration,
+    /// The same, with each counted once for every index of its table.
+    pub entries: u64,
 }
 
 impl Effort {
-    /// Adds the processor's time for `change` to `time`.
-    pub(crate) fn timing<T>(time: &mut Duration, change: impl FnOnce() -> T) -> T {
-        let now = || {
-            let mut used = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-            // SAFETY: the call gets a pointer to a live value.
-            unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut used) };
-            Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
-        };
-        let began = now();
-        let result = change();
-        *time += now().saturating_sub(began);
-        result
+    /// Adds a change in a table with so many `indexes`. All but the first of its undo `records` count as cascades.
+    pub(crate) fn add(&mut self, records: u64, indexes: u32) {
+        if let Some(cascades) = records.checked_sub(1) {
+            self.rows += records;
+            self.entries += u64::from(indexes) + cascades * INDEXES_OF_A_CHILD;
+        }
     }
 }
 

@@ -32,29 +32,18 @@ async fn a_transaction_of_too_many_rows_is_refused_also_if_they_cascade() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM c").await, "500000");
 }
 
-/// With so many indexes, nearly all of the session's time goes into them.
+/// The verdict depends on the rows and the table alone, and not on how long the machine takes.
 #[tokio::test]
-async fn a_transaction_of_fewer_rows_is_refused_if_their_indexes_take_too_long() {
+async fn a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes() {
     let cluster = mariadb(1).options(&["--lease", "5s"]).not_comparing().start().await;
-    let keys: String = (1..=60).map(|length| format!(", KEY (v({}))", 4 + length)).collect();
-    cluster.write(&format!("CREATE TABLE t (id INT PRIMARY KEY, v CHAR(64){keys})")).await;
     let mut session = cluster.connect_primary().await;
-    let thread = "SELECT TID FROM information_schema.PROCESSLIST WHERE ID = CONNECTION_ID()";
-    let times = format!("/proc/{}/schedstat", ask(&mut session, thread).await);
-    let nanos =
-        || std::fs::read_to_string(&times).unwrap().split(' ').next().unwrap().parse::<u64>().unwrap();
-    let (began, mut first) = (nanos(), 0);
-    session.query("BEGIN").await.unwrap();
-    while nanos() - began < 6_000_000_000 {
-        session
-            .query(format!("INSERT t SELECT {first} + seq, SHA2(RAND(), 256) FROM seq_1_to_500"))
-            .await
-            .unwrap();
-        first += 500;
+    for (indexes, most) in [(8, 125_000), (11, 100_000), (40, 50_000)] {
+        let (table, keys) = (format!("t{indexes}"), ", KEY (v)".repeat(indexes - 1));
+        session.query(format!("CREATE TABLE {table} (id INT PRIMARY KEY, v INT{keys})")).await.unwrap();
+        let insert = |rows| format!("INSERT {table} SELECT seq, seq FROM seq_1_to_{rows}");
+        assert_eq!(error_of(&mut session, &insert(most + 1)).await, Some(1041));
+        session.query(insert(most)).await.unwrap();
     }
-    assert!(first < 500_000);
-    assert_eq!(error_of(&mut session, "COMMIT").await, Some(1041));
-    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
 }
 
 /// At its first call this holds the server's commits, as the copying tool does in its last step, and never ends.
