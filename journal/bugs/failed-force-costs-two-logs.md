@@ -8,3 +8,5 @@ round of its era, and an election above it never does. So only a leap to a first
 The test is `forcing::a_force_that_fails_costs_nobody_its_log`.
 
 **Cost.** None. Once that leap has left the epoch table, after 1,024 elections, it counts as a recovery again, for a member that has been away since before it.
+
+A second reading looked for a real recovery in a later round. Each try takes a new era and its first round, in da5c29de too.

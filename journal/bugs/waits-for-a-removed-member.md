@@ -8,3 +8,5 @@ and the command answers only after the leader has. A survey believes any answer 
 The test is `removals::nobody_waits_for_a_member_whose_removal_was_chosen_just_before_a_power_cut`.
 
 **Cost.** One more save on each member for each removal. After a power cut before the command has answered, the member may still be waited for.
+
+A second reading looked for an earlier membership that is equal. There is none: a removal raises the revocation also without certificates, and a vote that is only withdrawn leaves nobody `leaving`.
