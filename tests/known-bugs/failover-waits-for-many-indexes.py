@@ -1,5 +1,5 @@
-"""On MariaDB, a crash of the primary just after a transaction of 100,000 rows, in a table with 20 indexes that outgrow memory,
-stops writes for over 10 s. In the control there are few rows.
+"""On MariaDB, a crash of the primary just after a transaction of 100,000 rows, in a table with 20 indexes that
+outgrow memory, stops writes for over 10 s. In the control there are few rows.
 
 It depends on timing.
 """
@@ -14,4 +14,4 @@ answer = cluster.ask(f"INSERT INTO big SELECT seq, SHA2(seq, 256) FROM seq_1_to_
 need(answer in ((), 1041), answer)
 cluster.crash(cluster.primary())
 gap = cluster.seconds_until(0, "REPLACE INTO t VALUES (1)", 12)
-verdict(gap is None or gap > 10, f"it gave {answer or 'OK'}, and the crash after it stopped writes for {gap or 'over 12'} s")
+verdict(gap is None or gap > 10, f"it gave {answer or 'OK'}, and then writes stopped for {gap or 'over 12'} s")
