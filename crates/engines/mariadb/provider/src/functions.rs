@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use synod_config::Access;
 use synod_mariadb_audit::RowSum;
-use synod_runtime::Role;
 use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
@@ -73,7 +72,7 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 }
 
 fn role(_: &Thread, _: &[Value]) -> Result<String, Refusal> {
-    Ok(Member::get().runtime().map_or(Role::Recovering, |runtime| runtime.role()).to_string())
+    Ok(Member::get().shown_role().to_string())
 }
 
 /// Takes the snapshot of a transaction that has read nothing yet, and returns its exact position. Later commits wait
