@@ -1462,8 +1462,10 @@ without any wait, after that statement and seven like it.
 
 *Check,* by reading: stricter. The payment used to wait until the reader was closed, and now may not wait at all.
 
-## An image that another test kept alive
+### An image that another test kept alive
 
 `old_disks::a_disk_rolled_back_block_by_block_costs_no_commit` failed now and then with "the cluster went on without a commit". Whoever takes a mount namespace meanwhile, as the tests of full disks do,
 gets a copy of its mount. The file system then outlives `umount`, so the image is not rolled back. Beside a loop of `unshare --mount sleep 6` it failed at the first try.
-It now mounts in a namespace of its own, and passed beside that loop. Its checks and timing are the same. *Check: pending*
+It now mounts in a namespace of its own, and passed beside that loop. Its checks and timing are the same.
+
+*Check,* by reading: as strict. Only where the image is mounted has changed, and in CI the test cannot be skipped.
