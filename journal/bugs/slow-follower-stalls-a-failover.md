@@ -11,7 +11,7 @@ Its promise waited for one skip, and the epoch record for another. Four things h
 - A slow disk saves the chosen point after 128 MiB, and not after 32.
 
 The tests are in `slow_disks`, among the simulator's scripts. On real processes, one run each, the first case took 2.3 s, and 4.1 s with segments of 1 MiB.
-At 30 MB a second, which such a follower cannot keep up with, two runs took 8.6 and 9.8 s.
+At 30 MB a second, which such a follower cannot keep up with, three runs on a busy machine took 8.6, 9.8 and 12.0 s. That is still open.
 
 A first version called a disk slow only after three slow rounds of writes. With segments of 1 MiB the second round alone was too long, and a failover took 14 s.
 
