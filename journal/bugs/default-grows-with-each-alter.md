@@ -8,4 +8,4 @@ A refusal was no choice, since `DEFAULT (synod_txn_id())` is meant to work.
 The test is `mariadb::unrepeatable::a_default_that_calls_a_function_of_synods_stops_growing`. Opening such a table reads its `.frm` file again, which was not measured.
 A table that is past the limit already looks different on an earlier build, so set its default anew before the upgrade.
 
-An attack found that such a default [can keep a store from starting](own-function-keeps-a-store-down.md), as it did before.
+An attack found that such a default [could keep a store from starting](own-function-keeps-a-store-down.md), as it did before.

@@ -38,10 +38,6 @@ const TABLE_PROBLEMS: [(&str, &str); 7] = [
     ),
 ];
 
-/// The tables whose definitions call a function of Synod's.
-const CALLING_SYNOD: &str = "FROM information_schema.columns \
-    WHERE CONCAT_WS(' ', column_default, generation_expression) RLIKE '(^|[ (,])synod_[a-z_]+[(]'";
-
 /// A range over more parts of an index than this crashes the server.
 pub const MOST_KEY_PARTS: usize = 31;
 
@@ -138,13 +134,6 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
     let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";
     let virtual_keys = tables_with_virtual_keys(sql)?;
-    for table in tables(sql, CALLING_SYNOD)?.iter().filter(|it| virtual_keys.contains(it)) {
-        note(
-            table.join("."),
-            "a function of Synod's beside a virtual or hashed key keeps a store from starting; \
-             take it out of the definition, and call it in a trigger",
-        );
-    }
     for table in tables(sql, &format!("FROM ({keys} WHERE {CASCADES}) AS cascading WHERE TRUE"))? {
         if virtual_keys.contains(&table) {
             note(

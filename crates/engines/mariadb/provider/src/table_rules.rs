@@ -70,16 +70,6 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
-    let calls_synod = |(_, text): &(usize, Vec<u8>)| tokens(text).any(|token| token.starts_with(b"synod_"));
-    // InnoDB's purge must open such a table, and tries for ever in the runs before a start, which lack these functions.
-    if definition.defaults.iter().chain(&definition.virtual_columns).any(calls_synod)
-        && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
-    {
-        return Err(Failure::new(
-            failure::NOT_SUPPORTED,
-            "a function of Synod's beside a virtual or hashed key keeps a store from starting; call it in the INSERT or in a trigger",
-        ));
-    }
     crate::foreign_keys::check_table(member, table)?;
     check_versioning(member, table, &definition)?;
     match unrepeatable_filling(table, &definition) {

@@ -199,28 +199,26 @@ async fn an_alter_table_fills_a_column_in_its_sessions_modes() {
     assert_members_agree(&cluster).await;
 }
 
-const CALLER: &str = "(id INT KEY, n INT, v INT AS (n + 1), KEY (v), txn TEXT DEFAULT (synod_txn_id()))";
-
 #[tokio::test]
-async fn no_table_has_a_function_of_synods_beside_a_virtual_key() {
-    let cluster = mariadb(1).start().await;
-    let mut session = cluster.connect_primary().await;
-    let allowed = "CREATE TABLE a (id INT KEY, b TEXT, v INT AS (id + 1), at BIGINT DEFAULT (synod_position()));
-        CREATE TABLE k (id INT KEY, synod_n INT, v INT AS (synod_n + 1), KEY (v), c TEXT DEFAULT 'synod_role()')";
-    session.query(allowed).await.unwrap();
-    for change in [
-        &format!("CREATE TABLE z {CALLER}"),
-        "ALTER TABLE a ADD KEY (v)",
-        "ALTER TABLE a ADD UNIQUE (b)",
-        "ALTER TABLE k ADD role TEXT AS (SYNOD_ROLE())",
-    ] {
-        assert_eq!(error_of(&mut session, change).await, Some(1235), "{change}");
+async fn a_store_starts_with_a_function_of_synods_beside_a_virtual_key() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let tables = "CREATE TABLE z (id INT KEY, n INT, v INT AS (n + 1), KEY (v), r TEXT DEFAULT (synod_role()));
+        CREATE TABLE h (id INT KEY, b TEXT UNIQUE, r TEXT AS (SYNOD_ROLE()), p BIGINT DEFAULT (synod_wait(0, 0)))";
+    cluster.write(tables).await;
+    for is_killed in [false, true] {
+        // The purge must have work left for the next start, so a snapshot holds it back.
+        let mut reader = cluster.connect_primary().await;
+        reader.query("START TRANSACTION WITH CONSISTENT SNAPSHOT").await.unwrap();
+        let work = "INSERT z (id, n) SELECT seq, 1 FROM seq_1_to_2000; UPDATE z SET n = 2; DELETE FROM z;
+            INSERT h (id, b) SELECT seq, seq FROM seq_1_to_2000; DELETE FROM h; FLUSH LOCAL ENGINE LOGS";
+        super::as_owner(&cluster, 1, &format!("USE synod; {work}")).await.ok();
+        match is_killed {
+            true => cluster.kill(store(1)),
+            false => drop(cluster.stop(store(1)).await),
+        }
+        cluster.restart(store(1)).await;
+        let mut session = cluster.connect_primary().await;
+        assert_eq!(ask(&mut session, "INSERT z (id) VALUES (0); SELECT r FROM z").await, "primary");
+        session.query("DELETE FROM z").await.unwrap();
     }
-    super::behind_the_logs_back(&cluster, 1, &format!("CREATE TABLE z {CALLER}")).await;
-    let login = cluster.options(1);
-    let check =
-        format!("check --server {} --user {} --password {}", login.address, login.user, login.password);
-    let said = synod(&check).await.stdout;
-    assert_eq!(said.matches("a function of Synod's").count(), 1, "{said}");
-    assert!(said.contains("synod.z: a function of Synod's"), "{said}");
 }
