@@ -5,7 +5,7 @@
 **Cause.** The function gave the member's position, and nothing knew that of a snapshot.
 
 **Fix.** Each snapshot notes the position at which it is taken, and the function gives that until the snapshot ends. A `SELECT` whose text names the function takes its snapshot
-between two commits, so its position is exact. Any other may overlap one commit, which on a replica can hold several transactions, so its position is a lower bound.
+between two commits, so its position is exact. Any other lone statement may overlap one commit, which on a replica can hold several transactions, so its position is a lower bound.
 
 **Test.** `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot`.
 
@@ -14,5 +14,4 @@ Within a transaction that has read, the function no longer follows the member: `
 
 **Attack.** In 20,946 reads beside three writers, over isolation levels, locks, resets and prepared statements, no position went back within a session or lay beyond its rows.
 
-**Still open.** Three of them lay below their rows, where an earlier statement had taken the snapshot. As the minimum for a read elsewhere, such a position can give older rows. Every transaction's first read would have to
-wait for a commit, and the next commit for it, which was not tried. `tests/known-bugs/position-is-below-an-earlier-snapshot.py` shows it.
+Three lay below their rows, where [an earlier statement had taken the snapshot](position-is-below-an-earlier-snapshot.md).

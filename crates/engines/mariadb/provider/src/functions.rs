@@ -55,10 +55,16 @@ fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     Ok(session::with(thread, |local| local.last_commit.0))
 }
 
-/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if the client will hear of it.
-pub fn asks_for_position(statement: &[u8]) -> bool {
+/// Stands for the position of a snapshot that was taken beside a stuck commit.
+pub const UNKNOWN_POSITION: u64 = u64::MAX;
+
+/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if the client may hear of it,
+/// as any later statement of a transaction can.
+pub fn may_ask_for_position(thread: &Thread) -> bool {
     const NAME: &[u8] = b"synod_position";
-    statement.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
+    let names_it = |statement: &[u8]| statement.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME));
+    (!thread.is_autocommitting() && thread.is_remote())
+        || (thread.is_selecting() && thread.with_query(names_it))
 }
 
 /// That of the session's snapshot, or else the member's.
@@ -67,7 +73,13 @@ pub fn asks_for_position(statement: &[u8]) -> bool {
 fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         session::with(thread, |local| local.session.admission(member))?;
-        Ok(thread.snapshot_position().unwrap_or_else(|| member.order.position().0))
+        match thread.snapshot_position() {
+            Some(UNKNOWN_POSITION) => Err(Failure::new(
+                failure::TIMED_OUT,
+                "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again",
+            )),
+            position => Ok(position.unwrap_or_else(|| member.order.position().0)),
+        }
     })
 }
 

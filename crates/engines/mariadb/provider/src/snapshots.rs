@@ -5,15 +5,18 @@
 //! since the snapshot is a prefix with it and without it.
 //!
 //! So a commit waits for the snapshots that were begun before the previous commit ended. Those have had the time between
-//! two commits, and are usually done. A reader waits only if it wants to know its exact position.
+//! two commits, and are usually done. A reader waits only if it may want to know its exact position.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 /// Some microseconds, which is about as long as a snapshot takes unless its thread is preempted.
 const SPINS: u32 = 200;
+/// No reader waits for a commit that is this old.
+const STUCK: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -31,6 +34,8 @@ pub struct Snapshots {
 struct Gap {
     /// The commits whose rows InnoDB may show, and whose positions the order may lack.
     committing: usize,
+    /// When the last of those began.
+    began: Option<Instant>,
     /// The readers that wait for that commit. The next one lets them go first, and nobody joins them meanwhile.
     waiting: usize,
 }
@@ -51,16 +56,25 @@ impl Snapshots {
         self.finish(began);
     }
 
-    /// Runs `take` while no transaction commits.
-    pub fn between_commits(&self, take: impl FnOnce()) {
+    /// Runs `take` while no transaction commits. If a commit is stuck, it runs as under [`Self::guard`], and this is false.
+    pub fn between_commits(&self, take: impl FnOnce()) -> bool {
         let mut gap = self.gap.lock();
         gap.waiting += 1;
-        self.gap_changed.wait_while(&mut gap, |gap| gap.committing > 0);
-        take();
+        if let Some(began) = gap.began {
+            self.gap_changed.wait_while_until(&mut gap, |gap| gap.committing > 0, began + STUCK);
+        }
         gap.waiting -= 1;
         if gap.waiting == 0 {
             self.gap_changed.notify_all();
         }
+        let is_exact = gap.committing == 0;
+        if is_exact {
+            take();
+        } else {
+            drop(gap);
+            self.guard(take);
+        }
+        is_exact
     }
 
     fn finish(&self, began: usize) {
@@ -75,6 +89,7 @@ impl Snapshots {
         let mut gap = self.gap.lock();
         self.gap_changed.wait_while(&mut gap, |gap| gap.waiting > 0);
         gap.committing += 1;
+        gap.began = Some(Instant::now());
         drop(gap);
         let older = &self.unfinished[(self.commits.load(SeqCst) + 1) % 2];
         for _ in 0..SPINS {
@@ -101,6 +116,17 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    #[test]
+    fn a_stuck_commit_keeps_no_reader_waiting() {
+        let (snapshots, mut taken) = (Snapshots::default(), 0);
+        snapshots.before_commit();
+        assert!(!snapshots.between_commits(|| taken += 1));
+        snapshots.after_commit(|| ());
+        assert!(snapshots.between_commits(|| taken += 1));
+        assert_eq!(taken, 2);
+        snapshots.before_commit();
+    }
 
     #[test]
     fn one_commit_can_overlap_a_snapshot_and_never_two() {

@@ -167,6 +167,30 @@ async fn a_read_reports_the_position_of_its_own_snapshot() {
 }
 
 #[tokio::test]
+async fn a_later_statement_reports_the_position_of_its_transactions_snapshot() {
+    let cluster = mariadb(3).start().await;
+    let primary = cluster.primary().await;
+    let mut writer = cluster.connect(primary).await;
+    writer.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await.unwrap();
+    let start = ask(&mut writer, "SELECT synod_last_commit()").await;
+    let write = async {
+        loop {
+            writer.query("FOR i IN 1..100 DO UPDATE t SET n = n + 1; END FOR").await.unwrap();
+        }
+    };
+    let read = async |member| {
+        let mut reader = cluster.connect(member).await;
+        reader.query("DO (SELECT n FROM t); SET wsrep_sync_wait = 0").await.unwrap();
+        let lead = format!("BEGIN; SELECT n INTO @n FROM t; SELECT synod_position() - {start} - @n");
+        for _ in 0..10_000 {
+            assert_eq!(ask(&mut reader, &lead).await, "0");
+        }
+    };
+    let reads = async { tokio::join!(read(primary), read(cluster.others(primary)[0])) };
+    tokio::select! { () = write => {}, _ = reads => {} }
+}
+
+#[tokio::test]
 async fn a_replica_commits_a_reader_that_has_a_snapshot_and_a_savepoint() {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;

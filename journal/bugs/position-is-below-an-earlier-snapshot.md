@@ -1,0 +1,12 @@
+# A position lay below the snapshot that an earlier statement took
+
+**How it showed.** On MariaDB, after `BEGIN` and a read, `synod_position()` could be below the rows that were read. As the minimum for a read elsewhere, it could give older rows.
+
+**Cause.** Only a `SELECT` that named the function took its snapshot between two commits. Any other could overlap one, and noted the position before it.
+
+**Fix.** Every snapshot in a client's transaction is taken between two commits. No reader waits for a commit that is a second old: it then takes its snapshot as before, and the
+function gives 1205 for that snapshot. So a stuck disk stops no read, and the wait cannot be part of a lasting deadlock.
+
+**Tests.** `mariadb::freshness::a_later_statement_reports_the_position_of_its_transactions_snapshot`, and `snapshots::tests::a_stuck_commit_keeps_no_reader_waiting`.
+
+**Cost.** A transaction's first read waits for the commit that is under way, and the next commit waits for that read's snapshot. Such snapshots are taken one at a time. That was not measured.
