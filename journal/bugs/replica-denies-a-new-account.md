@@ -1,10 +1,12 @@
-# A replica denies a new account (open)
+# A replica denied a new account
 
-**How it shows.** On MariaDB, a replica that is behind gives 1045 for an account whose creation has been acknowledged.
+**How it showed.** On MariaDB, a replica that was behind gave 1045 for an account whose creation had been acknowledged.
 
 **Cause.** The server checks a password against the accounts that it has, and asks for no strong read first.
 
-**Why it is open.** A wait [as for a database](replica-denies-a-new-database.md) would come before the password is known to be right, so any stranger could hold a login's place for 5 s.
-No fix was tried.
+**Fix.** Before a member other than a current primary denies a login, it confirms that it has every commit, [as for a database](replica-denies-a-new-database.md). If it cannot, or if it has applied a schema change
+since the login began, it says 1040. The name plays no part, so a stranger learns nothing about accounts. The wait is a second at most, which a silent client gets too, and it counts toward the delay of a denial.
 
-**Test.** `mariadb::freshness::a_replica_that_is_behind_denies_no_account`, which is expected to fail.
+**Test.** `mariadb::freshness::a_replica_that_is_behind_denies_no_account`.
+
+**Cost.** A wrong password gets 1040 from a member that is behind or cut off. A login that succeeds waits for nothing.

@@ -19,7 +19,7 @@ use wsrep::{Event, Thread};
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::park::block_on_unless;
-use crate::session;
+use crate::{reads, session};
 
 /// The server's errors for a wrong name or password.
 const DENIALS: [u32; 2] = [1045, 1698];
@@ -45,6 +45,8 @@ pub struct Logins {
     denied: Counter,
     /// When the current second began, and the denials in it.
     recent: Mutex<(Instant, u32)>,
+    /// When an applier last ended a schema change, which may have been about an account.
+    changed: Mutex<Option<Instant>>,
 }
 
 /// The sessions that came over TCP.
@@ -79,6 +81,7 @@ impl Logins {
             hasher: RandomState::new(),
             denied: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
             recent: Mutex::new((Instant::now(), 0)),
+            changed: Mutex::default(),
         }
     }
 
@@ -138,7 +141,7 @@ impl Logins {
             Event::Failing(code)
                 if DENIALS.contains(&code) && thread.is_logging_in() && thread.is_remote() =>
             {
-                self.deny(thread)
+                self.deny(member, thread)
             }
             // An account with another method of logging in has had its answer already.
             Event::Connected if thread.is_remote() => {
@@ -153,8 +156,21 @@ impl Logins {
         }
     }
 
+    /// An applier has run a schema change, and the commit order has yet to pass it.
+    pub fn note_change(&self) {
+        *self.changed.lock() = Some(Instant::now());
+    }
+
+    /// Whether the server has judged a login by every acknowledged account. The name plays no part in that, so it tells a
+    /// stranger nothing. Nor does the wait give one a place for longer than a silent client has it.
+    fn had_all_accounts(&self, member: &Member, thread: &Thread) -> bool {
+        let is_primary = member.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
+        (is_primary || reads::confirm_within(member, thread, CROWDED_TIMEOUT).is_ok())
+            && thread.login_began().is_none_or(|began| *self.changed.lock() < Some(began))
+    }
+
     /// Counts and logs a failed login, and returns when its client may be told.
-    fn deny(&self, thread: &Thread) {
+    fn deny(&self, member: &Member, thread: &Thread) {
         self.denied.inc();
         let mut recent = self.recent.lock();
         if recent.0.elapsed() >= Duration::from_secs(1) {
@@ -169,8 +185,13 @@ impl Logins {
             );
         }
         drop(recent);
-        // A guesser that hangs up must not leave a thread and a connection behind.
         let began = Instant::now();
+        if thread.wants_strong_reads() && !thread.has_lost_client() && !self.had_all_accounts(member, thread)
+        {
+            let why = "this member cannot tell yet whether that name and password are right; try again, or use another member";
+            thread.raise(failure::UNAVAILABLE, why);
+        }
+        // A guesser that hangs up must not leave a thread and a connection behind.
         let is_over = || (began.elapsed() >= DELAY || thread.has_lost_client()).then_some(());
         let _ = block_on_unless(std::future::pending::<()>(), is_over);
     }

@@ -2,7 +2,7 @@
 //! committed the position that the round confirmed.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use synod_runtime::Runtime;
@@ -45,6 +45,10 @@ pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Fai
 
 /// The same, where that does not count for the session's current request.
 pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+    confirm_within(member, thread, WAIT)
+}
+
+pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Result<Position, Failure> {
     let admission = session::with(thread, |local| local.session.admission(member))?;
     let (ticket, began) = (Ticket::new(), Instant::now());
     let mut waiting = member.reads.waiting.lock();
@@ -63,7 +67,7 @@ pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, Failure> {
         let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
         role_changed()
             .or_else(|| thread.is_interrupted().then(Failure::interrupted))
-            .or_else(|| (began.elapsed() > WAIT).then(|| Failure::new(failure::TIMED_OUT, why)))
+            .or_else(|| (began.elapsed() > limit).then(|| Failure::new(failure::TIMED_OUT, why)))
     })?;
     role_changed().map_or(Ok(position), Err)
 }

@@ -2,6 +2,7 @@
 //!
 //! Every login begins in `mysql_native_password`, which sends the greeting. So this module stands in for its one function.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -17,6 +18,7 @@ const FAILED: c_int = 0;
 const NO_PASSWORD: c_int = 2;
 
 const LOGIN_REQUESTS: [c_int; 2] = [11, 17];
+const LONGEST_LOGIN: Duration = Duration::from_secs(10);
 
 type Authenticate = unsafe extern "C" fn(Opaque, Opaque) -> c_int;
 type Judge = fn(&Thread, bool) -> Result<(), Refusal>;
@@ -34,6 +36,11 @@ pub(crate) static JUDGE: OnceLock<Judge> = OnceLock::new();
 static OWN: OnceLock<Authenticate> = OnceLock::new();
 /// When each login that is under way began, and its socket.
 static PENDING: Mutex<BTreeMap<u64, (Instant, c_int)>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    /// The thread's last connection, and when that began to log in.
+    static BEGAN: Cell<Option<(u64, Instant)>> = const { Cell::new(None) };
+}
 
 fn pending() -> MutexGuard<'static, BTreeMap<u64, (Instant, c_int)>> {
     PENDING.lock().expect("a panic ends the process")
@@ -61,6 +68,10 @@ unsafe extern "C" fn authenticate(channel: Opaque, account: Opaque) -> c_int {
         let thread = Thread::current();
         let Some(network) = thread.network().filter(|_| thread.is_remote()) else { return own() };
         pending().insert(thread.connection(), (Instant::now(), network.socket));
+        // A login may come here again with another method, after the server has looked its account up.
+        if thread.login_began().is_none_or(|it| it.elapsed() > LONGEST_LOGIN) {
+            BEGAN.set(Some((thread.connection(), Instant::now())));
+        }
         let result = own();
         let judge = JUDGE.get().expect("the provider is loaded first");
         let is_refused = result != NO_PASSWORD && judge(&thread, result == RIGHT).is_err();
@@ -84,6 +95,11 @@ impl Thread {
     pub fn is_logging_in(&self) -> bool {
         // SAFETY: a `Thread` is alive for as long as it is lent.
         LOGIN_REQUESTS.contains(&unsafe { (symbols().thd_current_command)(self.0) })
+    }
+
+    /// When its login began. If its client is changing its user, that may be an earlier login's time.
+    pub fn login_began(&self) -> Option<Instant> {
+        BEGAN.get().filter(|(connection, _)| *connection == self.connection()).map(|(_, began)| began)
     }
 
     /// The address of its client, which is empty on the socket file.

@@ -202,17 +202,23 @@ async fn a_replica_commits_a_reader_that_has_a_snapshot_and_a_savepoint() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an acknowledged account is denied")]
 async fn a_replica_that_is_behind_denies_no_account() {
     let cluster = mariadb(3).start().await;
     let primary = cluster.primary().await;
     let replica = cluster.others(primary)[0];
     let mut clerk = cluster.options(replica);
     (clerk.user, clerk.password, clerk.database) = ("clerk".into(), "secret".into(), None);
+    let (mut stranger, mut guesser) = (clerk.clone(), cluster.options(replica));
+    (stranger.user, guesser.password) = ("nobody".into(), "wrong".into());
+    let error = async |login| Connection::open(login).await.err().and_then(|it| it.code());
     let behind = async {
         as_owner(&cluster, primary, "CREATE USER clerk IDENTIFIED BY 'secret'").await.ok();
-        Connection::open(&clerk).await.err().and_then(|it| it.code())
+        [error(&clerk).await, error(&stranger).await, error(&guesser).await]
     };
-    let error = holding_commits(&cluster, replica, behind).await;
-    assert_ne!(error, Some(1045), "an acknowledged account is denied");
+    // All get the same answer, so it does not tell which accounts exist.
+    assert_eq!(holding_commits(&cluster, replica, behind).await, [Some(1040); 3]);
+    wait_until("the account", async || error(&clerk).await.is_none()).await;
+    for login in [&stranger, &guesser] {
+        wait_until("a denial", async || matches!(error(login).await, Some(1045 | 1698))).await;
+    }
 }
