@@ -5,7 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 
 use super::{as_owner, behind_the_logs_back, error_of, mariadb};
 use crate::backup::Place;
-use crate::runbook::disputes::kept;
+use crate::runbook::disputes::{ACCOUNTS, OPENING, commit, kept, plant, wait_for_dispute};
 use crate::support::*;
 
 /// Changes the users of all members, and returns the primary.
@@ -141,6 +141,26 @@ async fn a_user_that_is_added_again_has_no_former_grant_on_a_rebuilt_member() {
     rebuild_from_the_log(&cluster, member).await;
     assert!(!as_owner(&cluster, member, "SHOW GRANTS FOR ann").await.ok().contains("RELOAD"));
     cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn the_users_are_not_logged_while_a_dispute_stops_all_writes() {
+    let cluster = mariadb(2).not_comparing().options(&["--lease", "3s"]).start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let next = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    // It will find other entries, but only once the table is back.
+    let hide = "REPLACE mysql.synod_logged_users VALUES (1, 'other'); RENAME TABLE mysql.synod_logged_users TO mysql.away";
+    behind_the_logs_back(&cluster, next, hide).await;
+    cluster.synod(&format!("switchover --to {next}")).await.ok();
+    plant(&cluster, next, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    wait_for_dispute(&cluster, position, |it| it.verdict == synod_runtime::Verdict::Deadlocked).await;
+    let stopped_at = async || cluster.metric(store(next), "synod_store_deadlocked_position").await;
+    wait_until("writes to stop", async || stopped_at().await == position.0 as f64).await;
+    behind_the_logs_back(&cluster, next, "RENAME TABLE mysql.away TO mysql.synod_logged_users").await;
+    // The keeper looks once a second.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert!(!cluster.output(store(next)).contains("logging the configured users"), "they were logged");
 }
 
 #[tokio::test]
