@@ -9,4 +9,5 @@ function gives 1205 for that snapshot. So a stuck disk stops no read, and the wa
 
 **Tests.** `mariadb::freshness::a_later_statement_reports_the_position_of_its_transactions_snapshot`, and `snapshots::tests::a_stuck_commit_keeps_no_reader_waiting`.
 
-**Cost.** A transaction's first read waits for the commit that is under way, and the next commit waits for that read's snapshot. Such snapshots are taken one at a time. That was not measured.
+**Cost.** A transaction's first read waits for the commit that is under way, and the next commit waits for that read's snapshot. Such snapshots are taken one at a time.
+On a very busy machine, 32 sessions on one member made 4,900 to 8,700 short transactions a second before, and 5,000 to 6,900 after, in six runs each. It was not measured on a quiet one.
