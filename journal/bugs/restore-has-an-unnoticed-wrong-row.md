@@ -5,7 +5,7 @@
 **Cause.** A restore compared its backup with nothing, and the sums covered only rows.
 
 **Fix.** A restore of an unconfirmed backup first replays an older one up to it. If the two differ, it takes the older if that is confirmed, and otherwise fails, since nothing tells which is right.
-`--backup` names one, and skips the comparison. The sums now cover each table's definition. Views, triggers, routines and accounts are still open: they share the catalog with the configured users, which a replay has others of.
+`--backup` names one, and skips the comparison. The sums now cover each table's definition. Views, triggers, routines and accounts [came later](backup-with-a-wrong-routine-passes.md).
 
 **Test.** `backup::witnesses::a_restore_has_no_wrong_row_that_nobody_has_noticed` and `a_backup_with_a_wrong_definition_fails_verification`.
 

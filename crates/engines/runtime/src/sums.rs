@@ -3,7 +3,7 @@
 //! The engine that replays may be another process, of another build. So it is asked by an empty file in the store's folder,
 //! which it fills if it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
@@ -16,9 +16,32 @@ use crate::{RowRange, Snapshot, TableList, folder};
 /// Rows summed at a time.
 const RANGE_ROWS: usize = 1 << 15;
 
-/// A hash of each table's definition and rows. The catalog is left out, since a replay has other configured users.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowSums(BTreeMap<(String, String), u64>);
+/// What a backup is compared by.
+#[derive(Clone, Debug)]
+pub struct RowSums {
+    tables: TableSums,
+    /// They have a file of their own, which an earlier build does not write.
+    objects: Option<Objects>,
+}
+
+/// A hash of each table's definition and rows.
+type TableSums = BTreeMap<(String, String), u64>;
+
+/// The views, triggers, stored programs, accounts and grants, by their names.
+pub type Objects = BTreeMap<String, Object>;
+
+/// One of the [`Objects`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Object {
+    /// A hash of its definition.
+    pub hash: u64,
+    /// The object with which it comes and goes, as a grant does with its account. Most name themselves.
+    pub owner: String,
+    /// It comes from the member's own configuration or build, and a replay has another.
+    pub is_local: bool,
+    /// A configuration may take it over, and a later one drop it. The log has neither.
+    pub may_go_unlogged: bool,
+}
 
 /// When in a replay the rows are summed.
 #[derive(Clone, Copy, Debug)]
@@ -47,14 +70,26 @@ impl Moment {
         }
         let rows =
             snapshot().await.and_then(|rows| rows.ok_or_else(|| io::Error::other("they have gone on")));
-        if let Err(error) = rows.and_then(|rows| folder::jot(&file, &RowSums::of(&rows)?)) {
+        let jot = |rows: S| {
+            folder::jot(&file, &sum_tables(&rows)?)?;
+            folder::jot(&self.objects_file(config), &rows.objects()?)
+        };
+        if let Err(error) = rows.and_then(jot) {
             tracing::warn!("cannot sum the rows: {error}");
         }
     }
 
     /// The answer, once the replay has ended.
     pub fn sums(self, config: &Config) -> Option<RowSums> {
-        folder::load(&self.file(config)).ok().flatten()
+        let tables = folder::load(&self.file(config)).ok().flatten()?;
+        Some(RowSums { tables, objects: folder::load(&self.objects_file(config)).ok().flatten() })
+    }
+
+    fn objects_file(self, config: &Config) -> PathBuf {
+        config.store.dir.join(match self {
+            Self::Start => "objects-at-start",
+            Self::End => "objects-at-end",
+        })
     }
 
     fn file(self, config: &Config) -> PathBuf {
@@ -65,28 +100,39 @@ impl Moment {
     }
 }
 
-impl RowSums {
-    fn of(snapshot: &impl Snapshot) -> io::Result<Self> {
-        let mut sums = BTreeMap::new();
-        for (table, definition) in
-            snapshot.definitions()?.into_iter().filter(|it| it.0 != TableList::catalog())
-        {
-            let (mut range, mut sum) =
-                (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, definition);
-            loop {
-                let digest = snapshot.sum(&range)?;
-                let Some(last) = digest.last else { break };
-                sum = xxh3_64_with_seed(&[digest.rows, digest.hash].map(u64::to_le_bytes).concat(), sum);
-                range.after = Some(last);
-            }
-            sums.insert(range.table, sum);
+fn sum_tables(snapshot: &impl Snapshot) -> io::Result<TableSums> {
+    let mut sums = BTreeMap::new();
+    for (table, definition) in snapshot.definitions()?.into_iter().filter(|it| it.0 != TableList::catalog()) {
+        let (mut range, mut sum) =
+            (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, definition);
+        loop {
+            let digest = snapshot.sum(&range)?;
+            let Some(last) = digest.last else { break };
+            sum = xxh3_64_with_seed(&[digest.rows, digest.hash].map(u64::to_le_bytes).concat(), sum);
+            range.after = Some(last);
         }
-        Ok(Self(sums))
+        sums.insert(range.table, sum);
     }
+    Ok(sums)
+}
 
+impl RowSums {
     /// The name of the first table that is not the same in `other`.
     pub fn first_difference(&self, other: &Self) -> Option<String> {
-        let differing = self.0.keys().chain(other.0.keys()).filter(|it| self.0.get(it) != other.0.get(it));
+        let (ours, theirs) = (&self.tables, &other.tables);
+        let differing = ours.keys().chain(theirs.keys()).filter(|it| ours.get(it) != theirs.get(it));
         differing.min().map(|(database, name)| format!("{database}.{name}"))
+    }
+
+    /// The first object that this replay has otherwise than the backup that was `copied` at its end, and for which
+    /// no change of a configuration accounts.
+    pub fn first_wrong_object<'a>(&'a self, copied: &'a Self) -> Option<&'a str> {
+        let (replayed, copied) = self.objects.as_ref().zip(copied.objects.as_ref())?;
+        let all = || replayed.iter().chain(copied);
+        let is_excused =
+            |it: &&Object| it.is_local || (it.may_go_unlogged && !copied.contains_key(&it.owner));
+        let excused = BTreeSet::from_iter(all().map(|(_, it)| it).filter(is_excused).map(|it| &it.owner));
+        let differs = |name| replayed.get(name).map(|it| it.hash) != copied.get(name).map(|it| it.hash);
+        all().find(|(name, it)| !excused.contains(&it.owner) && differs(*name)).map(|(name, _)| name.as_str())
     }
 }

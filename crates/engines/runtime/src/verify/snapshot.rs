@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use synod_types::Level;
 use synod_types::codec::Added;
 
+use crate::Objects;
+
 /// See [`Snapshot::definitions`]. Each table is named by its database and its name.
 pub type Definitions = BTreeMap<(String, String), u64>;
 
@@ -18,6 +20,11 @@ pub trait Snapshot: Clone + Send + Sync + 'static {
     /// For each of those, a number that changes when the table is redefined, and so may have other rows or keys. Blocks.
     fn definitions(&self) -> io::Result<Definitions> {
         Ok(self.tables()?.tables.into_iter().map(|table| (table, 0)).collect())
+    }
+
+    /// What a backup is compared by besides its tables. Blocks.
+    fn objects(&self) -> io::Result<Objects> {
+        Ok(Objects::new())
     }
 
     /// Hashes the rows of `range`, or its first few if every store would stop at the same count. Blocks.

@@ -71,6 +71,13 @@ impl Trial {
                 older.name()
             );
         }
+        if let Some(object) = replayed.first_wrong_object(copied) {
+            bail!(
+                "backup {} differs in {object} from what backup {} and the log lead to, so one of them is wrong",
+                newer.name(),
+                older.name()
+            );
+        }
         Ok(true)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
 
-use synod_runtime::{RangeDigest, RowRange, Sample};
+use synod_runtime::{Object, Objects, RangeDigest, RowRange, Sample};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::session::{NOT_THE_SERVERS, QueryError, Session, quote, text, texts};
@@ -96,6 +96,18 @@ const LOCAL: &str = "WITH local AS (SELECT CONCAT(user, '@', host) AS name FROM 
     SELECT CONCAT('account ', name) FROM local UNION ALL SELECT CONCAT('grant to ', name, ' ') FROM local
     UNION ALL SELECT CONCAT('function ', name) FROM mysql.func WHERE LEFT(name, 6) = 'synod_'";
 
+/// The starts of the names of what may reach every member outside the log: a mounted folder, what an owner installs, and
+/// what an upgrade of the server writes anew.
+const UNLOGGED: [&str; 7] = [
+    "database ",
+    "function ",
+    "plugin ",
+    "server ",
+    "routine mysql.",
+    "account mariadb.sys@",
+    "grant to mariadb.sys@",
+];
+
 pub(super) struct Catalog {
     entries: BTreeMap<Vec<u8>, String>,
     local: Vec<String>,
@@ -147,15 +159,39 @@ impl Catalog {
     pub fn first_row(&self, range: &RowRange) -> Option<Sample> {
         let (key, value) = self.entries(range).next()?;
         let name = text(Some(key));
-        let covers = |local: &String| name == *local || (local.ends_with(' ') && name.starts_with(local));
-        let is_local = self.local.iter().any(covers);
+        let is_local = self.is_local(&name);
         Some(Sample { key: key.clone(), name, row: value.replace('\n', " "), is_local })
+    }
+
+    pub fn objects(&self) -> Objects {
+        let entries = self.entries.iter().map(|(key, value)| (text(Some(key)), value));
+        let logged = entries.filter(|(name, _)| !UNLOGGED.iter().any(|start| name.starts_with(start)));
+        let describe = |(name, value): (String, &String)| {
+            let owner = grantee(&name).map_or_else(|| name.clone(), |account| format!("account {account}"));
+            // A configured user's host is always `%`.
+            let may_go_unlogged = owner.starts_with("account ") && owner.ends_with("@%");
+            let (hash, is_local) = (xxh3_64(value.as_bytes()), self.is_local(&name));
+            (name, Object { hash, owner, is_local, may_go_unlogged })
+        };
+        logged.map(describe).collect()
+    }
+
+    fn is_local(&self, name: &str) -> bool {
+        self.local.iter().any(|local| name == local || (local.ends_with(' ') && name.starts_with(local)))
     }
 
     fn entries(&self, range: &RowRange) -> impl Iterator<Item = (&Vec<u8>, &String)> {
         let after = range.after.clone().map_or(Bound::Unbounded, Bound::Excluded);
         self.entries.range((after, Bound::Unbounded)).take(range.rows)
     }
+}
+
+/// The account, if this is the name of a grant.
+fn grantee(name: &str) -> Option<&str> {
+    let rest = name.strip_prefix("grant to ")?;
+    let host = rest.find('@')?;
+    let end = [" on ", " of "].iter().filter_map(|word| rest[host..].find(word)).min()?;
+    Some(&rest[..host + end])
 }
 
 /// This needs nothing else of the catalog, and does not fail for a table that cannot be opened. So whatever cannot be read,

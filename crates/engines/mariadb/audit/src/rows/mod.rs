@@ -17,7 +17,7 @@ use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_runtime::{Definitions, Objects, RangeDigest, RowRange, Sample, Snapshot, TableList};
 
 use self::catalog::{Catalog, hashes_of_definitions};
 pub use self::sum::RowSum;
@@ -185,6 +185,10 @@ impl Snapshot for Rows {
             let names = tables.into_iter().map(|[database, name, _]| (database.clone(), name.clone()));
             Ok(names.zip(hashes).chain([(TableList::catalog(), 0)]).collect())
         })
+    }
+
+    fn objects(&self) -> io::Result<Objects> {
+        self.ask(|reader| Ok(Catalog::read(&mut reader.sql, &[], true)?.objects()))
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {

@@ -76,7 +76,7 @@ impl Place {
     }
 
     /// Runs `synod` with the words of `line`, in which PLACE stands for this place.
-    async fn synod(&self, line: &str) -> Run {
+    pub async fn synod(&self, line: &str) -> Run {
         run("env", &Vec::from_iter(self.words(line).iter().map(String::as_str))).await
     }
 

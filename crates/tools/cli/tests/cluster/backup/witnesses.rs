@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::{Background, Place};
-use crate::mariadb::behind_the_logs_back;
+use crate::mariadb::{as_owner, behind_the_logs_back, mariadb};
 use crate::runbook::disputes::{ACCOUNTS, assert_balances, kept};
 use crate::support::*;
 use crate::witnesses::{begin_comparing, ledger, spoil};
@@ -139,10 +139,51 @@ async fn a_backup_with_a_wrong_definition_fails_verification() {
     said.fails(1, "synod.account, or another definition of it");
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the wrong routine has passed")]
 async fn a_backup_with_a_wrong_routine_fails_verification() {
     let said = verify_after("CREATE PROCEDURE stray() SELECT 1").await;
     assert!(!said.stdout.contains("Restorable"), "the wrong routine has passed");
+    said.fails(1, "differs in routine synod.stray");
+}
+
+/// Each backup has one more wrong object than the one before it.
+#[tokio::test]
+async fn a_backup_with_a_wrong_view_trigger_or_account_fails_verification() {
+    let (cluster, place) = (mariadb(1).start().await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    place.back_up(&cluster).await;
+    let cases = [
+        ("CREATE VIEW v AS SELECT 1", "the definition of synod.v"),
+        ("CREATE TRIGGER fee BEFORE DELETE ON t FOR EACH ROW SET @fee = 1", "trigger synod.fee"),
+        ("CREATE USER stray", "account stray@%"),
+        ("GRANT SELECT ON t TO stray", "grant to stray@% on synod.t"),
+    ];
+    for (id, (sql, _)) in cases.iter().enumerate() {
+        behind_the_logs_back(&cluster, 1, sql).await;
+        cluster.write(&format!("INSERT INTO t VALUES ({id})")).await;
+        place.back_up(&cluster).await;
+    }
+    place.catch_up(&cluster).await;
+    let said = place.synod(&format!("backup verify {MODEST}")).await.fails(1, "differs in").stdout;
+    for (_, name) in cases {
+        assert!(said.contains(&format!("differs in {name} ")), "{said}");
+    }
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the missing account has passed")]
+async fn a_backup_that_lacks_an_account_fails_verification() {
+    let (cluster, place) = (mariadb(1).start().await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    as_owner(&cluster, 1, "CREATE USER clerk").await.ok();
+    place.back_up(&cluster).await;
+    behind_the_logs_back(&cluster, 1, "DROP USER clerk").await;
+    cluster.write("INSERT INTO t VALUES (1)").await;
+    place.back_up(&cluster).await;
+    place.catch_up(&cluster).await;
+    let said = place.synod(&format!("backup verify {MODEST}")).await;
+    assert!(!said.stdout.contains("Restorable"), "the missing account has passed");
 }

@@ -295,3 +295,38 @@ async fn a_log_without_the_users_rows_brings_no_old_user_into_a_restore() {
     let restored = place.restore(1, "").await;
     assert!(log_in(&restored, 1, "late", "second").await.is_none(), "the old user is back");
 }
+
+/// The replay of the older backup has none of what the configurations have done since.
+#[tokio::test]
+async fn a_change_of_the_users_makes_no_backup_contradict_another() {
+    let (cluster, place) = (mariadb(1).start().await, Place::folder());
+    let names = ["changed", "gone", "moved"];
+    configure(&cluster, |users| users.extend(names.map(|name| User::new(name, "first")))).await;
+    let statements = "CREATE TABLE t (id INT PRIMARY KEY); CREATE USER clerk, taken, dropped; CREATE ROLE auditor;
+        GRANT SELECT (id) ON t TO clerk, changed, gone, taken, dropped; GRANT auditor TO clerk, gone, dropped";
+    as_owner(&cluster, 1, statements).await.ok();
+    place.back_up(&cluster).await;
+
+    let statements = "RENAME USER moved TO elsewhere; CREATE USER late IDENTIFIED BY 'own';
+        CREATE DEFINER = gone FUNCTION one() RETURNS INT DETERMINISTIC RETURN 1;
+        CREATE DEFINER = gone VIEW inner_view AS SELECT id FROM t; GRANT EXECUTE ON FUNCTION one TO late, gone";
+    as_owner(&cluster, 1, statements).await.ok();
+    configure(&cluster, |users| {
+        users.retain(|user| !names.contains(&user.name.as_str()));
+        users.extend(["changed", "taken", "dropped", "new"].map(|name| User::new(name, "last")));
+    })
+    .await;
+    let statements = "CREATE DEFINER = new VIEW base AS SELECT id FROM t; CREATE VIEW outer_view AS SELECT * FROM base;
+        CREATE TRIGGER fee BEFORE DELETE ON t FOR EACH ROW SET @fee = 1; GRANT auditor TO new; CREATE USER gone";
+    as_owner(&cluster, 1, statements).await.ok();
+    configure(&cluster, |users| users.retain(|user| user.name != "dropped")).await;
+    place.back_up(&cluster).await;
+    place.follow(&cluster).await.stop().await;
+
+    let said = place.synod("backup verify --from PLACE --set store.memory=64MiB").await;
+    assert!(
+        !said.stderr.contains("could not be compared") && !said.stderr.contains("cannot sum"),
+        "{said:?}"
+    );
+    said.ok();
+}

@@ -1,0 +1,18 @@
+# A backup with a wrong routine passed verification
+
+**How it showed.** A member had a procedure that the log had not made. `verify` passed its backup. So it did with a view, a trigger or an account.
+
+**Cause.** The sums left the whole catalog out, since a replay has other configured users than a member had later.
+
+**Fix.** Each view, trigger, routine, event, account and grant now has a sum of its own. An account is left out, with its grants, if either side has it from a configuration.
+So is what an owner installs on each member, and what an upgrade of the server writes anew. The options of databases are not compared.
+
+**What stays open.** An account whose host is `%`, and that only the replay has, is no contradiction. If `[[users]]` takes an account over and later drops it, the log has neither step.
+That sound backup has the same accounts as one of a member that has lost the account, so no comparison of the two backups can tell them apart.
+The comparison between members covers it. Its test is `backup::witnesses::a_backup_that_lacks_an_account_fails_verification`.
+
+**Tests.** `backup::witnesses::a_backup_with_a_wrong_routine_fails_verification` and `a_backup_with_a_wrong_view_trigger_or_account_fails_verification`.
+`mariadb::configured_users::a_change_of_the_users_makes_no_backup_contradict_another` guards against false contradictions.
+
+**Cost.** The catalog is read whenever the rows are summed; not measured. An account that an owner has made outside the log makes the next backup contradict the one before, even if all members have it.
+The sums are in a second scratch file, so an engine of an earlier build is compared by its tables alone.
