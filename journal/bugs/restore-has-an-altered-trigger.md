@@ -12,5 +12,8 @@ checkpoint. It goes on serving, since a mistake here that all members made alike
 **Cost.** One more small file is written at each schema change, without a sync; not measured. A member whose owner has altered a view outside the log is no donor. The sums start anew after a rebuild, or a crash inside a change.
 
 **Attack.** One schema change that failed without effect, and a restart, lost all the sums, since such a change leaves no marker. They are now saved for it too, and removed while a change runs. The test has that step.
-That costs a false alarm, found by reading, on a member that went back to an earlier build and changed a view there, if its last change under each build failed. The time before a member's first
-change stays open, with a test. Taking the sums at the start was not tried. `REPAIR VIEW` and renames raised no false alarm.
+That costs a false alarm, found by reading, on a member that went back to an earlier build and changed a view there, if its last change under each build failed. `REPAIR VIEW` and renames raised no false alarm.
+
+**Before a member's first change.** An upgraded or a rebuilt member had no sums until then. A start that finds none now takes and saves them, unless a crash has cut a change short.
+The test is `backup::texts::no_backup_is_taken_of_a_view_that_is_altered_before_a_members_first_schema_change`. Such a start reads every definition's file once; not measured.
+The false alarm above can now also follow a start without a marker. Damage from before that start is taken for right, and is left to [the comparison of backups](backup-with-a-wrong-routine-passes.md).

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use synod_types::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::SchemaFiles;
+
 const FILE: &str = "synod-texts";
 
 type Sums = BTreeMap<PathBuf, u64>;
@@ -33,6 +35,17 @@ impl Texts {
         let lines = body.map_or("", |(_, body)| body).lines().filter_map(|line| line.split_once(' '));
         let sums = lines.filter_map(|(sum, path)| Some((path.into(), sum.parse().ok()?))).collect();
         Self { sums, before: None }
+    }
+
+    /// Takes the files as they are if nothing is known of them, as after an upgrade or a rebuild. No change may be under way,
+    /// nor be left for the server to recover.
+    pub fn take_if_unknown(&mut self, dir: &Path, change: Position) {
+        if self.sums.is_empty()
+            && let Ok(files) = SchemaFiles::default().look_again(dir)
+        {
+            self.sums = files.texts();
+            self.save(dir, change);
+        }
     }
 
     /// A list that is torn, or that a full disk cannot take, is only made anew.

@@ -33,9 +33,8 @@ async fn no_backup_is_taken_of_an_altered_trigger_or_view() {
     assert_eq!(scalar(&place.restore(1, "").await, fees).await, "2000");
 }
 
-/// A known issue. A rebuilt or an upgraded member has no sums until its first schema change.
+/// A rebuilt or an upgraded member starts without sums.
 #[tokio::test]
-#[should_panic(expected = "the altered view is in a backup")]
 async fn no_backup_is_taken_of_a_view_that_is_altered_before_a_members_first_schema_change() {
     let (cluster, place) = (mariadb(1).start().await, Place::folder());
     cluster.write("CREATE VIEW v AS SELECT 1000 AS fee").await;
@@ -47,6 +46,10 @@ async fn no_backup_is_taken_of_a_view_that_is_altered_before_a_members_first_sch
 
     let file = rows.join(DATABASE).join("v.frm");
     std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace(" 1000", " 9000")).unwrap();
+    // The next start must not take the sums anew.
+    assert!(cluster.stop(store(1)).await.success());
+    cluster.spawn(store(1));
+    cluster.wait_until_settled().await;
     let mut backup = place.spawn(&format!("backup create --dir {} --to PLACE", cluster.folder));
     wait_until("a refusal", async || {
         assert!(
