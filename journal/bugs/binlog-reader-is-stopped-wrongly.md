@@ -10,3 +10,6 @@ A reader by file and offset is still stopped, with its reason. Its offset has no
 **Test.** The second half of `mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped`.
 
 **Cost.** A binlog server of an earlier build takes such a GTID for one that a forced recovery gave up.
+
+**By file and offset.** The request in `tests/known-bugs/reader-by-offset-is-stopped-wrongly.py` cannot be served. A reader that applied the record before the ruling has the same file and offset, and sends the same bytes.
+Serving both would leave that one with the void record in silence. A fix must hand out other offsets after a ruling, such as a few tens beyond the slot's end. That changes what replicas count and wait for, and was not tried.

@@ -13,3 +13,8 @@ still cannot know, since it must work without the cluster.
 **Cost.** A field in the membership, from format level 3. Below that level the command only warns of a place that it cannot reach, and status says nothing.
 
 **Attack.** What stays open has a test: `backup::voids::a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record`.
+
+**Why no restore can know.** It has nobody to ask. Its one input is the place, which holds no key that the old cluster would accept, and it must work when that cluster is gone.
+Take two histories that are the same until the place is cut off. In one the record is then voided, and in the other it stands and was acknowledged. The place has the same bytes in both, so a restore does the same in both.
+To leave the record out loses a payment in the second, and to refuse forbids every restore. The cluster could only refuse to rule until every place has heard, which would keep all writes stopped while one is away.
+An option that names the old cluster would help only an operator who can reach both, and that one can run `synod dispute void` again, which tells the place.
