@@ -9,3 +9,10 @@
 **Test.** `mariadb::binlog::statements`.
 
 **Cost.** None.
+
+**An attempt that failed.** A replica was sent a statement that sets `innodb_strict_mode` inside a `BEGIN NOT ATOMIC` block that turned the setting off. It then followed `CREATE TABLE`, `ALTER TABLE` and `CREATE INDEX`.
+But a replica does not apply `replicate_wild_do_table` inside a block. One with the filter that [the guide](../../docs/binlog.md) asks for ran a statement about a database that it leaves out, and stopped with 1049.
+Where it has such a table, it would change it in silence. That is worse, so the change was undone. Sending the `SET` as an event of its own, in one group with the statement, was not tried.
+
+**The view of a view.** The replica opens the inner view as its definer. The stream would have to make an account with rights on the replica, or change the view's definer or security.
+The first gives out rights on another's server, and the second gives it another view than the cluster has. Neither was tried.
