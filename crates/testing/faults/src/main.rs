@@ -339,7 +339,7 @@ fn fuzz_sql(subject: &Subject, out: &Path, options: &Sql) -> Result<bool> {
             enter_namespaces()?;
         }
         let fuzz = Fuzz { seed, rounds, images: privileged };
-        let passed = fuzz.run(subject.setup(3), &folder.join(format!("seed-{seed}")));
+        let passed = fuzz.run(subject.setup(fuzz.members()), &folder.join(format!("seed-{seed}")));
         if !matches!(passed, Ok(true)) {
             print_replay(&command(seed, &out.join("replay")));
         }

@@ -1,7 +1,8 @@
 //! Random text from a grammar, of which each seed uses a part of its own.
 //!
 //! A rule is a name and a colon, and then its alternatives: one on each indented line, or several with ` | ` between
-//! them. A line that ends in `\` goes on, and one that starts with `--` is a comment.
+//! them. A line that ends in `\` goes on, and one that starts with `--` is a comment. A later rule replaces
+//! an earlier one of the same name.
 //!
 //! | in an alternative | stands for |
 //! |---|---|

@@ -43,10 +43,12 @@ use crate::trial::prepare_folder;
 const WORK: Duration = Duration::from_millis(1500);
 /// How many findings are shown. The later ones tend to follow from the first.
 const SHOWN: usize = 12;
+/// With these the log is trimmed as soon as all members have it, so a rebuild needs a peer's rows.
+const TRIMMING: [&str; 2] = ["log.segment_size=64KiB", "log.retention_minimum=64KiB"];
 
 /// One run of the fuzzer.
 pub struct Fuzz {
-    /// Decides the mix of SQL, each connection's statements, and the faults.
+    /// Decides the mix of SQL, each connection's statements, and the faults. A multiple of five trims the log.
     pub seed: u64,
     /// The run ends after so many, or after the first with a finding.
     pub rounds: usize,
@@ -55,13 +57,21 @@ pub struct Fuzz {
 }
 
 impl Fuzz {
+    /// How many members the seed's cluster has.
+    pub fn members(&self) -> u8 {
+        if self.seed.is_multiple_of(4) { 5 } else { 3 }
+    }
+
     /// Runs it in `dir`, and says whether it found nothing. Only then is the folder removed.
     pub fn run(&self, setup: Setup, dir: &Path) -> Result<bool> {
         prepare_folder(dir)?;
         let dir = dir.canonicalize()?;
         let mut rng = StdRng::seed_from_u64(self.seed);
-        let grammar = script::grammar(setup.engine, &mut rng);
+        let grammar = script::grammar(setup.engine, self.seed, &mut rng);
         let mut setup = setup.set("store.memory=64MiB").set("store.threads=4");
+        if self.seed.is_multiple_of(5) {
+            setup = TRIMMING.iter().fold(setup, |setup, setting| setup.set(setting));
+        }
         if setup.engine == Engine::MariaDb {
             let file = dir.join("options.cnf");
             fs::write(

@@ -72,7 +72,8 @@ pub struct Step {
     pub role: Role,
     /// What `$mark` stood for.
     pub mark: Mark,
-    /// In this, `?` before a number says that the number may be sent as a parameter.
+    /// In this, `?` before a number says that the number may be sent as a parameter. A statement within
+    /// the statement has `$parameter` for its own `?`.
     template: String,
 }
 
@@ -84,7 +85,7 @@ impl Step {
 
     /// The statement.
     pub fn text(&self) -> String {
-        self.template.replace('?', "")
+        self.template.replace('?', "").replace("$parameter", "?")
     }
 
     /// The statement to prepare, and its parameters.
@@ -105,16 +106,19 @@ impl Step {
     }
 }
 
-/// The SQL that an engine speaks, with one seed's weights.
-pub fn grammar(engine: Engine, rng: &mut StdRng) -> Grammar {
+/// The SQL that an engine speaks, with one seed's weights. On MariaDB the seed's remainder by three adds none, one or both
+/// of the wider grammars.
+pub fn grammar(engine: Engine, seed: u64, rng: &mut StdRng) -> Grammar {
     let source = match engine {
         Engine::Rowstore => include_str!("grammars/rowstore.txt").to_string(),
         Engine::MariaDb => [
             include_str!("grammars/sessions.txt"),
             include_str!("grammars/rows.txt"),
             include_str!("grammars/schema.txt"),
-        ]
-        .concat(),
+            include_str!("grammars/wider.txt"),
+            include_str!("grammars/denser.txt"),
+        ][..3 + (seed % 3) as usize]
+            .concat(),
     };
     Grammar::new(&source, rng)
 }
