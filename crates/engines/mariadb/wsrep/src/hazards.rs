@@ -1,5 +1,6 @@
 //! Refuses two things on which a stock server crashes.
 
+use std::cell::Cell;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
@@ -15,6 +16,11 @@ type Check = unsafe extern "C" fn(Opaque, Opaque) -> bool;
 
 /// That of the three functions of sequences, which share it.
 static OWN: OnceLock<Check> = OnceLock::new();
+
+thread_local! {
+    /// The last statement that has opened a second cursor on a table.
+    static CLONER: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 /// # Safety
 /// The server must have no thread that runs statements yet.
@@ -50,6 +56,12 @@ unsafe extern "C" fn check_sequence(function: Opaque, findings: Opaque) -> bool 
     })
 }
 
+/// The statement has opened a second cursor on a table that it has locked, as for a hashed key. Locking that must not fail:
+/// the server would unlock it all the same.
+pub(crate) fn note_clone(thread: &Thread) {
+    CLONER.set(Some(thread.statement()));
+}
+
 /// The thread is about to lock a table. Fails its statement, and returns true, if that is a function's under `LOCK TABLES`.
 ///
 /// The server puts the locked tables aside while it evaluates a condition on `information_schema`. InnoDB then begins a
@@ -64,7 +76,10 @@ pub(crate) unsafe fn refuse_lock(thread: &Thread, handler: Opaque) -> bool {
     let may_lock = thread.is_locking_tables() || thread.is_reading_handler() || thread.subject().is_some();
     // SAFETY: the caller vouches for the handler.
     let name = unsafe { fields.name(Fields::table_of(handler)) };
-    if may_lock || name.is_none_or(|it| it.starts_with(b"mysql\0")) {
+    if may_lock
+        || CLONER.get() == Some(thread.statement())
+        || name.is_none_or(|it| it.starts_with(b"mysql\0"))
+    {
         return false;
     }
     let why = "under LOCK TABLES, a function in a condition of SHOW or on information_schema may use no table; UNLOCK TABLES first";

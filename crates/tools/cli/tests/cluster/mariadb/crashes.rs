@@ -144,6 +144,26 @@ async fn a_function_uses_no_table_in_a_listing_under_lock_tables() {
 }
 
 #[tokio::test]
+async fn a_program_under_lock_tables_may_open_a_second_cursor() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE TABLE h (id INT PRIMARY KEY, a TEXT, UNIQUE (a))
+        | CREATE TABLE o (id INT, s DATE, e DATE, PERIOD FOR p (s, e), PRIMARY KEY (id, p WITHOUT OVERLAPS))
+        | CREATE TABLE m (id INT PRIMARY KEY, a INT, b INT, c INT, KEY (a), KEY (b)) PARTITION BY HASH (id) PARTITIONS 2
+        | INSERT m SELECT seq, seq % 31, seq % 37, 0 FROM seq_1_to_3000 | ANALYZE TABLE m
+        | CREATE PROCEDURE p() INSERT h VALUES (2, 'b')
+        | CREATE FUNCTION f() RETURNS INT BEGIN SELECT COUNT(*) INTO @n FROM m; DELETE FROM m; RETURN 1; END
+        | LOCK TABLES h WRITE, o WRITE, m WRITE
+        | EXECUTE IMMEDIATE 'INSERT h VALUES (1, 1)' | CALL p() | 1062 EXECUTE IMMEDIATE 'UPDATE h SET a = 1'
+        | EXECUTE IMMEDIATE 'INSERT o VALUES (1, 20200101, 20200102)'
+        | EXECUTE IMMEDIATE 'UPDATE m SET c = 1 WHERE a = 3 AND b = 3' | 1235 SHOW TABLES WHERE f()
+        | EXECUTE IMMEDIATE 'TRUNCATE o' | EXECUTE IMMEDIATE 'OPTIMIZE TABLE o' | EXECUTE IMMEDIATE 'CHECKSUM TABLE h'
+        | UNLOCK TABLES";
+    let mut session = cluster.connect(1).await;
+    play(&mut session, script).await;
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) + (SELECT SUM(c) FROM m) FROM h").await, "5");
+}
+
+#[tokio::test]
 async fn a_temporary_table_takes_no_default_from_a_sequence() {
     let cluster = mariadb(1).start().await;
     let script = "CREATE SEQUENCE q NOCACHE
