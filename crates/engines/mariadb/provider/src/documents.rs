@@ -12,10 +12,12 @@ use std::collections::BTreeMap;
 
 use wsrep::{Server, Sql, SqlError};
 
-/// Each table's number in InnoDB, its name there and in SQL, and the columns of one of its `FULLTEXT` indexes.
+/// Each table's number in InnoDB, its name there and in SQL, which partition it is if any, and the columns of one of its
+/// `FULLTEXT` indexes. InnoDB's name for a partition ends in `#P#name`, and for a subpartition in `#SP#name`.
 const TABLES: &str = "SELECT t.TABLE_ID, t.NAME,
         CONCAT_WS('.', $(CONVERT(BINARY SUBSTRING_INDEX(t.NAME, '/', 1) USING filename)$),
-            $(CONVERT(BINARY SUBSTRING_INDEX(t.NAME, '/', -1) USING filename)$)),
+            $(CONVERT(BINARY SUBSTRING_INDEX(SUBSTRING_INDEX(t.NAME, '/', -1), '#', 1) USING filename)$)),
+        IF(LOCATE('#', t.NAME), CONCAT('PARTITION (', $(CONVERT(BINARY SUBSTRING_INDEX(t.NAME, '#', -1) USING filename)$), ')'), ''),
         (SELECT GROUP_CONCAT($(f.NAME$)) FROM information_schema.INNODB_SYS_FIELDS f WHERE f.INDEX_ID = i.INDEX_ID)
     FROM (SELECT TABLE_ID, MIN(INDEX_ID) AS INDEX_ID FROM information_schema.INNODB_SYS_INDEXES WHERE TYPE & 32 GROUP BY 1) i
     JOIN information_schema.INNODB_SYS_TABLES t USING (TABLE_ID) WHERE t.NAME NOT LIKE '%/#sql%'";
@@ -31,10 +33,10 @@ pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
         .replace("$(", "CONCAT('`', REPLACE(CONVERT(")
         .replace("$)", " USING utf8mb4), '`', '``'), '`')");
     let mut deleted = BTreeMap::new();
-    for [number, path, name, columns] in sql.cells(&quoted)?.as_chunks().0 {
+    for [number, path, name, partition, columns] in sql.cells(&quoted)?.as_chunks().0 {
         let Ok(number) = number.parse() else { continue };
         // A table that cannot be read is the scrub's to find.
-        match mend_table(server, sql, number, path, name, columns) {
+        match mend_table(server, sql, number, path, name, partition, columns) {
             Ok(documents) => drop(deleted.insert(number, documents)),
             Err(error) => tracing::warn!("cannot check the FULLTEXT indexes of {name}: {error}"),
         }
@@ -51,6 +53,7 @@ fn mend_table(
     number: u64,
     path: &str,
     name: &str,
+    partition: &str,
     columns: &str,
 ) -> Result<Vec<u64>, SqlError> {
     let numbers = |sql: &mut Sql, query: &str| {
@@ -60,12 +63,14 @@ fn mend_table(
     let mut deleted = numbers(sql, "SELECT DOC_ID FROM information_schema.INNODB_FT_DELETED")?;
     deleted.sort_unstable();
     let Some(&highest) = deleted.last() else { return Ok(deleted) };
+    let part = format!("{name} {partition}");
     // At its first search, InnoDB reads the documents that it had not saved.
     sql.query(&format!(
-        "SELECT 1 FROM {name} WHERE MATCH ({columns}) AGAINST ('synod_no_such_word') LIMIT 1"
+        "SELECT 1 FROM {part} WHERE MATCH ({columns}) AGAINST ('synod_no_such_word') LIMIT 1"
     ))?;
     if let [saved, unsaved] = numbers(sql, NEXT_NUMBERS)?[..]
-        && (saved.max(unsaved) > highest || wsrep::number_documents_above(sql, name, number, saved, highest)?)
+        && (saved.max(unsaved) > highest
+            || wsrep::number_documents_above(sql, &part, number, saved, highest)?)
     {
         return Ok(deleted);
     }

@@ -88,6 +88,28 @@ async fn a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one() {
     assert_eq!(ask(&mut session, &FRESH.replace("fresh", "stale")).await, "5");
 }
 
+#[tokio::test]
+async fn a_row_that_is_written_to_a_partition_after_a_crash_is_found() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let parts = "PARTITION BY HASH (id) PARTITIONS 2";
+    let subparts = "PARTITION BY RANGE (id) SUBPARTITION BY HASH (id) SUBPARTITIONS 2 (PARTITION `é p` VALUES LESS THAN (99))";
+    for (table, partitioning) in [("c", parts), ("d", subparts)] {
+        let create =
+            format!("CREATE TABLE {table} (id INT PRIMARY KEY, t TEXT, FULLTEXT (t)) {partitioning}");
+        let fill = format!("INSERT {table} SELECT seq, 'stale' FROM seq_1_to_10");
+        cluster.write(&format!("{create}; {fill}; DELETE FROM {table} WHERE id > 5")).await;
+    }
+    cluster.write(&format!("{TEXTS}; DELETE FROM a WHERE id > 5")).await;
+    crash_after_a_deletion(&cluster).await;
+    for table in ["c", "d"] {
+        cluster.write(&format!("INSERT {table} SELECT seq, 'fresh' FROM seq_11_to_20")).await;
+        let fresh = FRESH.replace("FROM a", &format!("FROM {table}"));
+        assert_eq!(ask(&mut cluster.connect_primary().await, &fresh).await, "10", "{table}");
+    }
+    let output = cluster.output(store(1));
+    assert!(!output.contains("FULLTEXT indexes of"), "{output}");
+}
+
 /// A purge takes as long as the index is large, and after a power cut every member would need one.
 #[tokio::test]
 async fn a_start_purges_no_index_and_new_rows_are_found_all_the_same() {
