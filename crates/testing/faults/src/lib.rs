@@ -14,6 +14,7 @@ pub mod check;
 pub mod fuzz;
 pub mod history;
 pub mod promise;
+pub mod rebuilds;
 pub mod recorder;
 pub mod report;
 pub mod scenario;

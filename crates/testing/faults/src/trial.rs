@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use synod_cluster::{Check, Cluster, Rig, Verdicts};
+use synod_cluster::{Check, Cluster, MEMBER_NUMBERS, Process, Rig, Verdicts};
 
 use crate::promise::Promise;
+use crate::rebuilds;
 use crate::recorder::Recorder;
 use crate::report::{self, Summary};
 use crate::workload::{self, Context, Mix};
@@ -38,6 +39,12 @@ impl Trial<'_> {
         let cluster = Cluster::create(&self.rig, &dir, recorded_by(recorder.clone()))?;
         let context = Context::new(cluster.target.clone(), recorder.clone());
         let finished = workload::record(&context, self.mix, self.seed, || disturb(&cluster, &context));
+        let had_fault = !recorder.history().injections.is_empty();
+        for member in MEMBER_NUMBERS {
+            if let Err(why) = rebuilds::judge(&cluster.supervisor.output(Process::Store(member)), had_fault) {
+                recorder.observe(Promise::SameRows, Err(format!("member {member} {why}")));
+            }
+        }
         drop(cluster);
 
         let history = recorder.history();

@@ -3,6 +3,7 @@
 use synod_faults::check::check;
 use synod_faults::history::*;
 use synod_faults::promise::Promise;
+use synod_faults::rebuilds;
 
 const ALICE: Key = Key(Table::Accounts, 1);
 const BOB: Key = Key(Table::Accounts, 2);
@@ -336,4 +337,14 @@ fn status_that_says_healthy_in_the_middle_of_an_outage() {
     };
     assert_eq!(broken(5, true), [Promise::Status]);
     assert_eq!([broken(5, false), broken(1, true), broken(11, true)], [[], [], []]);
+}
+
+#[test]
+fn a_rebuild_is_found_unless_a_fault_has_voided_a_schema_change() {
+    let said = |why: &str| format!("WARN the rows have diverged from the log ({why}); rebuilding them\n");
+    let (void, unfit) = (said(rebuilds::VOID_CHANGE), said("the server could not apply position 63"));
+    assert!(rebuilds::judge("WARN lost the log node", false).is_ok());
+    assert!(rebuilds::judge(&void, true).is_ok());
+    assert!(rebuilds::judge(&void, false).is_err());
+    assert!(rebuilds::judge(&(void + &unfit), true).is_err());
 }
