@@ -104,6 +104,26 @@ fn a_warning_is_found_unless_something_explains_it() {
 }
 
 #[test]
+fn an_error_of_the_server_is_found_unless_something_explains_it() {
+    let is_found = |line: &str, had_crash| alarms::judge("store1", line, had_crash).is_some();
+    assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", true));
+    assert!(!is_found("7 [ERROR] mariadbd: Lock wait timeout exceeded; try restarting transaction", false));
+    let lost_disk = "0 [ERROR] mariadbd: Got error '5 \"Input/output error\"' for 'a.MAI'";
+    assert!(is_found(lost_disk, false));
+    assert!(!is_found(lost_disk, true));
+}
+
+#[test]
+fn a_run_in_which_too_little_succeeds_is_found() {
+    let is_found = |succeeded, outcome| {
+        check::enough_has_succeeded(succeeded, 100, &[Claim { marks: vec![1], outcome, id: None }]).is_some()
+    };
+    assert!(!is_found(25, Committed));
+    assert!(is_found(24, Committed));
+    assert!(is_found(100, Undone));
+}
+
+#[test]
 fn savepoints_undo_only_what_follows_them() {
     let script = "#begin #mark #savepoint a #mark #savepoint b #mark #rollback-to b #mark #rollback-to a #mark #commit";
     let expected = [(vec![10], Undone), (vec![6, 14], Undone), (vec![2, 18], Committed)];

@@ -91,3 +91,18 @@ pub fn tickets_are_unique(contents: &Contents) -> Option<Finding> {
     let (ticket, marks) = contents.tickets.iter().find(|(_, marks)| marks.len() > 1)?;
     Some(Finding::new(format!("has the value {ticket} of a sequence in each of {marks:?}")).about(marks))
 }
+
+/// Members that refuse everything are equal too. So a quarter of all requests must succeed, and a mark must be acknowledged.
+pub fn enough_has_succeeded<'a>(
+    succeeded: usize,
+    sent: usize,
+    claims: impl IntoIterator<Item = &'a Claim>,
+) -> Option<Finding> {
+    let is_acknowledged = |claim: &&Claim| claim.outcome == Outcome::Committed && !claim.marks.is_empty();
+    let acknowledged = claims.into_iter().filter(is_acknowledged).count();
+    (succeeded * 4 < sent || acknowledged == 0).then(|| {
+        Finding::new(format!(
+            "only {succeeded} of {sent} requests succeeded, and {acknowledged} committed marks"
+        ))
+    })
+}

@@ -93,6 +93,12 @@ impl Fuzz {
 
         println!("{}", tally(&transcripts));
         if findings.is_empty() {
+            let exchanges = || transcripts.iter().flat_map(|it| &it.exchanges);
+            let succeeded = exchanges().filter(|exchange| exchange.failure.is_none()).count();
+            let claims = transcripts.iter().flat_map(|it| &it.claims);
+            findings.extend(check::enough_has_succeeded(succeeded, exchanges().count(), claims));
+        }
+        if findings.is_empty() {
             fs::remove_dir_all(&dir)?;
             return Ok(true);
         }
@@ -262,7 +268,7 @@ fn noted_in(findings: Arc<Mutex<Vec<Finding>>>) -> Verdicts {
     Box::new(move |_, result| findings.lock().extend(result.err().map(Finding::new)))
 }
 
-/// Says how much was sent and what became of it, so that a grammar whose statements all fail does not pass unseen.
+/// Says how much was sent and what became of it.
 fn tally(transcripts: &[Transcript]) -> String {
     let exchanges = || transcripts.iter().flat_map(|it| &it.exchanges);
     let mut errors = BTreeMap::<u16, usize>::new();
