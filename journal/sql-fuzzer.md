@@ -61,6 +61,26 @@ Fresh seeds on MariaDB, with power cuts, on eight machines of eight cores. No ru
 | 40fc5f1 | 702 | 5 | Two stopped all writes, one of them probably through a bug that c842e93 mends. The other four are known issues |
 | c842e93 | 220 | 2 | Both were schema changes that left other definitions on replicas. One stopped all writes |
 
+## The wider grammars
+
+At da5c29de they failed 8 of 98 seeds, where the fuzzer's own failed 1 of 125. These seeds ran on MariaDB with power cuts, after the fixes of those findings, three at a time
+on a busy machine. That was half an hour, and not the clean hour that CI waits for.
+
+From 50002 to 50065, the 43 seeds that three does not divide ran while the fuzzer and the server's library were being changed. 15 failed:
+
+| seeds | | |
+|---|---|---|
+| 50014 | The primary crashed at `UNLOCK TABLES` | [Fixed](bugs/second-cursor-under-lock-tables.md). It came with another fix |
+| 50027 | A start could not check a `FULLTEXT` index | [Fixed](bugs/partitions-fulltext-index-after-a-crash.md). Searches missed rows |
+| 50047 | A commit got 1213, since the server was about to make it without the log | Open. Members agreed |
+| 50020, 50024, 50026, 50030, 50033, 50036, 50039, 50042, 50044, 50045, 50056, 50057 | An `[ERROR]` line of the server, and nothing else | [Excused since](fault-test-changes.md#the-sql-fuzzer-hears-the-servers-errors-and-a-fault-run-its-rebuilds) |
+
+Seed 50047 had an `INSERT IGNORE ... SELECT ... ROWS EXAMINED 7`, as 47000 had at da5c29de, here into a table with a key `WITHOUT OVERLAPS`. Some 2,500 tries by one client did not
+repeat it, of which 491 sent that session's statements. So it may need a second session.
+
+With both fixes and the final list of excuses, 15 more ran, and none failed:
+50201, 50203, 50204, 50206, 50207, 50300, 50302, 50304, 50305, 50306, 50308, 50309, 50312, 50317, 50321.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
