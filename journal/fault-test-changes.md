@@ -625,9 +625,9 @@ none of those warnings tells of rows. The grammar still draws defaults that have
 Nothing is excused that was found before. The fuzzer's seeds on MariaDB draw other SQL unless three divides them, multiples of four have five members, and multiples of five trim.
 The row store's seeds 1 and 2, which CI runs, are as they were. The excuse of a warning that nothing prints is gone.
 
-Every `[ERROR]` line of a server is now a finding, but for a list in `alarms.rs`: a schema change that fails on a replica, a read that meets a lock, an abort or a newer table,
+Every `[ERROR]` line of a server is now a finding, but for a list in `alarms.rs`: a schema change that fails on a replica, a read that meets a lock, an abort, or a newer row or table,
 a full temporary table, and an I/O error in a round with a crash. The widest is `Incorrect information in file`. Sessions with interrupted statements logged it of sound tables, and so did trials of
-refused definitions. A table that stays unreadable is found when the members are read. Twelve seeds failed on such lines while the list was being made.
+refused definitions. A table that stays unreadable is found when the members are read. Thirteen seeds failed on such lines while the list was being made.
 
 A run of `synod-faults run` or `scenario` now fails if a store has said that its rows diverged, unless the run had a fault and the reason is a schema change that became void with its primary.
 `record` cannot read the stores' output, and is as it was.
