@@ -78,8 +78,8 @@ From 50002 to 50065, the 43 seeds that three does not divide ran while the fuzze
 Seed 50047 had an `INSERT IGNORE ... SELECT ... ROWS EXAMINED 7`, as 47000 had at da5c29de, here into a table with a key `WITHOUT OVERLAPS`. Some 2,500 tries by one client did not
 repeat it, of which 491 sent that session's statements. So it may need a second session.
 
-With both fixes and the final list of excuses, 15 more ran, and none failed:
-50201, 50203, 50204, 50206, 50207, 50300, 50302, 50304, 50305, 50306, 50308, 50309, 50312, 50317, 50321.
+With both fixes, 25 more ran. Only 50333 failed, on one more such line, of an error 1020 that its client had got too. They were
+50201, 50203, 50204, 50206, 50207, 50300, 50302, 50304, 50305, 50306, 50308, 50309, 50310, 50312, 50314, 50316, 50317, 50318, 50320, 50321, 50324, 50329, 50333, 50341, 50345.
 
 ## What I got wrong
 
