@@ -632,7 +632,7 @@ refused definitions. A table that stays unreadable is found when the members are
 A run of `synod-faults run` or `scenario` now fails if a store has said that its rows diverged, unless the run had a fault and the reason is a schema change that became void with its primary.
 `record` cannot read the stores' output, and is as it was.
 
-*Check: pending*
+*Check,* by reading: stricter. Each excuse is of a line that was never heard before, and no older check is gone.
 
 ## Storage and the simulated disk
 
