@@ -70,6 +70,15 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
+    // The server takes `DEFAULT(column)` for a constant. So a key would get entries that nothing finds again.
+    if !definition.defaults.is_empty()
+        && definition.virtual_columns.iter().any(|(_, text)| tokens(text).any(|token| token == b"default"))
+        && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
+    {
+        return Err(Failure::unrepeatable(
+            "DEFAULT() in a virtual column may not be constant here, which would corrupt a key; write the value out, or make the column STORED",
+        ));
+    }
     crate::foreign_keys::check_table(member, table)?;
     check_versioning(member, table, &definition)?;
     match unrepeatable_filling(table, &definition) {

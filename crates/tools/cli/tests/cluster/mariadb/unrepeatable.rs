@@ -222,3 +222,41 @@ async fn a_store_starts_with_a_function_of_synods_beside_a_virtual_key() {
         session.query("DELETE FROM z").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn no_key_is_computed_from_a_default_that_is_an_expression() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let table = |default, key| {
+        format!(
+            "CREATE OR REPLACE TABLE t (id INT KEY, r CHAR(40) DEFAULT {default}, q CHAR(40) AS (DEFAULT(r)){key})"
+        )
+    };
+    session.query(table("'constant'", ", KEY (q)")).await.unwrap();
+    for default in ["(synod_role())", "UUID()", "NOW(6)"] {
+        session.query(table(default, "")).await.unwrap();
+        for change in [
+            &table(default, ", KEY (q)").replace("OR REPLACE TABLE t", "TABLE u"),
+            "ALTER TABLE t ADD KEY (q)",
+        ] {
+            assert_eq!(error_of(&mut session, change).await, Some(1235), "{change}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the key shows a row twice")]
+async fn such_a_key_from_an_earlier_build_shows_each_row_once() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let table = "CREATE TABLE t (id INT KEY, n INT, r VARCHAR(40) DEFAULT NOW(6), q VARCHAR(50) AS (CONCAT(DEFAULT(r), n)), KEY (q))";
+    super::behind_the_logs_back(&cluster, 1, table).await;
+    let mut session = cluster.connect_primary().await;
+    for change in ["INSERT t (id, n) VALUES (1, 1)", "UPDATE t SET n = 2"] {
+        session.query(change).await.unwrap();
+    }
+    assert_eq!(
+        ask(&mut session, "SELECT COUNT(q) FROM t FORCE INDEX (q)").await,
+        "1",
+        "the key shows a row twice"
+    );
+}
