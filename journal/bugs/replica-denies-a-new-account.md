@@ -10,3 +10,6 @@ since the login began, it says 1040. The name plays no part, so a stranger learn
 **Test.** `mariadb::freshness::a_replica_that_is_behind_denies_no_account`.
 
 **Cost.** A wrong password gets 1040 from a member that is behind or cut off. A login that succeeds waits for nothing.
+
+**Attack.** A primary also gave 1040 for a wrong password, since a record that only stores its position counted as a change of accounts. Now only a schema change that an applier runs counts:
+`mariadb::freshness::a_primary_denies_a_wrong_password_beside_schema_changes`. On a replica, a wrong `COM_CHANGE_USER` within 10 s of the login still gets 1040 if a schema change came between them.
