@@ -72,6 +72,21 @@ impl Thread {
         mask & 1 != 0
     }
 
+    /// The session's `innodb_snapshot_isolation`, which early releases lack. Call it once InnoDB has seen the session.
+    pub(crate) fn has_snapshot_isolation(&self) -> bool {
+        const NAME: &str = "innodb_snapshot_isolation";
+        static VARIABLE: OnceLock<usize> = OnceLock::new();
+        let (server, no_prefix) = (symbols(), Buffer { start: null(), length: 0 });
+        // SAFETY: a built-in engine's variable lives as long as the process. This one is a byte, which only the current
+        // thread changes. InnoDB has read it already, so the session has its own copy and no lock is needed.
+        unsafe {
+            let find = || (server.find_variable)(self.0, NAME.as_ptr(), NAME.len(), false) as usize;
+            let variable = *VARIABLE.get_or_init(find);
+            variable != 0
+                && (server.variable_value)(variable as Opaque, self.0, SESSION, &no_prefix).read() != 0
+        }
+    }
+
     /// The session's `sql_mode` and its client's character set, which decide how a statement is parsed.
     pub fn dialect(&self) -> [String; 2] {
         [Variable::SQL_MODE, Variable::CHARACTER_SET]

@@ -127,6 +127,21 @@ async fn a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_co
     assert_eq!(stale, [""; 0]);
 }
 
+/// `query` must give 0. A busy machine may hold a commit up for a second, and the member then says to try again.
+async fn assert_no_lead(reader: &mut Connection, query: &str) {
+    let began = std::time::Instant::now();
+    loop {
+        match reader.query(query).await {
+            Err(error)
+                if error.to_string().contains("beside a slow commit") && began.elapsed().as_secs() < 60 =>
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await
+            }
+            answer => return assert_eq!(answer.expect(query).text()[0][0], "0", "{query}"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_read_reports_the_position_of_its_own_snapshot() {
     let cluster = mariadb(3).start().await;
@@ -159,8 +174,8 @@ async fn a_read_reports_the_position_of_its_own_snapshot() {
     let read = async {
         let before_rows = format!("SELECT synod_position() - {start} - SLEEP(0.001) - (SELECT n FROM t)");
         for _ in 0..500 {
-            assert_eq!(ask(&mut reader, &lead).await, "0");
-            assert_eq!(ask(&mut reader, &before_rows).await, "0");
+            assert_no_lead(&mut reader, &lead).await;
+            assert_no_lead(&mut reader, &before_rows).await;
         }
     };
     tokio::select! { () = write => {}, () = read => {} }
@@ -183,11 +198,48 @@ async fn a_later_statement_reports_the_position_of_its_transactions_snapshot() {
         reader.query("DO (SELECT n FROM t); SET wsrep_sync_wait = 0").await.unwrap();
         let lead = format!("BEGIN; SELECT n INTO @n FROM t; SELECT synod_position() - {start} - @n");
         for _ in 0..10_000 {
-            assert_eq!(ask(&mut reader, &lead).await, "0");
+            assert_no_lead(&mut reader, &lead).await;
         }
     };
     let reads = async { tokio::join!(read(primary), read(cluster.others(primary)[0])) };
     tokio::select! { () = write => {}, _ = reads => {} }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_taken_with_the_tables_locks_has_no_later_position() {
+    let cluster = mariadb(1).start().await;
+    let (mut writer, mut reader) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    writer.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await.unwrap();
+    let start = ask(&mut writer, "SELECT synod_last_commit()").await;
+    let write = async {
+        loop {
+            writer.query("FOR i IN 1..100 DO UPDATE t SET n = n + 1; END FOR").await.unwrap();
+        }
+    };
+    let mode = "SET wsrep_sync_wait = 0, innodb_snapshot_isolation = ON, tx_isolation = 'SERIALIZABLE'";
+    reader.query(mode).await.unwrap();
+    let read = async {
+        for _ in 0..5_000 {
+            assert_no_lead(&mut reader, &format!("SELECT synod_position() - {start} - n FROM t")).await;
+        }
+    };
+    tokio::select! { () = write => {}, () = read => {} }
+}
+
+#[tokio::test]
+async fn a_primary_denies_a_wrong_password_beside_schema_changes() {
+    let cluster = mariadb(1).start().await;
+    let (mut writer, mut guesser) = (cluster.connect_primary().await, cluster.options(1));
+    guesser.password = "wrong".into();
+    let change = async {
+        loop {
+            writer.query("CREATE OR REPLACE VIEW v AS SELECT 1").await.unwrap();
+        }
+    };
+    // These queue, so that their logins take a while.
+    let guess = |login| async move { Connection::open(&login).await.unwrap_err().code() };
+    let guesses = tokio::task::JoinSet::from_iter(vec![guesser; 50].into_iter().map(guess)).join_all();
+    tokio::select! { () = change => {}, errors = guesses => assert_eq!(errors, [Some(1045); 50]) }
 }
 
 #[tokio::test]
