@@ -82,7 +82,6 @@ CHECKED = dict(
     D70="a removed member is not believed",
     D72="users gain no rights",
 )
-STATUSES = ("committed", "aborted", "pending", "forgotten", "void")
 
 
 def load(folder):
@@ -203,17 +202,12 @@ class Check(ServiceCheck):
         for w in self.h["write"]:
             if w["txn"]:
                 self.hold("D23", self.by_txn.setdefault(w["txn"], w) is w, "an ID was given twice", w)
-        # The ID of a call that ran several transactions may say that it cannot speak for them.
-        calls = {w["txn"] for w in self.h["write"] if w["shape"] in ("call notes", "call retries")}
-        self.speechless = {
-            it["txn"]: it["status"] for it in self.h["lookup"] if it["txn"] in calls and it["status"] not in STATUSES
-        }
         for entry in self.h["log"]:
             for op in entry["ops"]:
                 self.hold("B4 B7", op in self.places, "in the log but not in the rows", entry)
                 self.hold(
                     "D23",
-                    (txn := self.writes.get(op, entry)["txn"]) == entry["txn"] or txn in self.speechless,
+                    self.writes.get(op, entry)["txn"] == entry["txn"],
                     "committed under another ID",
                     entry,
                     self.writes.get(op),
@@ -243,9 +237,7 @@ class Check(ServiceCheck):
         self.known_at = {w["op"]: w["t1"] for w in self.acked}
         for lookup in self.h["lookup"]:
             w, status = self.by_txn.get(lookup["txn"]), lookup["status"]
-            if w and w["txn"] in self.speechless:
-                self.hold("B15 D22", status in ("pending", self.speechless[w["txn"]]), "an outcome changed", lookup, w)
-            elif w and w["op"] in self.noted:
+            if w and w["op"] in self.noted:
                 self.hold("D25", status != "aborted", "a call that committed reads aborted", lookup, w)
                 self.hold(
                     "B15",

@@ -108,10 +108,6 @@ def beside(cause, about, kind, **event):
     return spoil
 
 
-def speak_twice(h):
-    lookup(h, w := commit(h, "call retries"), "unclear"), lookup(h, w, "aborted")
-
-
 def spoil_a_look(promise):
     def spoil(h):
         look = middle(h["look"], lambda it: promise in it["promises"])
@@ -173,7 +169,7 @@ CASES = [
         "a schema change called aborted",
         lambda h: middle(h["schema"], lambda it: it["took"]).update(status="aborted"),
     ),
-    ("D25", "a call called aborted", lambda h: lookup(h, commit(h, "call retries"), "aborted")),
+    ("D25", "a call called aborted", lambda h: lookup(h, commit(h, "call pays"), "aborted")),
     ("B16 D35 D43", "no recovery", add("unwell", text="after full-disks")),
     ("B17", "no write beside a fault", add("hurt", what="kill", wrote=False, primary=False)),
     ("D47", "no write after vouching", add("hurt", what="vouch", wrote=False, primary=False)),
@@ -225,10 +221,11 @@ CASES = [
         "an acknowledged change called void",
         lambda h: middle(h["schema"], lambda it: it["took"]).update(status="void"),
     ),
-    ("D22", "an ID that cannot speak, and then does", speak_twice),
+    ("D22", "a call's ID that cannot speak", lambda h: lookup(h, commit(h, "call pays"), "unclear")),
     ("D22", "a plain payment's ID that cannot speak", lambda h: lookup(h, commit(h, "one request"), "unclear")),
     ("B4 D20", "a write applied after 1969", lambda h: commit(h).update(shape="retry", result="error", code=1969)),
-    ("B4 D20", "a refused RELEASE applied", lambda h: commit(h).update(shape="release", result="error", code=1235)),
+    ("B4 D20", "a refused call applied", lambda h: commit(h).update(shape="call notes", result="error", code=1235)),
+    ("D28", "1235 for COMMIT RELEASE", lambda h: commit(h).update(shape="release", code=1235)),
     (
         "D28",
         "1235 for a plain payment",
