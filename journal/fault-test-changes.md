@@ -1361,6 +1361,7 @@ a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 
 *Check:* **Weaker.** The first hid a real break of D37, which is now a known issue, and has been taken back. The others hid nothing in the runs so far.
 [The results](../tests/promises/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
+[Most of the last has been taken back since](../tests/promises/RESULTS.md#with-the-fixes-of-parts-2-to-4), which only makes the check stricter.
 
 ### Debezium's reader writes each line at once
 
