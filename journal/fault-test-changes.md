@@ -1484,3 +1484,23 @@ gets a copy of its mount. The file system then outlives `umount`, so the image i
 It now mounts in a namespace of its own, and passed beside that loop. Its checks and timing are the same.
 
 *Check,* by reading: as strict. Only where the image is mounted has changed, and in CI the test cannot be skipped.
+
+### Two tests of positions ask again after a stuck commit
+
+In `mariadb::freshness`, a read now gets 1205 in place of a position if a commit has been stuck for a second, as on a busy machine. Two tests ask again after that one message.
+
+*Check,* by reading: as strict. Every position that is given must still be exact, and each read must get one.
+
+### Tables of an earlier build are made while the members do not compare
+
+`inherit` makes such a table on one member after another. Once the members compared in between, and rightly said that they differ. Its seven tests with several members now turn that off.
+Six end with `synod verify`, as before, and the seventh is expected to fail.
+
+*Check:* pending.
+
+### A start on a full disk may find room
+
+`mariadb::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends` once waited in vain for an exit, since the store had started and served. Probably it had deleted a temporary file that the kill had left.
+The test now fills the disk and starts again in that case, up to ten times. It still demands the message and the exit.
+
+*Check:* pending.

@@ -263,7 +263,7 @@ async fn a_sessions_time_limit_does_not_stop_a_logged_change() {
 /// A copy that fails would make the primary's InnoDB forget the key, and so drop a parent that the replicas keep.
 #[tokio::test]
 async fn a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let child = "SET NAMES utf8mb4, foreign_key_checks = 0
         | CREATE TABLE `c é` (id INT PRIMARY KEY, a INT, CONSTRAINT k FOREIGN KEY (a) REFERENCES `p é` (id))
         | ALTER TABLE `c é` FORCE, ALGORITHM = COPY";

@@ -8,8 +8,9 @@ const FAMILY: &str = "SET foreign_key_checks = 0 | DROP TABLE IF EXISTS p, c, x,
     | CREATE TABLE c (id INT PRIMARY KEY, a CHAR(9), KEY by_a (a), CONSTRAINT k FOREIGN KEY (a) REFERENCES p (k))
     | CREATE TABLE p (id INT PRIMARY KEY, k CHAR(9), KEY by_k (k))";
 
-/// Makes on each member what an earlier build has allowed.
+/// Makes on each member what an earlier build has allowed. The members differ meanwhile, so they must not compare by themselves.
 pub async fn inherit(cluster: &Cluster, sql: &str) {
+    assert!(cluster.config(1).store.compare_interval.is_zero());
     cluster.wait_until_settled().await;
     for member in cluster.members() {
         behind_the_logs_back(cluster, member, sql).await;
@@ -114,7 +115,7 @@ async fn a_parent_is_refused_just_if_innodb_would_refuse_its_child() {
 
 #[tokio::test]
 async fn a_table_with_an_inherited_unfit_key_is_not_rebuilt_until_that_is_dropped() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     play(&mut cluster.connect_primary().await, FAMILY).await;
     let parent =
         "SET foreign_key_checks = 0; DROP TABLE p; CREATE TABLE p (id INT PRIMARY KEY, k BIGINT, KEY (k))";

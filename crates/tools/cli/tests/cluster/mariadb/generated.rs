@@ -61,7 +61,7 @@ async fn a_stored_column_is_not_computed_anew_for_a_row_that_is_replaced_or_dele
 
 #[tokio::test]
 async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     cluster.write("CREATE TABLE parent (id INT PRIMARY KEY)").await;
     for [kind, value, expression, setting, _, without] in CASES {
         let schema = format!(
@@ -149,7 +149,7 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_index_behind() {
 /// An applier opens a table's children by the kind of a statement's first row change, and InnoDB needs them for their columns.
 #[tokio::test]
 async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let schema = "CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY, n INT);
         CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE, v INT AS (id + 1));
         CREATE TRIGGER g AFTER UPDATE ON log FOR EACH ROW DELETE FROM parent WHERE id = NEW.id;
@@ -170,7 +170,7 @@ async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() 
 /// The server logs the first deletion as an update, and InnoDB goes on from the second with one.
 #[tokio::test]
 async fn a_cascade_of_another_kind_than_the_logged_row_reaches_a_virtual_index() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let schema = "CREATE TABLE history (id INT PRIMARY KEY) WITH SYSTEM VERSIONING;
         CREATE TABLE t (id INT PRIMARY KEY REFERENCES history (id) ON DELETE CASCADE, v INT AS (id + 1));
         INSERT history VALUES (1), (2); INSERT t (id) VALUES (1), (2);

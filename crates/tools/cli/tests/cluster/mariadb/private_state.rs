@@ -91,7 +91,7 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
 /// The `TRUNCATE` would fail, but make the key seem to fit on the primary, which would then take the row.
 #[tokio::test]
 async fn a_table_is_not_truncated_while_its_foreign_key_does_not_fit() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let tables = "SET foreign_key_checks = 0;
         CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id)); TRUNCATE child";
     cluster.connect_primary().await.query(tables).await.unwrap();

@@ -100,11 +100,8 @@ async fn a_key_without_overlaps_is_not_partitioned() {
 #[tokio::test]
 #[should_panic(expected = "the replica has stopped")]
 async fn a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica() {
-    let cluster = start().await;
-    cluster.wait_until_settled().await;
-    for member in cluster.members() {
-        super::behind_the_logs_back(&cluster, member, &format!("CREATE TABLE s {STAYS} {HALVES}")).await;
-    }
+    let cluster = mariadb(2).not_comparing().start().await;
+    super::foreign_keys::inherit(&cluster, &format!("CREATE TABLE s {STAYS} {HALVES}")).await;
     let replica = cluster.others(cluster.primary().await)[0];
     let has_stopped = || cluster.output(store(replica)).contains("cannot apply");
     for key in [8, 5] {
