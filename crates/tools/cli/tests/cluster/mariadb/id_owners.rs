@@ -290,3 +290,16 @@ async fn after_a_change_of_user_only_the_new_one_can_abort_a_transaction() {
         assert_eq!(query(&mut raw, "COMMIT").await.is_ok(), status == "pending");
     }
 }
+
+/// A known issue: from outside, a second try looks like a note of the failure.
+#[tokio::test]
+#[should_panic(expected = "the second try is refused")]
+async fn a_procedure_may_try_again_under_its_callers_id() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY);
+        CREATE PROCEDURE p() BEGIN START TRANSACTION; INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (1); END";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    ask(&mut session, "SELECT synod_txn_id()").await;
+    session.query("CALL p()").await.expect("the second try is refused");
+}
