@@ -16,3 +16,7 @@ The comparison between members covers it. Its test is `backup::witnesses::a_back
 
 **Cost.** The catalog is read whenever the rows are summed; not measured. An account that an owner has made outside the log makes the next backup contradict the one before, even if all members have it.
 The sums are in a second scratch file, so an engine of an earlier build is compared by its tables alone.
+
+**Attack.** A sound archive of da5c29de failed `verify` and `prune`, and a restore asked for `--backup`. That build's primary [granted a routine to its maker](routine-grant-outvotes-the-primary.md) outside the log.
+A routine's grants to its definer are now left out. The test is `backup::witnesses::a_grant_that_an_earlier_build_gave_to_a_routines_maker_contradicts_no_backup`.
+By reading, such a grant still contradicts the backup before it if its account was renamed in between. Expired events, an adopted cluster, backups of two members and a `verify` by another system user raised no contradiction.

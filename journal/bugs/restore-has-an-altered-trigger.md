@@ -17,3 +17,4 @@ That costs a false alarm, found by reading, on a member that went back to an ear
 **Before a member's first change.** An upgraded or a rebuilt member had no sums until then. A start that finds none now takes and saves them, unless a crash has cut a change short.
 The test is `backup::texts::no_backup_is_taken_of_a_view_that_is_altered_before_a_members_first_schema_change`. Such a start reads every definition's file once; not measured.
 The false alarm above can now also follow a start without a marker. Damage from before that start is taken for right, and is left to [the comparison of backups](backup-with-a-wrong-routine-passes.md).
+Seven kills of a sole member inside a change of a view, of a trigger, or of the name of a table with triggers raised no false alarm at the next start. Nor did an adoption.

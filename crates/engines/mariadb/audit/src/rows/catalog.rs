@@ -108,6 +108,10 @@ const UNLOGGED: [&str; 7] = [
     "grant to mariadb.sys@",
 ];
 
+/// The names of the grants on each routine to its definer. The primary of an earlier build has made those outside the log.
+const TO_DEFINERS: &str =
+    "SELECT CONCAT('grant to ', definer, ' on ', type, ' ', db, '.', name) FROM mysql.proc";
+
 pub(super) struct Catalog {
     entries: BTreeMap<Vec<u8>, String>,
     local: Vec<String>,
@@ -163,17 +167,21 @@ impl Catalog {
         Some(Sample { key: key.clone(), name, row: value.replace('\n', " "), is_local })
     }
 
-    pub fn objects(&self) -> Objects {
-        let entries = self.entries.iter().map(|(key, value)| (text(Some(key)), value));
+    pub fn objects(sql: &mut dyn Session) -> io::Result<Objects> {
+        let mut catalog = Self::read(sql, &[], true)?;
+        for [name] in texts(sql, TO_DEFINERS)? {
+            catalog.entries.remove(name.as_bytes());
+        }
+        let entries = catalog.entries.iter().map(|(key, value)| (text(Some(key)), value));
         let logged = entries.filter(|(name, _)| !UNLOGGED.iter().any(|start| name.starts_with(start)));
         let describe = |(name, value): (String, &String)| {
             let owner = grantee(&name).map_or_else(|| name.clone(), |account| format!("account {account}"));
             // A configured user's host is always `%`.
             let may_go_unlogged = owner.starts_with("account ") && owner.ends_with("@%");
-            let (hash, is_local) = (xxh3_64(value.as_bytes()), self.is_local(&name));
+            let (hash, is_local) = (xxh3_64(value.as_bytes()), catalog.is_local(&name));
             (name, Object { hash, owner, is_local, may_go_unlogged })
         };
-        logged.map(describe).collect()
+        Ok(logged.map(describe).collect())
     }
 
     fn is_local(&self, name: &str) -> bool {

@@ -188,7 +188,7 @@ impl Snapshot for Rows {
     }
 
     fn objects(&self) -> io::Result<Objects> {
-        self.ask(|reader| Ok(Catalog::read(&mut reader.sql, &[], true)?.objects()))
+        self.ask(|reader| Catalog::objects(&mut reader.sql))
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {

@@ -171,6 +171,26 @@ async fn a_backup_with_a_wrong_view_trigger_or_account_fails_verification() {
     }
 }
 
+/// The primary of da5c29de granted a routine to its maker, and the log does not have that. A grant to another is still wrong.
+#[tokio::test]
+async fn a_grant_that_an_earlier_build_gave_to_a_routines_maker_contradicts_no_backup() {
+    let (cluster, place) = (mariadb(1).start().await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    let statements = "CREATE TABLE t (id INT PRIMARY KEY); CREATE USER maker, other;
+        CREATE DEFINER = maker PROCEDURE pay() SELECT 1";
+    as_owner(&cluster, 1, statements).await.ok();
+    place.back_up(&cluster).await;
+    for (id, account) in ["maker", "other"].into_iter().enumerate() {
+        let grant = format!("GRANT EXECUTE, ALTER ROUTINE ON PROCEDURE pay TO {account}");
+        behind_the_logs_back(&cluster, 1, &grant).await;
+        cluster.write(&format!("INSERT INTO t VALUES ({id})")).await;
+        place.back_up(&cluster).await;
+    }
+    place.catch_up(&cluster).await;
+    let said = place.synod(&format!("backup verify {MODEST}")).await.fails(1, "differs in grant to other@%");
+    assert!(!said.stdout.contains("maker@%"), "{said:?}");
+}
+
 /// A known issue.
 #[tokio::test]
 #[should_panic(expected = "the missing account has passed")]
