@@ -9,9 +9,11 @@ between two commits, so its position is exact. Any other lone statement may over
 
 **Test.** `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot`.
 
-**Cost.** Such a `SELECT` waits for the commit that is under way, and the next commit waits for it. Each commit takes one more mutex twice. Neither was measured.
+**Cost.** Such a `SELECT` waits for the commit that is under way, and the next commit waits for it. Each commit takes one more mutex twice.
 Within a transaction that has read, the function no longer follows the member: `synod_wait(0, 0)` does.
 
 **Attack.** In 20,946 reads beside three writers, over isolation levels, locks, resets and prepared statements, no position went back within a session or lay beyond its rows.
 
 Three lay below their rows, where [an earlier statement had taken the snapshot](position-is-below-an-earlier-snapshot.md).
+
+With all fixes together, [short reading transactions beside updates](../../docs/benchmarks.md) are 30% slower than at da5c29de, and those updates 37%. This fix is the likely cause, but was not measured alone.
