@@ -165,7 +165,7 @@ async fn a_program_under_lock_tables_may_open_a_second_cursor() {
 
 #[tokio::test]
 async fn a_temporary_table_takes_no_default_from_a_sequence() {
-    let cluster = mariadb(1).start().await;
+    let cluster = mariadb(1).not_comparing().start().await;
     let script = "CREATE SEQUENCE q NOCACHE
         | 1235 CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE s (id INT DEFAULT NEXTVAL(q)); INSERT s VALUES (); RETURN 1; END
         | 1235 CREATE TEMPORARY TABLE s (id INT DEFAULT (PREVIOUS VALUE FOR q)) ENGINE = MEMORY
