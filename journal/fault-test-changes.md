@@ -1499,10 +1499,10 @@ Six end with `synod verify`, as before, and the seventh is expected to fail.
 *Check,* by reading: as strict. No assertion is gone, and each of the six still demands that no rows were replaced and that `synod verify` passes. What they lose is a comparison at a chance moment.
 The seventh also loses a table that it never used. But the new assertion in `inherit` would have failed `mariadb::crashes::a_temporary_table_takes_no_default_from_a_sequence`, of one member, which now turns comparing off too.
 
-### A start on a full disk may find room
+### A start on a full disk has something to recover
 
-`mariadb::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends` once waited in vain for an exit, since the store had started and served. Probably it had deleted a temporary file that the kill had left.
-The test now fills the disk and starts again in that case, up to ten times. It still demands the message and the exit.
+`mariadb::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends` needs a recovery that must write. It had relied on what a start leaves unwritten in the server's own tables. Schema changes and
+comparisons now close all tables, so the store recovered without room, and the test waited in vain. Two forms that tried again were given up: a reader found each looser, and a third never met the case.
+The test now leaves pages of an Aria table unwritten before the kill. Its assertions are the first ones.
 
-*Check,* by reading: as strict for a start that finds no room. One that hangs before it listens, ends without the message, or ends with success still fails the test, and so do ten starts that find room.
-It is looser in one case: a start counts as having found room once it says `ready for connections`, and is asked nothing. One that hung just after that would be killed and tried again, where the old test failed.
+*Check:* pending.

@@ -2,7 +2,7 @@
 
 use super::{behind_the_logs_back, mariadb};
 use crate::filling_disks::SmallDisk;
-use crate::support::{DATABASE, store, wait_until};
+use crate::support::{DATABASE, store};
 
 /// The store waits for half a lease period before it starts over, and the signal comes meanwhile.
 #[tokio::test]
@@ -23,27 +23,20 @@ async fn a_store_that_starts_on_a_full_disk_says_so_and_ends() {
     if !SmallDisk::may_mount().await {
         return;
     }
-    let cluster = mariadb(1).set("store.disk_reserve=8MiB").create();
+    let cluster = mariadb(1).not_comparing().set("store.disk_reserve=8MiB").create();
     let disk = SmallDisk::mount(cluster.data(store(1)), 400 << 20).await;
     cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
     cluster.write(&format!("CREATE DATABASE IF NOT EXISTS {DATABASE}")).await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
-    // A start deletes the temporary files that the kill has left, if any, and may then have room enough.
-    let count = |words: &str| cluster.output(store(1)).matches(words).count();
-    for attempt in 1.. {
-        assert!(attempt <= 10, "the disk always has room");
-        let starts = count("ready for connections.");
-        cluster.kill(store(1));
-        disk.take_all_room();
-        cluster.spawn(store(1));
-        let has_ended = || count("is full; make room") > 0;
-        wait_until("a start or an end", async || has_ended() || count("ready for connections.") > starts)
-            .await;
-        if has_ended() {
-            break;
-        }
-    }
+    // The recovery must have pages to add to a table of Aria's. A schema change or a comparison would have written them.
+    let unwritten = "CREATE TABLE mysql.unwritten (a TEXT) ENGINE = Aria TRANSACTIONAL = 1;
+        INSERT mysql.unwritten VALUES (''); INSERT mysql.unwritten SELECT REPEAT('x', 4000) FROM seq_1_to_200";
+    behind_the_logs_back(&cluster, 1, unwritten).await;
+    cluster.kill(store(1));
+    disk.take_all_room();
+    cluster.spawn(store(1));
     assert!(!cluster.exit_status(store(1)).await.success());
+    assert!(cluster.output(store(1)).contains("is full; make room"));
 
     disk.make_room();
     cluster.spawn(store(1));
