@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use synod_types::MemberId;
 
 use super::Target;
-use crate::remote::{ANSWER_WITHIN, ClusterReport, Remote};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, Remote, Role};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -25,7 +25,16 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Moves the lease, and returns once the new primary takes writes.
 pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
-    let poll = remote.poll(ANSWER_WITHIN).await;
+    let mut poll = remote.poll(ANSWER_WITHIN).await;
+    // The leader's news of a store that has just caught up may be a heartbeat old.
+    for _ in 0..5 {
+        let report = ClusterReport::of(&poll);
+        if !to.and_then(|to| report.member(to)).is_some_and(|it| it.role == Role::Replica && !it.ready) {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        poll = remote.poll(ANSWER_WITHIN).await;
+    }
     let (log, _) = poll.best_log_node()?;
     let before = ClusterReport::of(&poll);
     let from = before.primary.context("there is no primary to take over from: see `synod status`")?;
