@@ -1505,4 +1505,4 @@ The seventh also loses a table that it never used. But the new assertion in `inh
 comparisons now close all tables, so the store recovered without room, and the test waited in vain. Two forms that tried again were given up: a reader found each looser, and a third never met the case.
 The test now leaves pages of an Aria table unwritten before the kill. Its assertions are the first ones.
 
-*Check:* pending.
+*Check,* by reading: its assertions are as strict. Its scene is narrower: the one member does not compare, and a start on a full disk after only ordinary writes is no longer tried.
