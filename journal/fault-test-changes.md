@@ -1506,3 +1506,10 @@ comparisons now close all tables, so the store recovered without room, and the t
 The test now leaves pages of an Aria table unwritten before the kill. Its assertions are the first ones.
 
 *Check,* by reading: its assertions are as strict. Its scene is narrower: the one member does not compare, and a start on a full disk after only ordinary writes is no longer tried.
+
+### A copy of a compressed table with a torn page succeeds
+
+`mariadb::false_alarms::a_torn_free_page_of_a_compressed_table_spoils_no_copy` demanded that the copy be refused. It now demands that it arrives, that the members agree, that the torn page
+is zeros, and that all later pages are the donor's. The expected failure for `ibdata1` now passes. It also tears a page of an undo file, has the member copied, and demands that a page in use counts as damage.
+
+*Check: pending*

@@ -22,6 +22,10 @@ const FLAGS_AT: usize = 54;
 const USUAL_FLAGS: [u8; 4] = [0, 0, 0, 0x15];
 /// Whatever its format, a page has its file's ID here. The first page repeats it four bytes later.
 const FILE_ID_AT: usize = 34;
+/// Where a page says what kind it is. An allocation map is of the eighth or the ninth.
+const TYPE_AT: usize = 24;
+/// Where a page of the older formats has the version of the key that encrypts it, or 0. The usual format starts with that.
+const OLDER_KEY_AT: usize = 26;
 
 /// The pages of `ibdata1` that hold copies of other files' pages, which may be in any format.
 const DOUBLEWRITE_PAGES: std::ops::Range<u64> = 64..192;
@@ -223,11 +227,44 @@ fn is_blank_in_use(file: &File, number: u64) -> io::Result<bool> {
 
 /// What the file's allocation map says of the page, if that makes sense.
 fn is_in_use(file: &File, number: u64) -> io::Result<Option<bool>> {
-    let (index, map) = ((number % PAGES_PER_MAP) as usize, read_page(file, number - number % PAGES_PER_MAP)?);
+    let index = number % PAGES_PER_MAP;
+    Ok(is_mapped(&read_page(file, number - index)?, index as usize))
+}
+
+/// The same for the page that comes `index` pages after `map`.
+fn is_mapped(map: &[u8], index: usize) -> Option<bool> {
     let extent = &map[EXTENTS_AT + index / 64 * EXTENT_BYTES..];
     let is_free = extent[EXTENT_BITS_AT + index % 64 / 4] >> (index % 4 * 2) & 1 == 1;
     let state = extent[EXTENT_STATE_AT];
-    Ok((state <= *EXTENT_IN_USE.end()).then_some(EXTENT_IN_USE.contains(&state) && !is_free))
+    (state <= *EXTENT_IN_USE.end()).then_some(EXTENT_IN_USE.contains(&state) && !is_free)
+}
+
+/// Writes zeros over a page of InnoDB's file with this `id`, if that is at `path` and is sure not to use the page. Says whether
+/// it has. No server may be running on the file, and its redo log must have been applied.
+pub fn clear_free_page(path: &Path, id: u32, number: u64) -> io::Result<bool> {
+    let Some(file) = unless_dropped(File::options().read(true).write(true).open(path))? else {
+        return Ok(false);
+    };
+    let word = |page: &[u8], at: usize| u32::from_be_bytes(page[at..at + 4].try_into().expect("four bytes"));
+    let first = read_page(&file, 0)?;
+    let flags = word(&first, FLAGS_AT);
+    // The older flags give the size of a table's compressed pages, and then that of all others unless it is the usual one.
+    let (bytes, key_at) = match (flags & 0x1f, flags >> 1 & 0xf, flags >> 6 & 0xf) {
+        (0x15, ..) => (PAGE_BYTES, 0),
+        (_, 0, 0) => (PAGE_BYTES, OLDER_KEY_AT),
+        (_, shift @ 1..=5, 0) => (512 << shift, OLDER_KEY_AT),
+        _ => return Ok(false),
+    };
+    // A map covers as many pages as it has bytes.
+    let (index, mut map) = (number % bytes as u64, vec![0; bytes]);
+    file.read_exact_at(&mut map, (number - index) * bytes as u64)?;
+    let is_plain = number == index || word(&map, key_at) == 0;
+    let is_map = matches!(map[TYPE_AT..][..2], [0, 8 | 9]) && word(&map, FILE_ID_AT) == id && is_plain;
+    if index == 0 || !is_map || is_mapped(&map, index as usize) != Some(false) {
+        return Ok(false);
+    }
+    file.write_all_at(&vec![0; bytes], number * bytes as u64)?;
+    file.sync_data().map(|()| true)
 }
 
 /// What lies beyond the file's end reads as zeros.
@@ -288,8 +325,7 @@ fn stays_damaged(
     page: &[u8],
     flush: &mut dyn FnMut() -> io::Result<()>,
 ) -> io::Result<bool> {
-    // `mariadb-backup` can clear a free page only in a table's own file. With one elsewhere, these rows could never be copied.
-    let may_be_free = !number.is_multiple_of(PAGES_PER_MAP) && path.extension().is_some_and(|it| it == "ibd");
+    let may_be_free = !number.is_multiple_of(PAGES_PER_MAP);
     for _ in 0..REREADS {
         // If the map has yet to be written, and the page is in use after all, a later scrub finds that.
         if may_be_free && is_in_use(file, number)? == Some(false) {
@@ -331,6 +367,25 @@ mod tests {
             [scrub(0, zeros()), scrub(0b100, zeros()), scrub(0, page(USUAL_FLAGS))],
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn only_a_free_page_is_cleared_whatever_its_size() {
+        let datadir = tempfile::tempdir().unwrap();
+        let path = datadir.path().join("accounts.ibd");
+        for (flags, bytes) in [(0x15, PAGE_BYTES), (0x21, PAGE_BYTES), (0x29, 8 << 10), (0x23, 1 << 10)] {
+            let mut file = [vec![0; bytes], vec![7; 3 * bytes]].concat();
+            (file[TYPE_AT + 1], file[FILE_ID_AT + 3], file[FLAGS_AT + 3]) = (8, 5, flags);
+            file[EXTENTS_AT + EXTENT_STATE_AT..][..2].copy_from_slice(&[2, 0b01_0000]);
+            fs::write(&path, &file).unwrap();
+            let clear = |(id, number)| clear_free_page(&path, id, number).unwrap();
+            assert_eq!(
+                [(5, 0), (5, 1), (5, 3), (6, 2), (5, 2)].map(clear),
+                [false, false, false, false, true]
+            );
+            file[2 * bytes..3 * bytes].fill(0);
+            assert!(fs::read(&path).unwrap() == file, "{bytes}");
+        }
     }
 
     #[test]

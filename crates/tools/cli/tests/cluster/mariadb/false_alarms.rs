@@ -285,27 +285,56 @@ async fn a_torn_free_page_of_a_compressed_table_spoils_no_copy() {
     cluster.kill(store(other));
     std::fs::remove_dir_all(cluster.data(store(other))).unwrap();
     cluster.restart(store(other)).await;
-    let is_refused = || cluster.output(store(other)).contains("pages are corrupt: synod/t");
-    let has_arrived = || cluster.output(store(other)).contains("the checkpoint has arrived");
-    wait_until("the copy to end", async || is_refused() || has_arrived()).await;
-    assert!(is_refused());
+    assert_copied(&cluster, other).await;
+    assert_no_rows_were_replaced(&cluster, &[replica]).await;
+    cluster.synod("verify").await.ok();
+    let copy = std::fs::read(folder(&cluster, other).join("t.ibd")).unwrap();
+    assert!(copy[4 * PAGE_BYTES..][..PAGE_BYTES].iter().all(|byte| *byte == 0), "the page is still torn");
+    assert!(copy[5 * PAGE_BYTES..] == pages[5 * PAGE_BYTES..], "other pages have changed");
 }
 
-/// A known issue: no copy could be made of such rows, so they count as damaged.
+async fn assert_copied(cluster: &Cluster, member: u8) {
+    let said = |words| cluster.output(store(member)).contains(words);
+    wait_until("the copy to end", async || said("the copy:") || said("its rows have been replaced")).await;
+    assert!(said("its rows have been replaced"), "{}", cluster.output(store(member)));
+}
+
 #[tokio::test]
-#[should_panic(expected = "a free page counts as damage")]
-async fn a_torn_free_page_of_the_system_tablespace_costs_no_rows() {
+async fn a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows() {
     const PAGE_BYTES: usize = 16 << 10;
-    let cluster = mariadb(1).start().await;
-    cluster.stop(store(1)).await;
-    let path = cluster.data(store(1)).join("engine/ibdata1");
-    let pages = std::fs::read(&path).unwrap();
-    let is_free = |page: &usize| pages[174 + page / 64 * 40 + page % 64 / 4] >> (page % 4 * 2) & 1 == 1;
-    let free = (192..pages.len() / PAGE_BYTES).find(is_free).unwrap();
-    let scrub =
-        || synod_mariadb_audit::find_damaged_page(path.parent().unwrap(), &mut |_| true, &mut || Ok(()));
-    assert_eq!(scrub().unwrap(), None);
-    let file = std::fs::File::options().write(true).open(&path).unwrap();
-    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
-    assert_eq!(scrub().unwrap(), None, "a free page counts as damage");
+    let options = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&options, "[mariadbd]\ninnodb_undo_tablespaces = 2\n").unwrap();
+    let setup = mariadb(2).trimming().set(&format!("mariadb.options_file={}", options.path().display()));
+    let cluster = setup.start().await;
+    outgrow_the_log(&cluster).await;
+    let replica = replica(&cluster).await;
+    cluster.stop(store(replica)).await;
+    let rows = cluster.data(store(replica)).join("engine");
+    let scrub = || synod_mariadb_audit::find_damaged_page(&rows, &mut |_| true, &mut || Ok(())).unwrap();
+    for path in ["ibdata1", "undo002"].map(|it| rows.join(it)) {
+        let pages = std::fs::read(&path).unwrap();
+        let extent = |page: usize| &pages[150 + page / 64 * 40..];
+        let is_free = |&page: &usize| {
+            extent(page)[23] == 0 || extent(page)[24 + page % 64 / 4] >> (page % 4 * 2) & 1 == 1
+        };
+        // The last is the least likely to be used again meanwhile.
+        let free = (192..pages.len() / PAGE_BYTES).rfind(is_free).unwrap();
+        let file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[7; 99], (3 * PAGE_BYTES + 4096) as u64).unwrap();
+        assert!(scrub().is_some(), "a page in use does not count as damage");
+        file.write_all_at(&pages[3 * PAGE_BYTES..][..PAGE_BYTES], 3 * PAGE_BYTES as u64).unwrap();
+        file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
+        assert_eq!(scrub(), None, "a free page counts as damage");
+    }
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+
+    let other = cluster.others(replica)[0];
+    cluster.synod(&format!("switchover --to {replica}")).await.ok();
+    cluster.kill(store(other));
+    std::fs::remove_dir_all(cluster.data(store(other))).unwrap();
+    cluster.restart(store(other)).await;
+    assert_copied(&cluster, other).await;
+    assert_no_rows_were_replaced(&cluster, &[replica]).await;
+    cluster.synod("verify").await.ok();
 }
