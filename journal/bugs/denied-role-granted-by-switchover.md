@@ -33,5 +33,17 @@ The fix made `mariadb::schema::a_crash_of_every_server_during_a_migration_costs_
 A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays: two took 1.2 and 1.3 s, which is over the lease. Servers that die further apart can still cost the primary its rows.
 No test holds that moment, so only that one shows it, and seldom.
 
-That rebuild cannot be ended while the rule stands. The server cannot undo a change that it has finished, and knows the result only then, so a link can always fail between the two.
-The others cannot tell that from a denial which they have not heard of. They can run the change, which was the bug, or wait for the primary, which is no failover, or go on without it.
+## The rebuild of the former primary
+
+It is ended for a change that has succeeded and changed nothing: `OPTIMIZE` and its like, which can run for long, and a `CREATE` or `DROP` that has found nothing to do. The primary tells that from the kind
+of statement, the definitions and the server's own tables, and puts the ID in its marker. If the change is then void, it lists that ID as void and goes on. Nobody can have read anything of it.
+The test is `mariadb::provisional::a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing`, in which a `TRUNCATE` must still cost the rows. It costs a line in the marker, which earlier builds ignore,
+and a second sum of the server's own tables after such a statement about stored programs or databases. That was not measured.
+
+It cannot be ended for a change that destroys something, such as a `DROP` or a `TRUNCATE`. Take the first step of it that the server cannot undo, and two runs in which the primary is cut off just before that step,
+for longer than a failover may take. In one it finishes. In the other the statement crashes the server after that step, as it would any member's. The others have heard the same in both, so they do the same.
+They may not wait. They may not run it, or one statement ends every member in the second run. So they go on without it, and in the first run the primary lacks rows that they have, and must be sent them.
+An earlier message that the rights are checked would not help, since both runs have it. Nor does it matter whether the store lives on, if it is its link that has failed.
+
+Two narrower cases could be mended, and were not tried. A store whose log node alone has died could hand its result to the next primary, which takes a new message between stores.
+And a change that only adds, such as `CREATE TABLE`, could be undone, if the answers of all sessions that have seen it were dropped first.

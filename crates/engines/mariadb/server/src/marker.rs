@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use synod_types::Position;
+use synod_types::{Position, TxnId};
 
 use crate::founding::replace_file;
 use crate::{Footprint, Founding, Stamp, definitions};
@@ -21,8 +21,9 @@ pub enum Marker {
     /// It may have begun, and may have finished.
     Started(Position),
     /// It has finished, with these errors or with none, and with this digest of what it changed if that is known.
-    /// The last field has the database and the name of each table that it dropped before it failed.
-    Finished(Position, Vec<u32>, Option<u64>, Vec<[String; 2]>),
+    /// Then come the database and the name of each table that it dropped before it failed. The last field is its ID, if
+    /// it has succeeded and changed nothing.
+    Finished(Position, Vec<u32>, Option<u64>, Vec<[String; 2]>, Option<TxnId>),
 }
 
 impl Marker {
@@ -39,6 +40,7 @@ impl Marker {
         let (line, rest) = text.split_once('\n').unwrap_or_default();
         let footprint = rest.lines().find_map(Footprint::parse);
         let digest = rest.lines().find_map(|line| line.strip_prefix("digest ")?.parse().ok());
+        let idle = rest.lines().find_map(|line| line.strip_prefix("idle ")?.parse().ok());
         let names = rest.split('\n').filter_map(|line| line.strip_prefix("dropped "));
         let names = Vec::from_iter(names.map(|name| name.replace('\0', "\n")));
         let parse = || {
@@ -50,6 +52,7 @@ impl Marker {
                     words.map(|word| word.parse().ok()).collect::<Option<_>>()?,
                     digest,
                     names.as_chunks().0.to_vec(),
+                    idle,
                 )),
                 _ => None,
             }
@@ -69,12 +72,15 @@ impl Marker {
         };
         let footprint = footprint.map(|it| format!("{it}\n")).unwrap_or_default();
         let mut effect = String::new();
-        if let Self::Finished(_, _, Some(digest), dropped) = self {
+        if let Self::Finished(_, _, Some(digest), dropped, _) = self {
             effect += &format!("digest {digest}\n");
             // A name may hold a line break, but never a NUL.
             for name in dropped.as_flattened() {
                 effect += &format!("dropped {}\n", name.replace('\n', "\0"));
             }
+        }
+        if let Self::Finished(.., Some(id)) = self {
+            effect += &format!("idle {id}\n");
         }
         replace_file(dir, FILE, &format!("{text}\n{effect}{footprint}"))
     }
@@ -124,7 +130,7 @@ impl Marker {
             true if [change.previous(), change].contains(&recovered.position) => {
                 Founding(footprint.stamp).write(dir)?;
                 if matches!(marker, Self::Started(_)) {
-                    Self::Finished(change, Vec::new(), None, Vec::new()).write(dir, None)?;
+                    Self::Finished(change, Vec::new(), None, Vec::new(), None).write(dir, None)?;
                 }
                 Ok(Some(footprint.stamp))
             }
@@ -146,12 +152,17 @@ mod tests {
     fn only_a_finished_change_at_or_below_the_rows_lets_them_be_used() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(Marker::read(dir.path()).unwrap(), None);
+        let id = TxnId { epoch: synod_types::Epoch(11), number: 3 };
         for (marker, is_usable) in [
             (Marker::Started(Position(7)), false),
-            (Marker::Finished(Position(7), vec![], Some(9), vec![]), true),
-            (Marker::Finished(Position(7), vec![1051], Some(9), vec![["a".into(), "b\nc".into()]]), true),
-            (Marker::Finished(Position(6), vec![1051, 1050], None, vec![]), true),
-            (Marker::Finished(Position(8), vec![], None, vec![]), false),
+            (Marker::Finished(Position(7), vec![], Some(9), vec![], None), true),
+            (Marker::Finished(Position(7), vec![], None, vec![], Some(id)), true),
+            (
+                Marker::Finished(Position(7), vec![1051], Some(9), vec![["a".into(), "b\nc".into()]], None),
+                true,
+            ),
+            (Marker::Finished(Position(6), vec![1051, 1050], None, vec![], None), true),
+            (Marker::Finished(Position(8), vec![], None, vec![], None), false),
         ] {
             marker.write(dir.path(), None).unwrap();
             assert_eq!(marker.vouches_for(Position(7)), is_usable);

@@ -106,7 +106,7 @@ async fn a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_f
         cluster.write(change).await;
         cluster.wait_until_settled().await;
         let of = |member| match Marker::read(&cluster.data(store(member)).join("engine")).unwrap() {
-            Some(Marker::Finished(_, _, Some(digest), _)) => digest,
+            Some(Marker::Finished(_, _, Some(digest), ..)) => digest,
             _ => panic!("member {member} has no digest"),
         };
         assert!(cluster.members().into_iter().all(|member| of(member) == of(1)), "{change}");

@@ -1,6 +1,7 @@
 //! No applier runs a schema change that has no result, and nobody sees one.
 
 use synod_config::{Access, User};
+use synod_mariadb_server::Marker;
 use synod_mysql_protocol::client::{Connection, Options};
 use synod_runtime::Verdict;
 use synod_types::Position;
@@ -294,6 +295,56 @@ async fn no_strong_read_sees_a_change_that_is_then_void_and_its_primary_is_rebui
     for member in cluster.members() {
         assert_eq!(ask(&mut cluster.connect(member).await, "SELECT COUNT(*) FROM t").await, "2");
         assert_eq!(status_of(&cluster, member, &id).await, "void");
+    }
+    cluster.synod("verify").await.ok();
+}
+
+/// Each statement waits for the owner's lock until its primary has been cut off, and then succeeds.
+#[tokio::test]
+async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
+    let cluster = mariadb(3).proxied().start().await;
+    cluster.write(TABLES).await;
+    // The last one changes no definition either, but it does change rows.
+    for (sql, crashes, is_idle) in [
+        ("OPTIMIZE TABLE t", false, true),
+        ("OPTIMIZE TABLE t", true, true),
+        ("DROP VIEW IF EXISTS t", false, true),
+        ("TRUNCATE t", false, false),
+    ] {
+        let holder = cluster.wait_until_settled().await.primary.unwrap().get();
+        let (mut session, mut watcher) = (cluster.connect(holder).await, cluster.connect(holder).await);
+        let change = Position(position(&mut session).await + 1);
+        let id = ask(&mut session, "SELECT synod_txn_id()").await;
+        let marker = || Marker::read(&cluster.data(store(holder)).join("engine")).unwrap();
+        watcher.query("DO GET_LOCK('go', 0)").await.unwrap();
+        let locking =
+            as_owner(&cluster, holder, "LOCK TABLES t READ; DO GET_LOCK('held', 0), GET_LOCK('go', 60)");
+        let cutting = async {
+            wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0")
+                .await;
+            session.send(sql);
+            session.flush().await.unwrap();
+            wait_until("the change to begin", async || marker() == Some(Marker::Started(change))).await;
+            cluster.isolate(holder);
+            drop(watcher);
+        };
+        tokio::join!(locking, cutting);
+        assert!(!session.receive().await.is_ok_and(|it| it.error.is_none()), "{sql} was acknowledged");
+        let has_succeeded = async || matches!(marker(), Some(Marker::Finished(at, errors, ..)) if at == change && errors.is_empty());
+        wait_until("the change to succeed", has_succeeded).await;
+        cluster.primary_other_than(holder).await;
+        cluster.write("REPLACE gate VALUES (1)").await;
+        if crashes {
+            cluster.kill(store(holder));
+            cluster.spawn(store(holder));
+        }
+        cluster.heal();
+        cluster.wait_until_settled().await;
+        assert_eq!(!cluster.output(store(holder)).contains("rebuilding them"), is_idle, "{sql}");
+        for member in cluster.members() {
+            assert_eq!(status_of(&cluster, member, &id).await, "void", "{sql}");
+            assert_eq!(ask(&mut cluster.connect(member).await, "SELECT COUNT(*) FROM t").await, "1");
+        }
     }
     cluster.synod("verify").await.ok();
 }
