@@ -1513,3 +1513,10 @@ The test now leaves pages of an Aria table unwritten before the kill. Its assert
 is zeros, and that all later pages are the donor's. The expected failure for `ibdata1` now passes. It also tears a page of an undo file, has the member copied, and demands that a page in use counts as damage.
 
 *Check: pending*
+
+### Half a `DROP TABLE` is finished
+
+`mariadb::last_copy::rows_are_taken_back_only_if_they_hold_no_part_of_the_change` demanded that half of `DROP TABLE a, b` stays aside. That is now finished on purpose, so the statement starts with
+`SET STATEMENT`, which no recovery finishes. The assertions are the same. The expected failure's second table now has partitions, and its former statement has a test that passes.
+
+*Check: pending*

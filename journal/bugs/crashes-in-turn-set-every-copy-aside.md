@@ -17,3 +17,10 @@ It costs a new file, `synod-before-change`, which earlier builds ignore. Each su
 
 An attack measured that on a busy machine, with tables of 31 columns. Beside 8,000 a `DROP` of two took 1.1 to 1.4 s instead of 0.15 s, and beside 20,000, with a replica, 3.3 to 6 s. A primary that stands still for
 five gives up its lease. So nothing is summed beside more than 5,000 tables, and only a footprint then brings rows back. The test is `before::tests::a_dictionary_that_would_take_too_long_is_not_summed`.
+
+Half of a `DROP TABLE` of several tables no longer waits. A member notes their names first, in `synod-drop`. If after a crash the first ones are gone, from InnoDB too, and all the others are there, the sender's rights
+have been checked. The rows are then kept as a spare, and once they are taken back the rest are dropped in order, under the session's `foreign_key_checks`. The change then counts as one that a recovery has found whole.
+If a foreign key has kept a table, or keeps one now, the rows wait for an operator as before. A sweep of kills through the statement found that the server can leave a dropped table's file, so that is removed too.
+The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_tables`. It costs two more syncs in such a statement, and a file that earlier builds ignore. That was not measured, and no power was cut in it.
+
+The rest is open, and was not tried: partitions, `DROP DATABASE`, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.

@@ -258,7 +258,8 @@ async fn rows_are_taken_back_only_if_they_hold_no_part_of_the_change() {
     let name = cluster.write("SHOW TABLES LIKE 'p%'").await.text().concat().concat();
     assert_eq!(cluster.write(&format!("SELECT SUM(id) FROM {name}")).await.text(), [["3"]]);
 
-    crash_in("DROP TABLE a, b", "b", &|| !folder.join("a.frm").exists()).await;
+    // No recovery finishes a statement that starts so.
+    crash_in(&format!("{DISGUISE} DROP TABLE a, b"), "b", &|| !folder.join("a.frm").exists()).await;
     let said = |words| cluster.output(store(1)).matches(words).count();
     assert_eq!((said("in the middle of a schema change"), said("are tried again")), (2, 1));
 }
@@ -346,23 +347,51 @@ async fn a_recovery_does_not_miss_a_trials_foreign_key() {
     assert!(!cluster.output(store(1)).contains("the rows are damaged"));
 }
 
+/// Kills a sole member in `statement`, once the table `first` has gone. A named pipe holds it up at the triggers of `held`.
+async fn crash_between(cluster: &Cluster, statement: &str, first: &str, held: &str) {
+    let file = |table, kind| cluster.data(store(1)).join(format!("engine/{table}.{kind}"));
+    let (mut session, rows) = (cluster.connect(1).await, std::fs::read(file(first, "ibd")).unwrap());
+    session.query(format!("SELECT * FROM {}", held.replace('/', "."))).await.unwrap();
+    run("mkfifo", &[file(held, "TRG").to_str().unwrap()]).await.ok();
+    session.send(statement);
+    session.flush().await.unwrap();
+    wait_until("the first table to go", async || !file(first, "frm").exists()).await;
+    cluster.kill(store(1));
+    std::fs::remove_file(file(held, "TRG")).unwrap();
+    // A kill can also come before InnoDB has removed a dropped table's file.
+    std::fs::write(file(first, "ibd"), rows).unwrap();
+    cluster.restart(store(1)).await;
+    let said = |words| cluster.output(store(1)).matches(words).count();
+    assert!(said("the rows are damaged") == said("are tried again"), "the last copy is set aside for good");
+    cluster.wait_until_settled().await;
+}
+
+#[tokio::test]
+async fn a_sole_member_comes_back_unaided_from_half_a_drop_of_tables() {
+    let cluster = mariadb(1).trimming().start().await;
+    cluster.write("CREATE TABLE kept (id INT PRIMARY KEY); INSERT kept VALUES (1)").await;
+    outgrow_the_log(&cluster).await;
+    let tables = "CREATE TABLE a LIKE kept; CREATE TABLE b LIKE a; CREATE TABLE p LIKE a;
+        CREATE TABLE c (id INT PRIMARY KEY REFERENCES p (id)); CREATE TRIGGER g BEFORE INSERT ON c FOR EACH ROW DO 1";
+    for drop in
+        ["DROP TABLE a, b, c, p", "SET foreign_key_checks = 0; DROP TABLE IF EXISTS `a`, none, synod.b, p, c"]
+    {
+        cluster.write(tables).await;
+        crash_between(&cluster, drop, "synod/a", "synod/b").await;
+        assert!(cluster.write("SHOW TABLES LIKE '_'").await.text().is_empty(), "{drop}");
+        assert_eq!(cluster.write("SELECT id FROM kept FOR UPDATE").await.text(), [["1"]]);
+    }
+    cluster.write(tables).await;
+}
+
 /// A known issue: only an operator can bring such rows back.
 #[tokio::test]
 #[should_panic(expected = "the last copy is set aside for good")]
 async fn a_sole_member_comes_back_unaided_from_half_a_change() {
     let cluster = mariadb(1).trimming().start().await;
-    cluster.write("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a").await;
+    let tables =
+        "CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b (id INT PRIMARY KEY) PARTITION BY HASH (id)";
+    cluster.write(tables).await;
     outgrow_the_log(&cluster).await;
-    let (mut session, pipe) = (cluster.connect(1).await, cluster.data(store(1)).join("engine/synod/b.TRG"));
-    session.query("SELECT * FROM b").await.unwrap();
-    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
-    session.send("DROP TABLE a, b");
-    session.flush().await.unwrap();
-    wait_until("the first table to go", async || !pipe.with_file_name("a.frm").exists()).await;
-    cluster.kill(store(1));
-    std::fs::remove_file(pipe).unwrap();
-    cluster.restart(store(1)).await;
-    let said = |words| cluster.output(store(1)).contains(words);
-    assert!(!said("the rows are damaged") || said("are tried again"), "the last copy is set aside for good");
-    cluster.wait_until_settled().await;
+    crash_between(&cluster, "DROP TABLE a, b", "synod/a", "synod/b").await;
 }

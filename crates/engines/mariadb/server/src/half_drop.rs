@@ -1,0 +1,234 @@
+//! Finishes a `DROP TABLE` of several tables that a crash has cut short in the last copy of the rows.
+//!
+//! The server drops them one by one, in the statement's order, and its recovery leaves each whole or gone. So their names
+//! are noted first. If the first is gone after a crash, the sender's rights have been checked, and dropping the rest leaves
+//! what the statement would have left. That is done only once no peer has sent any rows.
+
+use std::path::Path;
+use std::{fs, io};
+
+use synod_types::Position;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::founding::replace_file;
+use crate::{Founding, Marker, Stamp, tokens};
+
+const FILE: &str = "synod-drop";
+/// Its name once the rows have been set aside.
+const DUE: &str = "synod-drop-due";
+
+/// A statement that drops several tables.
+#[derive(Debug, PartialEq, Eq)]
+pub struct HalfDrop {
+    stamp: Stamp,
+    checks_foreign_keys: bool,
+    /// Those that exist, in order, each as `database/table`.
+    tables: Vec<String>,
+}
+
+impl HalfDrop {
+    /// Durably notes `statement` in the data directory `dir` before it runs in `database`, if a recovery could finish it.
+    pub fn note(
+        dir: &Path,
+        stamp: Stamp,
+        (database, statement): (&[u8], &[u8]),
+        checks_foreign_keys: bool,
+    ) -> io::Result<()> {
+        let Some(tables) = tables_to_drop(dir, database, statement) else {
+            return forget(&dir.join(FILE));
+        };
+        let body = format!("{stamp} {checks_foreign_keys} {}", tables.join(" "));
+        replace_file(dir, FILE, &format!("{} {body}", xxh3_64(body.as_bytes())))
+    }
+
+    /// If the rows in `dir`, which the server has recovered to `recovered`, hold the first part of such a statement, this has
+    /// their next recovery finish it, and returns true. `holds` says whether a condition in SQL holds for them.
+    pub(crate) fn mend(
+        dir: &Path,
+        recovered: Position,
+        holds: impl Fn(&str) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let Some(drop) = Self::cut_short(dir, FILE, recovered)? else { return Ok(false) };
+        let (gone, rest) = drop.split(dir);
+        // A table that a foreign key has kept might go at a second try. And damage takes a file, but leaves InnoDB's table.
+        if gone.is_empty() || !rest.iter().all(|it| is_table(dir, it)) || !holds(&are_unknown(gone))? {
+            return Ok(false);
+        }
+        fs::rename(dir.join(FILE), dir.join(DUE))?;
+        fs::File::open(dir)?.sync_all().map(|()| true)
+    }
+
+    /// Drops the rest, if [`mend`](Self::mend) has asked for that, and says where the rows then stand. `succeeds` runs SQL on the rows, durably.
+    pub(crate) fn finish(
+        dir: &Path,
+        recovered: Position,
+        succeeds: impl Fn(&str) -> io::Result<bool>,
+    ) -> io::Result<Option<Stamp>> {
+        let mut finished = None;
+        if let Some(drop) = Self::cut_short(dir, DUE, recovered)? {
+            let mut script = format!("SET foreign_key_checks = {};\n", drop.checks_foreign_keys);
+            drop.split(dir)
+                .1
+                .iter()
+                .for_each(|it| script += &format!("DROP TABLE `{}`;\n", it.replace('/', "`.`")));
+            script +=
+                &format!("IF NOT ({}) THEN SIGNAL SQLSTATE '45000'; END IF;\n", are_unknown(&drop.tables));
+            let has_left_files = |table: &String| ["frm", "TRG"].iter().any(|it| has(dir, table, it));
+            if succeeds(&script)? && !drop.tables.iter().any(has_left_files) {
+                // A kill between InnoDB's commit and its removal of the file leaves that, and it would block the name.
+                for file in drop.tables.iter().map(|it| dir.join(format!("{it}.ibd"))) {
+                    forget(&file)?;
+                    fs::File::open(file.parent().expect("it is in a database"))?.sync_all()?;
+                }
+                // A crash between these two leaves rows that stand at the change, and the next start comes here again.
+                Founding(drop.stamp).write(dir)?;
+                Marker::Finished(drop.stamp.position, Vec::new(), None, Vec::new(), None).write(dir, None)?;
+                finished = Some(drop.stamp);
+            }
+        }
+        // Rows that fail once more are not tried again.
+        forget(&dir.join(DUE)).map(|()| finished)
+    }
+
+    /// The statement in the file `name`, if the rows stand inside it.
+    fn cut_short(dir: &Path, name: &str, recovered: Position) -> io::Result<Option<Self>> {
+        let Some(drop) = Self::read(&dir.join(name)) else { return Ok(None) };
+        let change = drop.stamp.position;
+        let is_open = match Marker::read(dir)? {
+            Some(Marker::Started(position)) => position == change && recovered <= change,
+            Some(Marker::Finished(position, errors, ..)) => {
+                position == change && recovered < change && errors.is_empty()
+            }
+            None => false,
+        };
+        Ok((is_open && recovered >= change.previous()).then_some(drop))
+    }
+
+    fn read(file: &Path) -> Option<Self> {
+        let text = fs::read_to_string(file).ok()?;
+        let (checksum, body) = text.split_once(' ')?;
+        let mut words = body.split(' ');
+        let (stamp, checks_foreign_keys) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let is_whole = checksum.parse() == Ok(xxh3_64(body.as_bytes()));
+        is_whole.then(|| Self { stamp, checks_foreign_keys, tables: words.map(String::from).collect() })
+    }
+
+    /// The tables before the first that is left, and the others.
+    fn split(&self, dir: &Path) -> (&[String], &[String]) {
+        self.tables.split_at(self.tables.iter().take_while(|it| !has(dir, it, "frm")).count())
+    }
+}
+
+fn forget(file: &Path) -> io::Result<()> {
+    if file.exists() { fs::remove_file(file) } else { Ok(()) }
+}
+
+fn has(dir: &Path, table: &str, extension: &str) -> bool {
+    dir.join(format!("{table}.{extension}")).exists()
+}
+
+/// Whether it is there, and is no view and has no partitions.
+fn is_table(dir: &Path, table: &str) -> bool {
+    let definition = fs::read(dir.join(format!("{table}.frm")));
+    definition.is_ok_and(|it| it.starts_with(&crate::definitions::TABLE)) && !has(dir, table, "par")
+}
+
+/// A condition in SQL that holds if InnoDB has none of the tables.
+fn are_unknown(tables: &[String]) -> String {
+    let names = tables.join("', '");
+    format!(
+        "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name IN ('{names}'))"
+    )
+}
+
+/// Gives `None` unless `statement` is a plain `DROP TABLE` that nothing but a foreign key could fail.
+fn tables_to_drop(dir: &Path, database: &[u8], statement: &[u8]) -> Option<Vec<String>> {
+    let words = Vec::from_iter(tokens(statement).filter(|it| *it != b";"));
+    let starts_with = |words: &[&[u8]], start: [&str; 2]| {
+        words.len() > 2 && words.iter().zip(start).all(|(word, it)| word.eq_ignore_ascii_case(it.as_bytes()))
+    };
+    if !statement.is_ascii() || !["table", "tables"].iter().any(|it| starts_with(&words, ["drop", it])) {
+        return None;
+    }
+    let may_be_missing = starts_with(&words[2..], ["if", "exists"]);
+    let mut tables = Vec::new();
+    for name in words[if may_be_missing { 4 } else { 2 }..].split(|it| *it == b",") {
+        let (database, table) = match name {
+            [table] => (database, *table),
+            [database, b".", table] => (*database, *table),
+            [database, [b'.', table @ ..]] => (*database, table),
+            _ => return None,
+        };
+        let (database, table) = (plain(database).filter(|it| *it != "mysql")?, plain(table)?);
+        let path = format!("{database}/{table}");
+        // The server may keep a table under its name in lower case, and marks the names of devices.
+        let is_missing = dir.join(database).is_dir()
+            && [path.clone(), path.to_ascii_lowercase()]
+                .iter()
+                .all(|it| !has(dir, it, "frm") && !has(dir, &format!("{it}@@@"), "frm"));
+        if is_table(dir, &path) {
+            tables.push(path);
+        } else if !(may_be_missing && is_missing) {
+            return None;
+        }
+    }
+    (!tables.is_empty()).then_some(tables)
+}
+
+/// The name without its backticks, if its files are spelled the same.
+fn plain(name: &[u8]) -> Option<&str> {
+    let name = name.strip_prefix(b"`").and_then(|it| it.strip_suffix(b"`")).unwrap_or(name);
+    let is_plain = !name.is_empty() && name.iter().all(|it| it.is_ascii_alphanumeric() || *it == b'_');
+    str::from_utf8(name).ok().filter(|_| is_plain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bank() -> tempfile::TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("bank")).unwrap();
+        for file in ["a.frm", "b.frm", "c.frm", "con@@@.frm", "parts.frm", "parts.par"] {
+            fs::write(dir.path().join("bank").join(file), crate::definitions::TABLE).unwrap();
+        }
+        fs::write(dir.path().join("bank/v.frm"), "TYPE=VIEW").unwrap();
+        dir
+    }
+
+    #[test]
+    fn only_a_statement_whose_tables_are_all_known_is_noted() {
+        let dir = bank();
+        let list = |sql: &str| tables_to_drop(dir.path(), b"bank", sql.as_bytes()).map(|it| it.join(" "));
+        for sql in ["DROP TABLE b, a", "drop tables if exists `bank`.`b`, /* c, */ none, bank.a;"] {
+            assert_eq!(list(sql).as_deref(), Some("bank/b bank/a"), "{sql}");
+        }
+        for rest in ["v", "parts", "con", "B", "`b``c`", "\"b\"", "b NOWAIT", "other.b", "`b c`"] {
+            assert_eq!(list(&format!("DROP TABLE IF EXISTS a, {rest}")), None, "{rest}");
+        }
+        assert_eq!([list("DROP TABLE a, none"), list("DROP VIEW a, b")], [None, None]);
+    }
+
+    #[test]
+    fn it_is_finished_only_if_its_first_tables_are_gone_from_innodb_too() {
+        for (gone, is_unknown, is_due) in [
+            ("a", true, true),
+            ("abc", true, true),
+            ("a", false, false),
+            ("", true, false),
+            ("ac", true, false),
+        ] {
+            let (dir, stamp) = (bank(), Stamp { position: Position(7), ..Stamp::default() });
+            HalfDrop::note(dir.path(), stamp, (b"bank", b"DROP TABLE a, b, c"), true).unwrap();
+            Marker::Started(stamp.position).write(dir.path(), None).unwrap();
+            gone.chars().for_each(|it| fs::remove_file(dir.path().join(format!("bank/{it}.frm"))).unwrap());
+            HalfDrop::finish(dir.path(), Position(6), |_| panic!("a peer may have rows")).unwrap();
+            assert!(!HalfDrop::mend(dir.path(), Position(5), |_| Ok(true)).unwrap());
+            assert_eq!(
+                HalfDrop::mend(dir.path(), Position(6), |_| Ok(is_unknown)).unwrap(),
+                is_due,
+                "{gone}"
+            );
+        }
+    }
+}
