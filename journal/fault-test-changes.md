@@ -18,18 +18,18 @@ Many changes were weaker as first made, and their entries say how that was put r
 - The harness's seeds replace a member only once the newcomer is well (a42bb10). A removal before that is left to other tests.
 - Timing scenarios are judged by the stores' final rows, and not against the logs (424c37e).
 - The test of trimming has 24 times as long to make its payments (169af4c).
-- No cluster test lets the log pass a checkpoint that is being transferred (9e1e92c).
-- The Python binlog reader retries after any error but 1236 (0f591c9).
 - The simulator no longer overwrites a majority's files in place and then reboots, which the system cannot notice.
 - On MariaDB an abort is excused after InnoDB reports a failed write, and a binlog reader is believed when it is told
   that the log has been trimmed.
 - The SQL fuzzer sends no function whose handler swallows a failed statement (5e427d5).
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
-- The test of upgrades no longer lengthens the header of a schema change's result (bb8825f).
+- The test of upgrades no longer lengthens the header of a schema change's result (bb8825f). Only a unit test reads such a header.
 - Only the scenario `outrun`, which no `make` target runs, shows that pacing keeps a backlog short (41ef790).
 - No test demands that an operator is told of a stopped binlog server, since status no longer says so in words (fdeddea).
 - On the row store no test crashes a wrong primary before it has flushed the disputed record (fed51c2).
-- No test crashes a member while it records a schema change that has failed, and only root can run the one for a change without effect (35ad7a5).
+- Only a primary is killed while it records a schema change that has failed, and only root can run the test for a change without effect (35ad7a5).
+- In `backup::replaying` the owner sets the new user's password, which that user once did (9f817d8).
+- `backup::voids` gives no order while every store restarts. The simulator drops a pause that begins within another (2cf18e8), and its operator vouches in more cases (2c3895e).
 
 ## The simulator and the scripted tests
 
@@ -1518,5 +1518,17 @@ is zeros, and that all later pages are the donor's. The expected failure for `ib
 
 `mariadb::last_copy::rows_are_taken_back_only_if_they_hold_no_part_of_the_change` demanded that half of `DROP TABLE a, b` stays aside. That is now finished on purpose, so the statement starts with
 `SET STATEMENT`, which no recovery finishes. The assertions are the same. The expected failure's second table now has partitions, and its former statement has a test that passes.
+
+*Check: pending*
+
+### Five things that were weaker are put back
+
+- `rebuild::a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one` is the case that 9e1e92c left without a test.
+- The Python binlog reader fails again on a packet out of order, and on the driver's other errors that are no outage (0f591c9).
+- `backup::replaying` has its event again whose time has passed before the replay, which 01e8d8d removed without an entry.
+- `mariadb::last_copy::a_kill_while_a_failed_change_is_recorded_costs_no_rows` kills a sole member at every fifth operation of a `DROP TABLE` that fails with 1051 (35ad7a5).
+- `format::tests::fields_that_a_later_build_adds_are_skipped` also reads a result whose header goes on after its digest (bb8825f).
+
+Nothing else in those tests has changed.
 
 *Check: pending*

@@ -154,6 +154,29 @@ async fn a_transfer_moves_to_another_donor_when_the_first_stays_dead() {
     behind.check().await;
 }
 
+/// The budget stays small, so the log is not kept for the checkpoint.
+#[tokio::test]
+async fn a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one() {
+    let behind = LeftBehind::new().await;
+    let (cluster, member) = (&behind.cluster, behind.member);
+    behind.payments.wait_for_more(4 * MIB as usize / MEMO_BYTES).await;
+    for donor in cluster.others(member) {
+        cluster.link(Link::Store(member, donor)).cut_replies_after(2 * MIB);
+    }
+    cluster.restart(store(member)).await;
+    wait_until("a part of it to arrive", async || bytes_in(&behind.incoming()) > MIB / 2).await;
+    let passed = behind.transfers()[0].0 + 1;
+    cluster.wait_until_trimmed(Position(passed)).await;
+
+    let LeftBehind { cluster, payments, member } = behind;
+    let ledger = payments.finish().await;
+    cluster.heal();
+    cluster.wait_until_settled().await;
+    let begun = cluster.output(store(member)).matches("fetching a checkpoint at position").count();
+    assert!(begun > 1, "it has gone on from a checkpoint that the log had passed");
+    ledger.check(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
     let behind = LeftBehind::new().await;

@@ -92,8 +92,13 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
     cluster.write("CREATE OR REPLACE EVENT untouched ON SCHEDULE EVERY 1 DAY DO SELECT 1").await;
     configure(|users| users.insert(0, User { access: Access::ReadOnly, ..User::new("promoted", "old") }))
         .await;
+    // This one's time has passed before the replay starts.
+    let past =
+        "SET timestamp = 1700000000; CREATE EVENT once ON SCHEDULE AT NOW() + INTERVAL 1 DAY DO SELECT 1";
+    as_owner(&cluster, 1, past).await.ok();
     place.back_up(&cluster).await;
     let first = end_of_log(&cluster).await.next();
+    cluster.write("DROP EVENT once").await;
 
     configure(|users| {
         users[0].access = Access::ReadWrite;

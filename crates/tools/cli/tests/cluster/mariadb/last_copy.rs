@@ -221,6 +221,16 @@ async fn stores_that_are_killed_in_turn_in_a_change_come_back_unaided() {
         .await;
 }
 
+/// The handler lets the request go on, so that its insert tells when no kill has come.
+#[tokio::test]
+async fn a_kill_while_a_failed_change_is_recorded_costs_no_rows() {
+    let scene = Scene::start(1, "CREATE TABLE counted (id INT PRIMARY KEY)").await;
+    let failing = "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1051 DO 0; DROP TABLE none; END";
+    let change = |made| format!("{failing}; INSERT counted VALUES ({made})");
+    scene.sweep(Blow::AtOnce, 5, change, "SELECT COUNT(*) FROM counted").await;
+    assert!(!scene.cluster.output(store(1)).contains("the rows are damaged"));
+}
+
 /// The replica is at work on the first copy when the primary would begin the second.
 #[tokio::test]
 async fn stores_that_are_killed_at_once_in_a_migration_come_back_unaided() {

@@ -52,7 +52,9 @@ while 0 not in payments:
     try:
         read_some(by_gtid=turn % 2 == 0)
     except (pymysql.Error, OSError) as error:
-        if error.args[:1] == (1236,):
+        # A packet out of order, for one, is the server's fault and no outage.
+        is_outage = isinstance(error, pymysql.OperationalError) or not isinstance(error, pymysql.DatabaseError)
+        if error.args[:1] == (1236,) or not is_outage:
             raise
         time.sleep(0.1)
 print(*payments)
