@@ -316,6 +316,8 @@ async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
         let change = Position(position(&mut session).await + 1);
         let id = ask(&mut session, "SELECT synod_txn_id()").await;
         let marker = || Marker::read(&cluster.data(store(holder)).join("engine")).unwrap();
+        let finished = async || cluster.metric(store(holder), "synod_mariadb_schema_changes_total").await;
+        let before = finished().await;
         watcher.query("DO GET_LOCK('go', 0)").await.unwrap();
         let locking =
             as_owner(&cluster, holder, "LOCK TABLES t READ; DO GET_LOCK('held', 0), GET_LOCK('go', 60)");
@@ -332,6 +334,7 @@ async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
         assert!(!session.receive().await.is_ok_and(|it| it.error.is_none()), "{sql} was acknowledged");
         let has_succeeded = async || matches!(marker(), Some(Marker::Finished(at, errors, ..)) if at == change && errors.is_empty());
         wait_until("the change to succeed", has_succeeded).await;
+        wait_until("its position to be durable", async || finished().await > before).await;
         cluster.primary_other_than(holder).await;
         cluster.write("REPLACE gate VALUES (1)").await;
         if crashes {
