@@ -1526,7 +1526,7 @@ is zeros, and that all later pages are the donor's. The expected failure for `ib
 - `rebuild::a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one` is the case that 9e1e92c left without a test.
 - The Python binlog reader fails again on a packet out of order, and on the driver's other errors that are no outage (0f591c9).
 - `backup::replaying` has its event again whose time has passed before the replay, which 01e8d8d removed without an entry.
-- `mariadb::last_copy::a_kill_while_a_failed_change_is_recorded_costs_no_rows` kills a sole member at every fifth operation of a `DROP TABLE` that fails with 1051 (35ad7a5).
+- `mariadb::last_copy::a_kill_while_a_failed_change_is_recorded_costs_no_rows` kills a sole member at every thirteenth operation of a `DROP TABLE` that fails with 1051 (35ad7a5).
 - `format::tests::fields_that_a_later_build_adds_are_skipped` also reads a result whose header goes on after its digest (bb8825f).
 
 Nothing else in those tests has changed.

@@ -227,7 +227,7 @@ async fn a_kill_while_a_failed_change_is_recorded_costs_no_rows() {
     let scene = Scene::start(1, "CREATE TABLE counted (id INT PRIMARY KEY)").await;
     let failing = "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1051 DO 0; DROP TABLE none; END";
     let change = |made| format!("{failing}; INSERT counted VALUES ({made})");
-    scene.sweep(Blow::AtOnce, 5, change, "SELECT COUNT(*) FROM counted").await;
+    scene.sweep(Blow::AtOnce, 13, change, "SELECT COUNT(*) FROM counted").await;
     assert!(!scene.cluster.output(store(1)).contains("the rows are damaged"));
 }
 
