@@ -1532,3 +1532,11 @@ is zeros, and that all later pages are the donor's. The expected failure for `ib
 Nothing else in those tests has changed.
 
 *Check: pending*
+
+### A call may commit again after its ID's transaction has failed
+
+[That is no longer refused](bugs/id-before-a-call-says-committed.md). `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed` is now `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`.
+It has every case that it had, and twelve more. Those that expected 1235, `aborted` and no row now expect no error, `unclear` and the rows. Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` changed likewise.
+`a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/promises` no longer excuses 1235 for a call, and its doctor checks that.
+
+*Check: pending*

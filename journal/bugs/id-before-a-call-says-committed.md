@@ -3,21 +3,26 @@
 **How it showed.** On MariaDB, a procedure rolled its payment back, and its handler noted the failure. The ID that the client had taken for the payment read `committed`.
 After a failed `EXECUTE IMMEDIATE` in a procedure it read `aborted` instead, though the call went on to commit.
 
-**Cause.** The ID went to the call's first commit, since `aborted` would be false of a handler that tries again. A note and a second try look the same from outside.
+**Cause.** The ID went to the call's first commit, since `aborted` would be false of a handler that tries again.
 
-**Fix.** The ID belongs to the first transaction of the call that changes a row, fails or is rolled back. If that ends without a commit, every later commit of the call
-is refused before it is logged, and the program is stopped. So is the client's commit of what the call has left open.
+**Fix.** The ID belongs to the first transaction of the call that changes a row, fails or is rolled back. If that ends without a commit, the call's next commit gets the ID only if it is a second try:
+it has run every write of the failed transactions again, with the same text and values, and nothing in it has failed (`tries.rs`). Any other commit goes into the log under the ID's *sequel*, which is its number with
+bit 62 set. A log node that finds the sequel calls the ID `unclear`, and it calls no ID `aborted` before it has ruled that out. So the answer lasts and travels as every outcome does.
 
-The first attempt gave 1235 after a deadlock too, which an older test showed to fail a procedure that tries again. It also counted nested statements, and the server reports their beginnings unevenly.
+**What `committed` cannot say.** A handler that makes all of the rolled-back writes again, and then declines, reads `committed`. It does just what a second try does that had failed after its first write, and
+differs only in the meaning of its further rows. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` for the same reason.
 
-**Test.** `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed`. Three cases of older tests expected `committed` for such a call, and now expect 1235 and `aborted`.
+**Attempts that failed.** The first fix refused every later commit of the call, with 1235, or 1213 after a deadlock. That broke procedures that try again in a handler, which had worked. It remains only
+below format level 3, where an older log node would call the ID `aborted`, and there it spares second tries. An earlier form also counted nested statements, and the server reports their beginnings unevenly.
 
-**Cost.** With an ID from outside a transaction, a procedure can no longer try again or note a failure. It gets 1235, and works
-without an ID. After a deadlock or the like it gets 1213, so the client tries again in its place. A status of its own for such IDs would refuse nothing, but needs a change to the log's outcomes, and was not tried. Speed was not measured.
+**Tests.** In `mariadb::id_owners`: `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`, `a_procedure_may_try_again_under_its_callers_id` and
+`a_try_after_a_deadlock_and_a_note_keep_their_outcomes_on_every_member_and_through_a_crash`. In the storage's tests: `a_sequel_expires_with_its_original_and_takes_no_later_id_with_it`.
 
-**Attack.** The refusal also hit procedures in which nothing had failed: those that began with an `INSERT IGNORE` of a key that was there, a `DELETE` of nothing, or a row of a temporary table.
-Such a write now counts as a read, and the test has those cases. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, so reads `committed`, as it did after a `SELECT`.
-Triggers, sequences, `ROLLBACK TO` and functions that fail in a `SET` or an `IF` showed nothing wrong.
+**Cost.** A new outcome, at format level 3, which a `synod txn` of da5c29de cannot read. A second try reads `unclear` if its values have changed, if a write has an `@` or a `?`, or if the first try failed before any write.
+A sequel's ID shows in `synod tail`, with 19 digits. A lookup of an ID that is not committed looks twice. Speed was not measured.
+
+**Attack, on the first fix.** It also hit procedures in which nothing had failed: those that began with an `INSERT IGNORE` of a key that was there, a `DELETE` of nothing, or a row of a temporary table.
+Such a write now counts as a read, and the test has those cases. Triggers, sequences, `ROLLBACK TO` and functions that fail in a `SET` or an `IF` showed nothing wrong.
 
 A lookup right behind the refusal closed the caller's session, 8 times in 4,000, since the ID was let go only after the answer had left. That also failed
 `a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` once. It is now let go first: `mariadb::id_owners::a_lookup_right_after_a_refused_call_leaves_its_session_open`.

@@ -224,7 +224,7 @@ CASES = [
     ("D22", "a call's ID that cannot speak", lambda h: lookup(h, commit(h, "call pays"), "unclear")),
     ("D22", "a plain payment's ID that cannot speak", lambda h: lookup(h, commit(h, "one request"), "unclear")),
     ("B4 D20", "a write applied after 1969", lambda h: commit(h).update(shape="retry", result="error", code=1969)),
-    ("B4 D20", "a refused call applied", lambda h: commit(h).update(shape="call notes", result="error", code=1235)),
+    ("D28", "1235 for a call", lambda h: commit(h).update(shape="call retries", result="error", code=1235)),
     ("D28", "1235 for COMMIT RELEASE", lambda h: commit(h).update(shape="release", code=1235)),
     (
         "D28",

@@ -8,8 +8,7 @@ import re
 DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
 DOCUMENTED = DENIALS | {1180, 1412}
 OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
-# What else may say "no" to a kind of transaction. These two calls commit after their ID's transaction is rolled back.
-OTHER_DENIALS = {"call notes": {1235}, "call retries": {1235}, "retry": {1969}}
+OTHER_DENIALS = {"retry": {1969}}  # what else may say "no" to a kind of transaction
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion"]
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]

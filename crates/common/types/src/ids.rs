@@ -240,6 +240,22 @@ pub struct TxnId {
     pub number: u64,
 }
 
+impl TxnId {
+    /// No primary counts this far.
+    const SEQUEL: u64 = 1 << 62;
+
+    /// The name of what a stored program commits in place of this transaction, which has failed. That makes this one
+    /// [unclear](crate::Outcome::Unclear).
+    pub fn sequel(self) -> Self {
+        Self { number: self.number | Self::SEQUEL, ..self }
+    }
+
+    /// The ID that was handed out: this one, or the one whose [sequel](Self::sequel) it is.
+    pub fn original(self) -> Self {
+        Self { number: self.number & !Self::SEQUEL, ..self }
+    }
+}
+
 impl fmt::Display for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.epoch, self.number)

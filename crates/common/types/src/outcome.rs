@@ -19,6 +19,9 @@ pub enum Outcome {
     Forgotten,
     /// It was chosen, and an operator has since ruled that it changes no row. This answer is final.
     Void,
+    /// It failed, and its stored program then committed something else, which may or may not have done the same work.
+    /// This answer is final.
+    Unclear,
 }
 
 impl fmt::Display for Outcome {
@@ -29,6 +32,7 @@ impl fmt::Display for Outcome {
             Self::Pending => "pending",
             Self::Forgotten => "forgotten",
             Self::Void => "void",
+            Self::Unclear => "unclear",
         })
     }
 }

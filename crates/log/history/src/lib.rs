@@ -228,17 +228,30 @@ impl<H: Host> History<H> {
     /// This waits for the disk.
     ///
     /// The answer is "committed" as soon as the ID is among the chosen ones. It is "aborted" only if
-    /// `last_chance` is known, and the outcomes are complete up to there.
+    /// `last_chance` is known, the outcomes are complete up to there, and the ID has no [sequel](TxnId::sequel).
     pub fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> io::Result<Outcome> {
         // While this node was away, a forced recovery may have given its log up.
         if !self.0.has_joined.load(Relaxed) {
             return Ok(Outcome::Pending);
         }
-        Ok(match self.0.outcomes.lookup(id)? {
-            Lookup::Committed => Outcome::Committed,
-            Lookup::Forgotten => Outcome::Forgotten,
-            Lookup::Absent { through } if last_chance.is_some_and(|last| last <= through) => Outcome::Aborted,
-            Lookup::Absent { .. } => Outcome::Pending,
+        let outcome_of = |id| {
+            self.0.outcomes.lookup(id).map(|lookup| match lookup {
+                Lookup::Committed => Outcome::Committed,
+                Lookup::Forgotten => Outcome::Forgotten,
+                Lookup::Absent { through } if last_chance.is_some_and(|last| last <= through) => {
+                    Outcome::Aborted
+                }
+                Lookup::Absent { .. } => Outcome::Pending,
+            })
+        };
+        let own = outcome_of(id)?;
+        if own == Outcome::Committed || id == id.sequel() {
+            return Ok(own);
+        }
+        Ok(match outcome_of(id.sequel())? {
+            Outcome::Committed => Outcome::Unclear,
+            sequels if own == Outcome::Aborted => sequels,
+            _ => own,
         })
     }
 }

@@ -94,7 +94,7 @@ impl Failure {
     pub fn outlived(id: TxnId, may_pass_next_time: bool) -> Self {
         let (code, advice) = match may_pass_next_time {
             true => (ABORTED, "Try again, with a new ID"),
-            false => (NOT_SUPPORTED, "Make this call without an ID, and settle it by key"),
+            false => (NOT_SUPPORTED, "Until `synod finish-upgrade`, make this call without an ID"),
         };
         let why =
             format!("transaction {id} has ended without a commit, and its ID cannot speak for a later one");
@@ -139,7 +139,9 @@ impl Failure {
     /// The same failure, in a request that has committed `id` before it.
     pub fn after_commit(self, id: TxnId) -> Self {
         let Self { code, message } = self;
-        let story = format!("transaction {id} was committed, and then the request failed with error {code}");
+        let fate = if id == id.sequel() { "failed, a later one was committed" } else { "was committed" };
+        let story =
+            format!("transaction {} {fate}, and then the request failed with error {code}", id.original());
         Self::new(UNKNOWN_OUTCOME, format!("{story}: {message}"))
     }
 }

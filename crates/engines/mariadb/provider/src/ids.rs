@@ -34,9 +34,8 @@ impl Ids {
     }
 
     /// Ends a reservation, to use its number or to give it up.
-    pub fn redeem(&mut self, number: u64) -> u64 {
+    pub fn redeem(&mut self, number: u64) {
         self.reserved.remove(&number);
-        number
     }
 
     /// Returns whether `number` is now sure not to be sequenced in future. A session whose number is fenced commits

@@ -216,7 +216,7 @@ impl Outcomes {
             }
         }
         Ok(match forgotten {
-            Some(highest) if id <= highest => Lookup::Forgotten,
+            Some(highest) if id.original() <= highest => Lookup::Forgotten,
             _ => Lookup::Absent { through: Position(through.key) },
         })
     }

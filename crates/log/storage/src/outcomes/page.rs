@@ -81,7 +81,9 @@ impl Page {
             }
             touched.optimize();
             blocks.0.insert(epoch, touched);
-            highest = TxnId { epoch, number: numbers.max().unwrap_or(0) };
+            // A sequel must not take all later IDs of its epoch with it when it expires.
+            let originals = numbers.iter().map(|number| TxnId { epoch, number }.original());
+            highest = originals.max().unwrap_or(TxnId { epoch, number: 0 });
         }
         PageSummary { number, span: self.span, closed_at: self.closed_at, highest, blocks }
     }

@@ -206,6 +206,21 @@ fn restarts_do_not_keep_outcomes_for_ever() {
 }
 
 #[test]
+fn a_sequel_expires_with_its_original_and_takes_no_later_id_with_it() {
+    let sequel = |number| TxnId { epoch: Epoch(11), number }.sequel().number;
+    let mut chain = Chain::through(3);
+    chain.0.push(batch(&chain.base_at(3), [sequel(9), 8], b"note"));
+    let (_, outcomes) = beside(&chain);
+    record_hourly(&outcomes, &chain);
+    assert_eq!([9, sequel(9)].map(|number| lookup(&outcomes, number)), [absent(4), Lookup::Committed]);
+    for hours in [10, 50] {
+        outcomes.save(hour(hours), DAY).unwrap();
+    }
+    assert_eq!([9, sequel(9)].map(|number| lookup(&outcomes, number)), [Lookup::Forgotten; 2]);
+    assert_eq!([10, sequel(10)].map(|number| lookup(&outcomes, number)), [absent(4); 2]);
+}
+
+#[test]
 fn pages_from_a_peer_keep_their_age_whatever_the_two_clocks_read() {
     let chain = Chain::through(20);
     let (_, theirs) = beside(&chain);

@@ -22,8 +22,8 @@ impl World {
         // As in a real node, a file that cannot be read leaves the question open.
         let outcome = process.upkeep.history.outcome(id, last_chance).unwrap_or(Outcome::Pending);
         let is_true = match outcome {
-            // No simulated operator voids a record.
-            Outcome::Void => false,
+            // No simulated operator voids a record, and no simulated store runs a program.
+            Outcome::Void | Outcome::Unclear => false,
             Outcome::Committed => self.oracle.is_committed(id),
             Outcome::Aborted => {
                 !self.oracle.is_committed(id) && self.oracle.base().last_chance(id.epoch).is_some()

@@ -44,6 +44,7 @@ pub async fn run(args: Args) -> Result<()> {
     match outcome {
         Outcome::Committed | Outcome::Aborted | Outcome::Void => Ok(()),
         Outcome::Pending => bail!("it is not settled yet: ask again once `synod status` shows a primary"),
+        Outcome::Unclear => bail!("it failed, and its procedure committed something else: look at the rows"),
         Outcome::Forgotten => bail!("it is older than `log.outcome_retention`: look for its rows instead"),
     }
 }

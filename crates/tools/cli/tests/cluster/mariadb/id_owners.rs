@@ -7,7 +7,7 @@ use synod_mysql_protocol::{AuthSwitch, Done, Login, NATIVE_PASSWORD, capability,
 use super::write_sets::play;
 use super::{ask, mariadb};
 use crate::protocol::Raw;
-use crate::support::{Cluster, DATABASE, PASSWORD, USER, store};
+use crate::support::{Cluster, DATABASE, PASSWORD, USER, store, wait_until};
 
 #[tokio::test]
 async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_failure() {
@@ -114,11 +114,12 @@ async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_trans
 
 /// `committed` would stand for a note that the payment has failed, and `aborted` would deny a second try.
 #[tokio::test]
-async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
+async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE note (id SERIAL PRIMARY KEY);
         INSERT t VALUES (1, 0); CREATE SEQUENCE s NOCACHE; CREATE TABLE logged (id INT PRIMARY KEY);
         CREATE TRIGGER log BEFORE INSERT ON logged FOR EACH ROW BEGIN DELETE FROM note; INSERT note VALUES (); END;
+        CREATE PROCEDURE add_up(amount INT) UPDATE t SET n = n + amount;
         CREATE FUNCTION give_up() RETURNS INT BEGIN UPDATE t SET n = n + 1; RETURN (SELECT 1 UNION SELECT 2); END;
         CREATE FUNCTION overdraw() RETURNS INT BEGIN UPDATE t SET n = -1; RETURN 1; END;
         CREATE FUNCTION swallow() RETURNS INT BEGIN
@@ -128,38 +129,55 @@ async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
     cluster.write(schema).await;
     let mut wrong = Vec::new();
     for (script, body, outcome) in [
-        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; NOTE", "1235 aborted 0"),
-        (
-            "ID | CALL p()",
-            "START TRANSACTION; FAIL; ROLLBACK; START TRANSACTION; PAY; COMMIT",
-            "1235 aborted 0",
-        ),
-        ("ID | CALL p()", "START TRANSACTION; SELECT n INTO @n FROM t; ROLLBACK; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "START TRANSACTION; FAIL; COMMIT; NOTE", "1235 aborted 0"),
-        (
-            "ID | CALL p()",
-            "START TRANSACTION; SAVEPOINT s; PAY; ROLLBACK TO s; COMMIT; NOTE",
-            "1235 aborted 0",
-        ),
-        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = give_up(); NOTE; END", "1235 aborted 0"),
-        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = overdraw(); NOTE; END", "1235 aborted 0"),
-        ("ID | CALL p()", "IF give_up() THEN DO 0; END IF; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "SET @x = give_up(); NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK AND CHAIN; NOTE; COMMIT", "1235 aborted 0"),
-        ("ID | CALL p()", "FAIL; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "INSERT nowhere VALUES (1); NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "EXECUTE IMMEDIATE 'FAIL'; NOTE", "1235 aborted 0"),
-        ("ID | CALL p()", "FAIL; TRUNCATE note", "1235 aborted 0"),
-        ("ID | CALL p()", "FAIL; FOR i IN 1..3 DO NOTE; END FOR", "1235 aborted 0"),
-        ("ID | BEGIN NOT ATOMIC START TRANSACTION; PAY; ROLLBACK; NOTE; END", "DO 0", "1235 aborted 0"),
-        ("MANUAL | ID | CALL p()", "PAY; ROLLBACK; NOTE; COMMIT", "1235 aborted 0"),
-        ("MANUAL | ID | CALL p()", "FAIL; START TRANSACTION; NOTE; COMMIT", "1235 aborted 0"),
-        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE", "1235 aborted 0"),
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; FAIL; ROLLBACK; START TRANSACTION; PAY; COMMIT", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; SELECT n INTO @n FROM t; ROLLBACK; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; FAIL; COMMIT; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; SAVEPOINT s; PAY; ROLLBACK TO s; COMMIT; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = give_up(); NOTE; END", "0 unclear 1"),
+        ("ID | CALL p()", "BEGIN DECLARE x INT; SET x = overdraw(); NOTE; END", "0 unclear 1"),
+        ("ID | CALL p()", "IF give_up() THEN DO 0; END IF; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "SET @x = give_up(); NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK AND CHAIN; NOTE; COMMIT", "0 unclear 1"),
+        ("ID | CALL p()", "FAIL; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "INSERT nowhere VALUES (1); NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "EXECUTE IMMEDIATE 'FAIL'; NOTE", "0 unclear 1"),
+        ("ID | CALL p()", "FAIL; TRUNCATE note", "0 unclear 0"),
+        ("ID | CALL p()", "FAIL; FOR i IN 1..3 DO NOTE; END FOR", "0 unclear 3"),
+        ("ID | BEGIN NOT ATOMIC START TRANSACTION; PAY; ROLLBACK; NOTE; END", "DO 0", "0 unclear 1"),
+        ("MANUAL | ID | CALL p()", "PAY; ROLLBACK; NOTE; COMMIT", "0 unclear 1"),
+        ("MANUAL | ID | CALL p()", "FAIL; START TRANSACTION; NOTE; COMMIT", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE", "0 unclear 1"),
         ("MANUAL | ID | CALL p() | ROLLBACK | NOTE | COMMIT", "PAY; ROLLBACK; NOTE", "0 aborted 1"),
         ("MANUAL | ID | CALL p() | ID | COMMIT", "PAY; ROLLBACK; NOTE", "0 committed 1"),
         ("CALL p()", "START TRANSACTION; ID; PAY; ROLLBACK; NOTE", "0 aborted 1"),
         ("ID | CALL p()", "START TRANSACTION; FAIL; DECLINE; PAY; COMMIT; NOTE", "0 committed 2"),
         ("ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
+        // A second try runs every write of the first again, with the same values, and keeps them all.
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; PAY", "0 committed 1"),
+        ("ID | CALL p()", "START TRANSACTION; CALL add_up(2); ROLLBACK; CALL add_up(2)", "0 committed 2"),
+        ("ID | CALL p()", "START TRANSACTION; CALL add_up(2); ROLLBACK; CALL add_up(1)", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; NOTE", "0 committed 2"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "NOTE; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "FAIL; ROLLBACK; FAIL; NOTE", "0 unclear 1"),
+        (
+            "MANUAL | ID | CALL p() | COMMIT",
+            "PAY; ROLLBACK; NOTE; SAVEPOINT s; PAY; ROLLBACK TO s",
+            "0 unclear 1",
+        ),
+        (
+            "MANUAL | ID | CALL p() | SAVEPOINT s | PAY | ROLLBACK TO s | COMMIT",
+            "PAY; ROLLBACK; NOTE",
+            "0 unclear 1",
+        ),
+        (
+            "SET @n = -1 | ID | CALL p()",
+            "UPDATE t SET n = @n; SET @n = 1; UPDATE t SET n = @n",
+            "0 unclear 1",
+        ),
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK", "0 aborted 0"),
         // A write that succeeds and changes no lasting row is like a read.
         ("ID | CALL p()", "INSERT IGNORE t VALUES (1, 0); DELETE FROM note; PAY", "0 committed 1"),
         ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; PAY", "0 committed 1"),
@@ -206,7 +224,8 @@ async fn a_call_commits_nothing_once_the_transaction_of_its_id_has_failed() {
 
 #[tokio::test]
 async fn a_lookup_right_after_a_refused_call_leaves_its_session_open() {
-    let cluster = mariadb(1).start().await;
+    // An earlier build knows no `unclear`, so such a call is refused until the upgrade is finished.
+    let cluster = super::configured_users::at_level_two(1).await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY);
         CREATE PROCEDURE p() BEGIN START TRANSACTION; INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (2); END";
     cluster.write(schema).await;
@@ -291,15 +310,59 @@ async fn after_a_change_of_user_only_the_new_one_can_abort_a_transaction() {
     }
 }
 
-/// A known issue: from outside, a second try looks like a note of the failure.
 #[tokio::test]
-#[should_panic(expected = "the second try is refused")]
 async fn a_procedure_may_try_again_under_its_callers_id() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY);
         CREATE PROCEDURE p() BEGIN START TRANSACTION; INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (1); END";
     cluster.write(schema).await;
     let mut session = cluster.connect_primary().await;
-    ask(&mut session, "SELECT synod_txn_id()").await;
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
     session.query("CALL p()").await.expect("the second try is refused");
+    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
+}
+
+#[tokio::test]
+async fn a_try_after_a_deadlock_and_a_note_keep_their_outcomes_on_every_member_and_through_a_crash() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t SELECT seq, 0 FROM seq_1_to_50;
+        CREATE PROCEDURE pay(amount INT) attempts: LOOP BEGIN
+            DECLARE EXIT HANDLER FOR 1213 SET @tries = 2;
+            START TRANSACTION; UPDATE t SET n = n - amount WHERE id = 1; UPDATE t SET n = n + amount WHERE id = 2;
+            COMMIT; LEAVE attempts;
+        END; END LOOP;
+        CREATE PROCEDURE note() BEGIN
+            START TRANSACTION; DELETE FROM t; ROLLBACK; INSERT t VALUES (0, 0);
+            SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213;
+        END";
+    cluster.write(schema).await;
+    let (mut payer, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    // InnoDB gives up the smaller transaction.
+    play(&mut other, "BEGIN | UPDATE t SET n = 1 WHERE id > 1").await;
+    let paid = ask(&mut payer, "SELECT synod_txn_id()").await;
+    let deadlock = async {
+        let mut watcher = cluster.connect_primary().await;
+        let first = "SET tx_isolation = 'READ-UNCOMMITTED'; SELECT n FROM t WHERE id = 1";
+        wait_until("the first write", async || ask(&mut watcher, first).await == "-5").await;
+        play(&mut other, "UPDATE t SET n = 1 WHERE id = 1 | ROLLBACK").await;
+    };
+    tokio::join!(play(&mut payer, "CALL pay(5)"), deadlock);
+    assert_eq!(ask(&mut payer, "SELECT CONCAT(@tries, ' ', n) FROM t WHERE id = 2").await, "2 5");
+
+    let noted = ask(&mut payer, "SELECT synod_txn_id()").await;
+    let error = payer.query("CALL note()").await.unwrap_err();
+    assert!(error.code() == Some(1180) && error.to_string().contains(&format!("{noted} ")), "{error}");
+    let primary = cluster.primary().await;
+    cluster.restart(store(primary)).await;
+    cluster.write("DELETE FROM t").await;
+    let statuses = format!("SELECT CONCAT(synod_txn_status('{paid}'), ' ', synod_txn_status('{noted}'))");
+    for member in cluster.members() {
+        let is_right = async || {
+            let answer = cluster.connect(member).await.query(&statuses).await;
+            let Some(found) = answer.ok().map(|it| it.text()[0][0].clone()) else { return false };
+            assert!(found == "committed unclear" || found.contains("pending"), "member {member}: {found}");
+            !found.contains("pending")
+        };
+        wait_until("the outcomes", is_right).await;
+    }
 }

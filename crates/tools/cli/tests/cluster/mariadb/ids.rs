@@ -46,9 +46,9 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
         ("ID | BEGIN; PAY; ROLLBACK; INSERT other VALUES ()", "aborted"),
         ("ID | INSERT payment (id) VALUES (swallow())", "committed"),
         ("INSERT payment (txn, id) VALUES (@id := synod_txn_id(), swallow())", "committed"),
-        ("ID | 1235 CALL go_on()", "aborted"),
-        ("ID | 1235 EXECUTE IMMEDIATE 'CALL go_on()'", "aborted"),
-        ("ID | 1235 CALL try_again(TRUE)", "aborted"),
+        ("ID | CALL go_on()", "unclear"),
+        ("ID | EXECUTE IMMEDIATE 'CALL go_on()'", "unclear"),
+        ("ID | CALL try_again(TRUE)", "committed"),
         ("ID | CALL try_again(FALSE); INSERT other VALUES ()", "aborted"),
         ("CALL give_up()", "aborted"),
         ("ID | 1062 EXECUTE IMMEDIATE 'INSERT other VALUES (1)'", "aborted"),
@@ -63,7 +63,7 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
         play(&mut session, &steps.replace("PAY", "INSERT payment (id) VALUES (1)")).await;
         // An ID that is still held by mistake would go to this commit.
         session.query("INSERT other VALUES (); COMMIT").await.unwrap();
-        let made = if status == "committed" { 1 } else { 0 };
+        let made = if status == "aborted" { 0 } else { 1 };
         let outcome = "SELECT CONCAT(synod_txn_status(@id), ' ', COUNT(*)) FROM payment";
         assert_eq!(ask(&mut session, outcome).await, format!("{status} {made}"), "{script}");
         session.query("DELETE FROM payment; COMMIT").await.unwrap();
