@@ -72,11 +72,11 @@ From 50002 to 50065, the 43 seeds that three does not divide ran while the fuzze
 |---|---|---|
 | 50014 | The primary crashed at `UNLOCK TABLES` | [Fixed](bugs/second-cursor-under-lock-tables.md). It came with another fix |
 | 50027 | A start could not check a `FULLTEXT` index | [Fixed](bugs/partitions-fulltext-index-after-a-crash.md). Searches missed rows |
-| 50047 | A commit got 1213, since the server was about to make it without the log | Open. Members agreed |
+| 50047 | A commit got 1213, since the server was about to make it without the log | [Fixed](bugs/rows-examined-leaves-a-row-unlogged.md). Members agreed |
 | 50020, 50024, 50026, 50030, 50033, 50036, 50039, 50042, 50044, 50045, 50056, 50057 | An `[ERROR]` line of the server, and nothing else | [Excused since](fault-test-changes.md#the-sql-fuzzer-hears-the-servers-errors-and-a-fault-run-its-rebuilds) |
 
 Seed 50047 had an `INSERT IGNORE ... SELECT ... ROWS EXAMINED 7`, as 47000 had at da5c29de, here into a table with a key `WITHOUT OVERLAPS`. Some 2,500 tries by one client did not
-repeat it, of which 491 sent that session's statements. So it may need a second session.
+repeat it, of which 491 sent that session's statements. It needs an isolation level below `REPEATABLE READ`.
 
 With both fixes, 25 more ran. Only 50333 failed, on one more such line, of an error 1020 that its client had got too. They were
 50201, 50203, 50204, 50206, 50207, 50300, 50302, 50304, 50305, 50306, 50308, 50309, 50310, 50312, 50314, 50316, 50317, 50318, 50320, 50321, 50324, 50329, 50333, 50341, 50345.

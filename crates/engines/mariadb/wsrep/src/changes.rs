@@ -7,7 +7,7 @@
 //!
 //! Its state is thread-local, and so goes with a [loan](crate::Loan).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -105,6 +105,8 @@ struct Insert {
 
 thread_local! {
     static TRANSACTION: RefCell<Transaction> = RefCell::default();
+    /// The table and the statement of the last change, if that has succeeded below `REPEATABLE READ`.
+    static UNCHECKED: Cell<Option<(Opaque, u64)>> = const { Cell::new(None) };
     static IMAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -340,6 +342,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         unsafe { fields::search(&thread, table) };
         return error;
     };
+    UNCHECKED.set(None);
     interruptions::note_change(&session.thread);
     session.fields.resume_transaction(&session.thread);
     let own = |change| fulltext::keeping_in_step(session.fields, &session.thread, || own(change));
@@ -419,6 +422,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
             session.undo_to(before);
             return error;
         }
+        UNCHECKED.set(Some((table, session.thread.statement())));
     }
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {
@@ -445,6 +449,12 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         }
     }
     error
+}
+
+/// Whether the server may begin to search `table` by an index.
+pub(crate) fn may_search(table: Opaque) -> bool {
+    let is_late_check = |(changed, statement)| changed == table && statement == Thread::current().statement();
+    !UNCHECKED.get().is_some_and(is_late_check) || crate::definition::allows(crate::Step::CheckingLate)
 }
 
 /// Looks for a duplicate under a hashed key. Below `REPEATABLE READ` the server does so only after InnoDB has changed

@@ -63,6 +63,8 @@ pub enum Step<'a> {
     Upserting(Option<&'a [u8]>),
     /// Lock the rows that it reads, as its client has asked with a clause or with `SERIALIZABLE`.
     LockingRows,
+    /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
+    CheckingLate,
 }
 
 /// A table as a statement would leave it.

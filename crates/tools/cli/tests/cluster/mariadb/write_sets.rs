@@ -461,3 +461,35 @@ async fn a_do_does_not_swallow_the_deadlock_that_undoes_its_transaction() {
     play(&mut light, "COMMIT | BEGIN | INSERT t VALUES (2) | COMMIT").await;
     assert_leaves(&cluster, "DO 0", "2").await;
 }
+
+/// Each limit stops the statement at another point. The commit used to get 1213 if that was between a row and its record.
+#[tokio::test]
+async fn a_limit_on_examined_rows_leaves_no_row_unlogged() {
+    let cluster = mariadb(3).start().await;
+    let period = "s DATE DEFAULT '2000-01-01', e DATE DEFAULT '2001-01-01', PERIOD FOR p (s, e)";
+    let tables = format!(
+        "CREATE TABLE source (id INT KEY, a INT); INSERT source VALUES (1, 1), (2, 1), (3, 3);
+        CREATE TABLE plain (id INT KEY, a INT UNIQUE); CREATE TABLE hashed (id INT KEY, a INT, UNIQUE (a) USING HASH);
+        CREATE TABLE timed (id INT KEY, a INT, {period}, UNIQUE (a, p WITHOUT OVERLAPS))"
+    );
+    cluster.write(&tables).await;
+    let mut session = cluster.connect_primary().await;
+    for level in ["READ-COMMITTED", "REPEATABLE-READ"] {
+        play(&mut session, &format!("SET tx_isolation = '{level}'")).await;
+        for table in ["plain", "hashed", "timed"] {
+            let insert = format!("INSERT IGNORE {table} (id, a) SELECT id, a FROM source LIMIT 9");
+            for limit in 1..=12 {
+                play(&mut session, &format!("BEGIN | DELETE FROM {table}")).await;
+                let answer = session.query(format!("{insert} ROWS EXAMINED {limit}")).await;
+                let error = answer.err().map(|it| it.code().unwrap());
+                let may_be_refused = level == "READ-COMMITTED" && table != "plain";
+                assert!(error.is_none() || (may_be_refused && error == Some(1235)), "{error:?}: {insert}");
+                let count = ask(&mut session, &format!("SELECT COUNT(*) FROM {table}")).await;
+                assert!(error.is_none() || count == "0", "{count} rows: {insert}, {limit}");
+                play(&mut session, "COMMIT").await;
+            }
+            play(&mut session, &format!("{insert} /* ROWS EXAMINED 1 */")).await;
+        }
+    }
+    assert_agreement(&cluster, 0).await;
+}

@@ -1,0 +1,32 @@
+//! Refuses `LIMIT ROWS EXAMINED` where it could stop a statement between a row's change and the record of that.
+//!
+//! Below `REPEATABLE READ`, the server checks a hashed key or one `WITHOUT OVERLAPS` after InnoDB has changed the row. The limit
+//! can end that check. The server then neither logs the row nor puts it back, and says OK.
+
+use std::cell::Cell;
+
+use synod_mariadb_server::tokens;
+use wsrep::Thread;
+
+use crate::failure::Failure;
+
+thread_local! {
+    /// The last statement that has passed.
+    static PASSED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The thread's statement is about to make such a check.
+pub fn check(thread: &Thread) -> Result<(), Failure> {
+    let has_limit = |statement: &[u8]| {
+        let mut pairs = tokens(statement).zip(tokens(statement).skip(1));
+        pairs.any(|(one, next)| one.eq_ignore_ascii_case(b"rows") && next.eq_ignore_ascii_case(b"examined"))
+    };
+    if PASSED.get() != thread.statement() && thread.with_query(has_limit) {
+        return Err(Failure::unrepeatable(
+            "below REPEATABLE READ, ROWS EXAMINED can stop the check of this table's key after its row is written; \
+             use a plain LIMIT, or REPEATABLE READ",
+        ));
+    }
+    PASSED.set(thread.statement());
+    Ok(())
+}
