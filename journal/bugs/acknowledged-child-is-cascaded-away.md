@@ -18,4 +18,4 @@ one of those writes, can fail again. Speed was not measured.
 
 **The attack.** InnoDB's list of foreign keys cuts paths to 193 characters, so the keys of tables with such names were not checked. They are now found
 (`a_key_is_known_whatever_the_length_of_its_tables_names`). Payments at all four isolation levels, beside loose writes and through a failover, got no 1213 once the schema changes of
-that run were over. A cascade of over 2 s does starve, which is a known issue. Seed 25065 at `40fc5f1` was taken off the known issues because this bug fits its symptoms. **It was not replayed**, so that is an inference.
+that run were over. A cascade of over 2 s did starve, which is [partly fixed](slow-cascade-starves.md). Seed 25065 at `40fc5f1` was taken off the known issues because this bug fits its symptoms. **It was not replayed**, so that is an inference.

@@ -21,6 +21,8 @@ pub struct Link {
     pub parent: Name,
     /// The parent's, in lower case.
     pub column: String,
+    /// The child's, likewise.
+    pub child_column: String,
 }
 
 /// InnoDB's list of foreign keys cuts a table's path, or a key's, to this many characters.
@@ -35,7 +37,7 @@ pub fn read(member: &Member) -> Option<HashSet<Link>> {
         format!("{path}, {}", [plain, parts].concat().join(", "))
     });
     let keys = format!("SELECT ID, {child}, {parent} FROM information_schema.INNODB_SYS_FOREIGN");
-    let columns = "SELECT ID, REF_COL_NAME FROM information_schema.INNODB_SYS_FOREIGN_COLS";
+    let columns = "SELECT ID, REF_COL_NAME, FOR_COL_NAME FROM information_schema.INNODB_SYS_FOREIGN_COLS";
     let long = format!(
         "SELECT {table} FROM information_schema.INNODB_SYS_TABLES WHERE LENGTH(NAME) >= {LISTED_LENGTH}"
     );
@@ -51,17 +53,18 @@ pub fn read(member: &Member) -> Option<HashSet<Link>> {
         Vec::from_iter(whole.map(name).chain([name(cells)]))
     };
     let mut columns_of = HashMap::<_, Vec<_>>::new();
-    for [key, column] in columns.as_chunks().0 {
-        columns_of.entry(key).or_default().push(column.to_lowercase());
+    for [key, column, child_column] in columns.as_chunks().0 {
+        columns_of.entry(key).or_default().push([column, child_column].map(|it| it.to_lowercase()));
     }
     let mut links = HashSet::new();
     for key in keys.chunks(11) {
-        for column in columns_of.get(&key[0]).into_iter().flatten() {
+        for [column, child_column] in columns_of.get(&key[0]).into_iter().flatten() {
             for child in names(&key[1..]) {
                 links.extend(names(&key[6..]).into_iter().map(|parent| Link {
                     child,
                     parent,
                     column: column.clone(),
+                    child_column: child_column.clone(),
                 }));
             }
         }

@@ -9,6 +9,7 @@
 //! - A schema change can add a key, and while it copies a child, the parent has none for a moment.
 //!
 //! A session that has lost to a loose write gets a [`Claim`] for its next transaction, so that a stream of them cannot keep it out.
+//! A claim is short. A slower transaction gets through if [the values](Suspects) show that those writes are to other parents' children.
 
 use std::cell::{LazyCell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -23,10 +24,11 @@ use wsrep::Thread;
 
 use crate::conflicts::{Conflicts, table_hash};
 use crate::failure::{self, Failure};
-use crate::links::{Link, Relinking};
+use crate::links::{Link, Name, Relinking};
+use crate::suspects::Suspects;
 
 /// A write set is read under the commit lock only up to this size. A larger one may have removed any key.
-const READABLE_BYTES: usize = 1 << 20;
+pub const READABLE_BYTES: usize = 1 << 20;
 
 /// Loose writes wait for a claim twice as long as the refused transaction took, within these bounds.
 const SHORTEST_CLAIM: Duration = Duration::from_millis(100);
@@ -62,6 +64,7 @@ pub struct Overlaps {
     relinked_parents: HashMap<u64, HashMap<String, Instant>>,
     /// The children whose parent one has worked on.
     relinked_children: HashMap<u64, Instant>,
+    suspects: Suspects,
 }
 
 impl Overlaps {
@@ -73,6 +76,7 @@ impl Overlaps {
             written_unchecked: HashMap::new(),
             relinked_parents: HashMap::new(),
             relinked_children: HashMap::new(),
+            suspects: Suspects::default(),
         }
     }
 
@@ -81,6 +85,7 @@ impl Overlaps {
     }
 
     pub fn set_links(&mut self, links: HashSet<Link>) {
+        self.suspects = Suspects::default();
         let by_parent = self.links.insert(HashMap::new());
         for link in links {
             for name in HashSet::from(link.parent) {
@@ -104,7 +109,7 @@ impl Overlaps {
 
     /// Whether the thread's transaction may be sequenced now.
     pub fn check(
-        &self,
+        &mut self,
         thread: &Thread,
         work: &Work,
         draft: &Draft,
@@ -123,17 +128,21 @@ impl Overlaps {
         if !work.may_miss_children() {
             return Ok(());
         }
-        let links = self.links.as_ref().ok_or_else(Failure::aborted)?;
-        let links = work.tables.iter().filter_map(|table| links.get(table)).flatten();
+        let all = self.links.as_ref().ok_or_else(Failure::aborted)?;
+        let links = work.tables.iter().filter_map(|table| all.get(table)).flatten();
         let is_loose = |link: &Link| conflicts.may_have_many_parents(link.child[0]);
+        // The write set lacks the rows that a cascade has changed, in a child of one of the transaction's tables.
+        let is_whole = |table: Name| !work.has_cascaded || links.clone().all(|link| link.child != table);
         let has_missed = |link: &Link| {
             let written = if is_loose(link) { &self.written } else { &self.written_unchecked };
             link.child.iter().any(|name| is_since(written.get(name)))
                 && has_removed(link.parent[0], &link.column)
+                && !(is_whole(link.parent) && self.suspects.clears(link, work, draft))
         };
         if !links.clone().any(has_missed) {
             return Ok(());
         }
+        links.clone().for_each(|link| self.suspects.watch(link));
         let children = links.map(|link| (link.child[0], is_loose(link))).collect();
         let length = (2 * work.began.elapsed()).clamp(SHORTEST_CLAIM, LONGEST_CLAIM);
         OWED.set(Some(Owed { connection: thread.connection(), children, length }));
@@ -142,7 +151,10 @@ impl Overlaps {
     }
 
     /// The transaction is being sequenced.
-    pub fn add(&mut self, work: &Work) {
+    pub fn add(&mut self, work: &Work, draft: &Draft, conflicts: &Conflicts) {
+        let is_loose =
+            |link: &Link| work.skips_foreign_keys || conflicts.may_have_many_parents(link.child[0]);
+        self.suspects.add(work, draft, is_loose);
         let now = Instant::now();
         let writes = work.tables.iter().map(|&table| (table, now));
         if work.skips_foreign_keys {

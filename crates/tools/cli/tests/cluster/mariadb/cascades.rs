@@ -106,15 +106,24 @@ async fn steady_writes_neither_fail_nor_keep_a_cascade_out() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// A known issue: loose writes wait for a retry for at most 2 s.
+#[tokio::test]
+async fn a_slow_cascade_gets_past_steady_loose_writes() {
+    cascade_slowly("INT").await;
+}
+
+/// A known issue: only whole numbers are compared, and loose writes wait for a retry for at most 2 s.
 #[tokio::test]
 #[should_panic(expected = "every try has failed")]
-async fn a_slow_cascade_gets_past_steady_loose_writes() {
+async fn a_slow_cascade_by_a_key_of_text_gets_past_steady_loose_writes() {
+    cascade_slowly("CHAR(1)").await;
+}
+
+async fn cascade_slowly(kind: &str) {
     let cluster = mariadb(1).start().await;
     let tables = "CREATE TABLE parent (id INT PRIMARY KEY, a INT, KEY (a)); INSERT parent VALUES (1, 1), (2, 2), (9, 9);
         CREATE TABLE child (id SERIAL PRIMARY KEY, a INT REFERENCES parent (a) ON DELETE CASCADE);
         INSERT child (a) VALUES (1), (2)";
-    cluster.write(tables).await;
+    cluster.write(&tables.replace("a INT", &format!("a {kind}"))).await;
     let (mut remover, mut writer) = (cluster.connect_primary().await, cluster.connect_primary().await);
     for _ in 0..3 {
         play(&mut remover, "BEGIN | DELETE FROM parent WHERE id = 1").await;
@@ -126,6 +135,38 @@ async fn a_slow_cascade_gets_past_steady_loose_writes() {
         }
     }
     panic!("every try has failed");
+}
+
+/// The first try of each makes the primary compare values. The late child's key is below the others', where no gap is locked.
+#[tokio::test]
+async fn a_retry_does_not_commit_after_a_child_that_it_has_missed() {
+    let cluster = mariadb(3).start().await;
+    let tables = "CREATE TABLE top (id INT PRIMARY KEY); INSERT top VALUES (1), (2);
+        CREATE TABLE parent (id INT PRIMARY KEY, A BIGINT UNIQUE, up INT REFERENCES top (id) ON DELETE CASCADE);
+        INSERT parent VALUES (1, -7, 1), (2, 2, 2), (9, 9, NULL);
+        CREATE TABLE child (id INT PRIMARY KEY, Of_a BIGINT REFERENCES parent (A) ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT child VALUES (100, -7), (101, 2)";
+    cluster.write(tables).await;
+    let (mut remover, mut loader) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    play(&mut loader, "SET foreign_key_checks = 0").await;
+    for (change, write, commit) in [
+        ("DELETE FROM parent WHERE id = 1", "INSERT child VALUES (50, -7)", "1213 COMMIT"),
+        ("DELETE FROM parent WHERE id = 1", "INSERT child VALUES (49, -7)", "1213 COMMIT"),
+        ("UPDATE parent SET A = 20 WHERE id = 1", "INSERT child VALUES (200, 9), (48, -7)", "1213 COMMIT"),
+        ("DELETE FROM top WHERE id = 1", "INSERT child VALUES (47, -7)", "1213 COMMIT"),
+        (
+            "DELETE FROM top WHERE id = 1; INSERT parent VALUES (30, 30, NULL)",
+            "INSERT child VALUES (46, -7)",
+            "1213 COMMIT",
+        ),
+        ("DELETE FROM parent WHERE id = 1", "INSERT child VALUES (201, 9)", "COMMIT"),
+    ] {
+        play(&mut remover, &format!("BEGIN | {change}")).await;
+        play(&mut loader, write).await;
+        play(&mut remover, commit).await;
+    }
+    assert_everywhere(&cluster, "SELECT GROUP_CONCAT(id ORDER BY id) FROM child", "101,200,201").await;
+    assert_agreement(&cluster, 0).await;
 }
 
 /// At the end of a copy, InnoDB does not know the child's foreign key for a moment.
