@@ -5,8 +5,17 @@ The ID then reads `forgotten`.
 
 **Cause.** An ID is `aborted` if it is not among the chosen ones. Once the log is trimmed, only the members' files of outcomes list those, and here all three copies are gone.
 
-**Why no fix is possible.** Take two histories that differ only in whether that ID was chosen, for an update that a later one overwrote. The rows are the same in both, and
-the entries that differed are trimmed. The survivor's checksums differ, but it lacks the entries to test them against. So it cannot tell the two apart, and `forgotten` is the only answer that is true of both.
-Another copy on the same disk would outlast some damage, but not damage to all of it. That was not built.
+**Why no fix can cover all damage.** A primary hands out n IDs. Any subset of them may commit, each with an update that the last commit overwrites, so all 2^n histories end in the same rows. After trimming, all else that a member keeps apart from
+its outcomes has a size that does not grow with n, such as the base and its checksum. So for a large n, two of those histories leave the same bytes there, and some ID is committed in one and aborted in the other. Once the outcomes are destroyed, the survivor
+must give that ID the same answer in both. `aborted` would make a client pay twice in one, and `committed` would lose a payment in the other. Any file that told them apart would be one more file of outcomes.
+
+**The attempt, for lesser damage.** That leaves the script's own fault, one flipped bit in each file, which redundancy can outlast. Beside each file of outcomes a spare was written, with two more copies, and read if the file was damaged.
+In a test of the storage, the ID stayed known as absent after one flipped bit in the middle of every file. With two in each it was lost as before. It was not kept:
+
+- It triples the files: ten million IDs with gaps took 3.9 MB, which fails the test of their size. It also adds a write and a sync to each save, which trimming waits for.
+- It hides damage. Five tests failed since a damaged page was no longer noticed and fetched again from a peer, so a member would wear its spares out in silence. That would need a repair of its own.
+- A build that is rolled back to would leave the spares stale. A wrong spare could give a false `aborted`, which is far worse than a vague answer after three faults.
+
+The first two could be mended with more work, so a fix for small damage is possible. The script was not run on that build.
 
 **Test.** [The script](../../tests/known-bugs/aborted-turns-into-forgotten.py), which is expected to fail.
