@@ -4,7 +4,7 @@
 //! thousand levels crash it. It cannot evaluate even 700. The `wsrep` crate stops most of those passes, but not the one that
 //! resolves nested rows and aggregates. Those need parentheses, so where other words leave a doubt, this counts too little.
 
-use synod_mariadb_server::tokens;
+use synod_mariadb_server::{in_lower_case, tokens};
 
 use crate::expressions::is_listed;
 use crate::failure::Failure;
@@ -74,7 +74,7 @@ impl Group {
 
 /// About how deep the deepest expression of a statement is. The server's tree is at most twice as deep.
 fn depth(text: &[u8]) -> usize {
-    let text = text.to_ascii_lowercase();
+    let text = in_lower_case(text);
     let (mut open, mut group, mut previous) = (Vec::new(), Group::default(), &b""[..]);
     for token in tokens(&text) {
         let before = std::mem::replace(&mut previous, token);

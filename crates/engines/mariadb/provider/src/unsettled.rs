@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use synod_mariadb_server::tokens;
+use synod_mariadb_server::{in_lower_case, tokens};
 use synod_types::Position;
 use wsrep::{Progress, Thread};
 
@@ -100,7 +100,7 @@ impl Unsettled {
 }
 
 fn lists_objects(query: &[u8]) -> bool {
-    let query = query.to_ascii_lowercase();
+    let query = in_lower_case(query);
     let has = |word: &str| query.windows(word.len()).any(|it| it == word.as_bytes());
     let is_list = tokens(&query).next() == Some(b"show") || has("information_schema");
     is_list

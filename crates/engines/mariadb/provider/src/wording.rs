@@ -2,7 +2,7 @@
 //!
 //! No parsed result shows these faults, since they lie in how the server words a statement for its replicas.
 
-use synod_mariadb_server::{are_comments_run_everywhere, are_comments_set_apart, tokens};
+use synod_mariadb_server::{are_comments_run_everywhere, are_comments_set_apart, in_lower_case, tokens};
 use wsrep::{Parsing, Subject, Thread};
 
 use crate::expressions::{UNITS, are_repeatable, is_listed};
@@ -13,10 +13,10 @@ const TIMELESS: &str = "b date day maxvalue month null timestamp to_days to_seco
 
 /// Checks the schema change that the thread is about to log as `events`.
 pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
-    let typed = thread.with_query(<[u8]>::to_ascii_lowercase);
+    let typed = thread.with_query(in_lower_case);
     let typed: Vec<&[u8]> = tokens(&typed).collect();
     let statements = synod_mariadb_record::statements(events);
-    let logged: Vec<Vec<u8>> = statements.iter().map(|(_, text)| text.to_ascii_lowercase()).collect();
+    let logged: Vec<Vec<u8>> = statements.iter().map(|(_, text)| in_lower_case(text)).collect();
     let logged: Vec<&[u8]> = logged.iter().flat_map(|text| tokens(text)).collect();
 
     let is_view = thread.subject() == Some(Subject::ViewOrTrigger);

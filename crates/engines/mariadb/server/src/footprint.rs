@@ -100,7 +100,7 @@ impl Footprint {
 
     /// Whether an `ALTER TABLE` is only the `DISABLE KEYS` or `ENABLE KEYS` that dumps send, and that InnoDB ignores.
     pub fn only_toggles_keys(alteration: &[u8]) -> bool {
-        let text = alteration.to_ascii_lowercase();
+        let text = crate::in_lower_case(alteration);
         // These marks are a part of the table's name, or end the statement or a comment around it.
         let is_word = |token: &&[u8]| !b"`.*/;".contains(&token[0]);
         let words = Vec::from_iter(tokens(&text).skip(3).filter(is_word));

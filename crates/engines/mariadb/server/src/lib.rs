@@ -59,6 +59,6 @@ pub use replay::Feed;
 pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
 pub use texts::Texts;
-pub use tokens::{are_comments_run_everywhere, are_comments_set_apart, tokens};
+pub use tokens::{are_comments_run_everywhere, are_comments_set_apart, in_lower_case, tokens};
 pub use users::{LOGGED_USERS, reapply_entry};
 pub use void_changes::VoidChanges;

@@ -13,6 +13,12 @@ pub fn tokens(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// `text` in lower case, with the same [`tokens`]. An `M` must stay where it tells SQL from a comment.
+pub fn in_lower_case(text: &[u8]) -> Vec<u8> {
+    let is_mark = |at: usize| text[..at].ends_with(b"/*") && text[at..].starts_with(b"M!");
+    (0..text.len()).map(|at| if is_mark(at) { b'M' } else { text[at].to_ascii_lowercase() }).collect()
+}
+
 fn is_in_word(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
