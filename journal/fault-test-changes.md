@@ -1540,3 +1540,10 @@ It has every case that it had, and twelve more. Those that expected 1235, `abort
 `a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/promises` no longer excuses 1235 for a call, and its doctor checks that.
 
 *Check: pending*
+
+### The script on hidden rows of a `FULLTEXT` index has new cases
+
+Its tables `later`, `con` and `ignored` are in `mariadb::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`, which kills all stores and asks each member. `mended` is
+`a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`. The script now shows two siblings that are open.
+
+*Check: pending*

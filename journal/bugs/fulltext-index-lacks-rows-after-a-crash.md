@@ -6,7 +6,7 @@ it stopped at the first number that was in the list already, and never added the
 Now a start reads those lists, and commits leave out the removals that are in them.
 
 A sibling needs no commit to be cut short. If the newest documents were deleted before a crash, InnoDB gives their numbers out again, and the new rows count as deleted.
-A start now looks for that, and raises InnoDB's counter above the list. No function does that, so the counter's place is searched for, and checked against the number that InnoDB has saved.
+A start now looks for that, and raises InnoDB's counter above the list. No function does that, so the counter's place is searched for. [A later fix](fulltext-hides-rows-after-a-crash.md) does the same for deletions after the start.
 
 The first fix had InnoDB purge the index instead, and a reader found that too slow. All members needed it at once after they were killed, and so did a plain restart if the deleted row had no words.
 With 99,000 words on a busy machine, writes were back 7.1 s after a kill of all three, and now after 1.8 s. The purge is left for a build of the server in which the counter is not found, and no test reaches it.

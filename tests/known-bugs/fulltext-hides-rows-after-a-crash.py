@@ -1,45 +1,34 @@
-"""On MariaDB, a member that has crashed gives new rows the numbers of deleted documents, so its FULLTEXT index hides them.
-A start mends that, but not in three tables:
+"""On MariaDB, a member that has crashed can lack rows in its FULLTEXT index in two more ways. Both are InnoDB's own.
 
-- `later` has its first deletion after the crash. InnoDB then sets its counter by the rows that are left, as in a stock server.
-- `con` is named like a device, so the start gets its name wrong.
-- `ignored` has its index set aside at the time, so the start cannot search it.
+- `slow` gets a row in a transaction that is open while InnoDB saves the words of later rows. A start reads only the rows
+  whose numbers are above the saved one, so the words of this row are lost.
+- `dropped` has no such index at the start, so nothing can read its list of deleted documents. New rows get those numbers, and
+  the index that is added then hides them.
 
-`mended` shows what should happen. In the control the member is stopped in good order.
+In the control that transaction commits first, and the index is not dropped.
 """
 
-import signal
+from lib import CONTROL, Cluster, must, verdict, wait_for
 
-from lib import CONTROL, Cluster, need, verdict
+TABLES = ("slow", "dropped")
+SAVED = "SELECT VALUE > 0 FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'"
 
-TABLES = ("mended", "later", "con", "ignored")
+cluster = Cluster().create(members=1)
+cluster.sql(*[f"CREATE TABLE {table} (id INT PRIMARY KEY, t TEXT, FULLTEXT k (t))" for table in TABLES])
+with cluster.connect() as session:
+    must(session, "DO 0" if CONTROL else "BEGIN", "INSERT slow SELECT seq, 'fresh' FROM seq_1_to_20")
+    cluster.sql("INSERT slow SELECT seq, CONCAT_WS(' ', MD5(seq), MD5(-seq), SHA(seq)) FROM seq_21_to_5000")
+    wait_for("InnoDB to save", lambda: cluster.sql("SET GLOBAL innodb_ft_aux_table = 'd/slow'", SAVED, user=None)[0][0])
+    must(session, "COMMIT")
+cluster.sql("INSERT dropped SELECT seq, 'stale' FROM seq_1_to_20", "DELETE FROM dropped WHERE id > 5")
+cluster.sql("DO 0" if CONTROL else "ALTER TABLE dropped DROP KEY k")
+cluster.sql("FLUSH LOCAL ENGINE LOGS", user=None)
 
-cluster = Cluster().create("--lease", "3s")
-primary, (replica, _) = cluster.roles()
-for table in TABLES:
-    cluster.sql(
-        f"CREATE TABLE {table} (id INT PRIMARY KEY, t TEXT, FULLTEXT k (t))",
-        f"INSERT {table} SELECT seq, 'stale' FROM seq_1_to_20",
-    )
-cluster.sql(*[f"DELETE FROM {table} WHERE id > 5" for table in TABLES if table != "later"])
-# A schema change also puts all that came before it on the disk.
-cluster.sql("ALTER TABLE ignored ALTER INDEX k IGNORED")
-cluster.catch_up(replica)
-
-cluster.kill(f"m{replica}/store", signal.SIGTERM if CONTROL else signal.SIGKILL)
-cluster.start(replica, parts=["store"])
+cluster.kill("m1/store")
+cluster.start(1, parts=["store"])
 cluster.roles()
-cluster.sql("DELETE FROM later WHERE id > 5")
-cluster.catch_up(replica)
-cluster.sql(*[f"INSERT {table} SELECT seq, 'fresh' FROM seq_21_to_40" for table in TABLES])
-cluster.sql("ALTER TABLE ignored ALTER INDEX k NOT IGNORED")
-
-
-def found(member):
-    search = "SELECT COUNT(*) FROM {} WHERE MATCH (t) AGAINST ('fresh')"
-    return {table: cluster.sql(search.format(table), member=member)[0][0] for table in TABLES}
-
-
-right, seen = found(primary), found(replica)
-need(set(right.values()) == {20}, f"the primary finds {right}")
-verdict(seen != right, f"of 20 new rows the replica finds {seen}; verify says: {cluster.synod('verify')}")
+cluster.sql("INSERT dropped SELECT seq, 'fresh' FROM seq_21_to_40")
+cluster.sql("ALTER TABLE dropped ADD FULLTEXT IF NOT EXISTS k (t)")
+search = "SELECT COUNT(*) FROM {} WHERE MATCH (t) AGAINST ('fresh')"
+seen = {table: cluster.sql(search.format(table))[0][0] for table in TABLES}
+verdict(set(seen.values()) != {20}, f"of 20 rows a search finds {seen}")

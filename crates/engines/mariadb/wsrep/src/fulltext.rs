@@ -105,18 +105,24 @@ pub fn skip_deleted_documents(deleted: BTreeMap<u64, Vec<u64>>) {
 
 /// InnoDB is about to commit the thread's transaction. It passes over the removal of document 0.
 pub(crate) fn before_commit(thread: &Thread) {
-    let Some(deleted) = DELETED.get().filter(|it| !it.is_empty()) else { return };
     let Some(pending) = Fields::get().and_then(|fields| fields.pending_documents(thread)) else { return };
     // SAFETY: the list is this thread's, and InnoDB only walks it from here on. A `dict_table_t` begins with its number.
     unsafe {
         let savepoints = &*(*pending).whole;
         for table in values((*savepoints.first.add(savepoints.count - 1)).tables) {
-            let Some(deleted) = deleted.get(&*(*table).table.cast::<u64>()) else { continue };
+            let listed = DELETED.get().and_then(|it| it.get(&*(*table).table.cast::<u64>()));
+            let mut highest = None;
             for node in nodes((*table).documents) {
                 let document = (*node).value.assume_init_mut();
-                if document.state == REMOVED && deleted.binary_search(&document.id).is_ok() {
-                    document.id = 0;
+                if document.state == REMOVED {
+                    highest = highest.max(Some(document.id));
+                    if listed.is_some_and(|it| it.binary_search(&document.id).is_ok()) {
+                        document.id = 0;
+                    }
                 }
+            }
+            if let Some(highest) = highest {
+                crate::numbering::note_deletion((*table).table, highest);
             }
         }
     }

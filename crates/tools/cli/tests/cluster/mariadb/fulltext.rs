@@ -126,3 +126,64 @@ async fn a_start_purges_no_index_and_new_rows_are_found_all_the_same() {
     let output = cluster.output(store(1));
     assert!(!output.contains("FULLTEXT indexes of"), "{output}");
 }
+
+/// In each of these tables, the newest rows are deleted before or after InnoDB loses its counter, and then new ones come.
+#[tokio::test]
+async fn no_table_gives_a_new_row_the_number_of_a_deleted_one() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let [early, late] =
+        [["con", "`nul`.`é #'``x`", "ignored", "parts"], ["later", "unseen", "joint", "child"]];
+    cluster.write("CREATE DATABASE nul; CREATE TABLE parent (id INT KEY); INSERT parent SELECT seq FROM seq_1_to_40").await;
+    for table in [early, late].concat() {
+        let rest = match table {
+            "parts" => ") PARTITION BY HASH (id) (PARTITION aux, PARTITION `#`)",
+            "child" => ", FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)",
+            _ => ")",
+        };
+        let create = format!("CREATE TABLE {table} (id INT KEY, t TEXT, FULLTEXT k (t){rest}");
+        cluster.write(&create).await;
+    }
+    let index = |state| {
+        format!("ALTER TABLE ignored ALTER INDEX k {state}; ALTER TABLE unseen ALTER INDEX k {state}")
+    };
+    let each = |tables: &[&str], sql: &str| {
+        tables.iter().map(|it| sql.replace('$', it)).collect::<Vec<_>>().join(";")
+    };
+    let all = [early, late].concat();
+    cluster.write(&index("IGNORED")).await;
+    cluster.write(&each(&all, "INSERT $ SELECT seq, 'stale' FROM seq_1_to_20")).await;
+    cluster.write(&each(&early, "DELETE FROM $ WHERE id > 5")).await;
+    // A schema change puts all that came before it on the disk.
+    cluster.write("CREATE TABLE reloaded (id INT KEY, t TEXT, v INT AS (id), FULLTEXT (t))").await;
+    for member in cluster.members() {
+        cluster.connect(member).await.query("SELECT * FROM reloaded").await.unwrap();
+    }
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+    for member in cluster.members() {
+        cluster.restart(store(member)).await;
+    }
+    cluster.wait_until_settled().await;
+
+    let fresh = "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40";
+    // This one needs no crash. InnoDB saves no number for a row without words.
+    cluster.write("INSERT reloaded (id) SELECT seq FROM seq_1_to_20; ALTER TABLE reloaded DROP v").await;
+    cluster.write(&each(&["later", "unseen", "reloaded"], "DELETE FROM $ WHERE id > 5")).await;
+    cluster.write("DELETE FROM parent WHERE id BETWEEN 6 AND 20").await;
+    cluster
+        .write(&format!("BEGIN; DELETE FROM joint WHERE id > 5; {}; COMMIT", each(&["joint"], fresh)))
+        .await;
+    let all = [&all[..], &["reloaded"]].concat();
+    cluster.write(&each(&Vec::from_iter(all.iter().copied().filter(|it| *it != "joint")), fresh)).await;
+    cluster.write(&index("NOT IGNORED")).await;
+    for member in cluster.members() {
+        let (mut session, mut hiding) = (cluster.connect(member).await, Vec::new());
+        for table in &all {
+            if ask(&mut session, &FRESH.replace("FROM a", &format!("FROM {table}"))).await != "20" {
+                hiding.push(table);
+            }
+        }
+        assert!(hiding.is_empty(), "member {member} hides rows of {hiding:?}");
+        let output = cluster.output(store(member));
+        assert!(!output.contains("FULLTEXT indexes of"), "{output}");
+    }
+}
