@@ -1547,3 +1547,10 @@ Its tables `later`, `con` and `ignored` are in `mariadb::fulltext::no_table_give
 `a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`. The script now shows two siblings that are open.
 
 *Check: pending*
+
+### A position through a view
+
+`position-through-a-view-is-below-its-rows.py` is deleted. Its case is the first of `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`,
+which has the same writer and demands the exact position, for 2,000 reads in place of 15 s.
+
+*Check: pending*

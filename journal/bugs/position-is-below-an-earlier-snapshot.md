@@ -15,5 +15,4 @@ On a very busy machine, 32 sessions on one member made 4,900 to 8,700 short tran
 **Attack.** At `SERIALIZABLE` with `innodb_snapshot_isolation`, 115 of 9,254 lone reads got a position beyond their rows. InnoDB takes that snapshot with the table's lock, and the position was noted later.
 It is now noted there: `mariadb::freshness::a_snapshot_that_is_taken_with_the_tables_locks_has_no_later_position`. The tests of exact positions now ask again after the documented 1205, which a stalled machine can cause.
 
-**Still open.** A lone statement that does not name the function gets a lower bound: through a view, 94 of 8,826 lay below their rows. To mend that, every lone read would have to wait for a commit, which was not tried.
-`tests/known-bugs/position-through-a-view-is-below-its-rows.py` shows it.
+A lone statement that did not name the function [was mended later](position-through-a-view-is-below-its-rows.md).

@@ -58,13 +58,12 @@ fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 /// Stands for the position of a snapshot that was taken beside a stuck commit.
 pub const UNKNOWN_POSITION: u64 = u64::MAX;
 
-/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if the client may hear of it,
-/// as any later statement of a transaction can.
+/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if a client may hear of it. But a view
+/// or a stored function can ask for it in any statement, and after the snapshot has been taken.
 pub fn may_ask_for_position(thread: &Thread) -> bool {
     const NAME: &[u8] = b"synod_position";
     let names_it = |statement: &[u8]| statement.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME));
-    (!thread.is_autocommitting() && thread.is_remote())
-        || (thread.is_selecting() && thread.with_query(names_it))
+    thread.is_remote() || thread.is_replicated() || (thread.is_selecting() && thread.with_query(names_it))
 }
 
 /// That of the session's snapshot, or else the member's.
@@ -78,7 +77,12 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
                 failure::TIMED_OUT,
                 "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again",
             )),
-            position => Ok(position.unwrap_or_else(|| member.order.position().0)),
+            Some(position) => Ok(position),
+            None => {
+                // A locking read gets a commit's rows a moment before the member has its position.
+                member.snapshots.between_commits(|| ());
+                Ok(member.order.position().0)
+            }
         }
     })
 }

@@ -5,7 +5,7 @@
 //! since the snapshot is a prefix with it and without it.
 //!
 //! So a commit waits for the snapshots that were begun before the previous commit ended. Those have had the time between
-//! two commits, and are usually done. A reader waits only if it may want to know its exact position.
+//! two commits, and are usually done. A client's reader also waits for the commit that is under way, so that its position is exact.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;

@@ -206,6 +206,43 @@ async fn a_later_statement_reports_the_position_of_its_transactions_snapshot() {
 }
 
 #[tokio::test]
+async fn a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function() {
+    let cluster = mariadb(1).start().await;
+    let (mut writer, mut reader) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let schema =
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE VIEW v AS SELECT synod_position() AS p, n FROM t;
+        CREATE FUNCTION place() RETURNS BIGINT RETURN synod_position();
+        CREATE FUNCTION gap() RETURNS BIGINT BEGIN
+            DECLARE gap BIGINT; SELECT synod_position() - (SELECT MAX(n + 0) FROM t) INTO gap; RETURN gap;
+        END;
+        INSERT t VALUES (1, 0); SELECT synod_last_commit()";
+    let start = ask(&mut writer, schema).await;
+    let write = async {
+        loop {
+            writer.query("FOR i IN 1..100 DO UPDATE t SET n = n + 1; END FOR").await.unwrap();
+        }
+    };
+    let through_view = format!("SELECT p - {start} - n FROM v");
+    reader.query(format!("SET wsrep_sync_wait = 0; PREPARE s FROM '{through_view}'")).await.unwrap();
+    let read = async {
+        for lead in [
+            &through_view,
+            "EXECUTE s",
+            &format!("SELECT place() - {start} - n FROM t"),
+            &format!("SELECT gap() - {start}"),
+            &format!("SET @lead = gap() - {start}; SELECT @lead"),
+            &format!("SET @lead = ({through_view}); SELECT @lead"),
+            &format!("SELECT synod_position() - {start} - n FROM t LOCK IN SHARE MODE"),
+        ] {
+            for _ in 0..2_000 {
+                assert_no_lead(&mut reader, lead).await;
+            }
+        }
+    };
+    tokio::select! { () = write => {}, () = read => {} }
+}
+
+#[tokio::test]
 async fn a_snapshot_that_is_taken_with_the_tables_locks_has_no_later_position() {
     let cluster = mariadb(1).start().await;
     let (mut writer, mut reader) = (cluster.connect_primary().await, cluster.connect_primary().await);

@@ -1,0 +1,13 @@
+# A position that came through a view lay below its rows
+
+**How it showed.** On MariaDB, a lone statement that reached `synod_position()` through a view could get a position below its rows: 94 of 8,826 did, beside a writer.
+
+**Cause.** Only a transaction, or a `SELECT` whose text named the function, took its snapshot between two commits. A view, a stored function or a prepared statement hides the name.
+And a locking read, as in a `SET`, has no snapshot, and gets a commit's rows a moment before the member has its position.
+
+**Fix.** Every snapshot of a client's is taken between two commits, since a stored function can ask after it has been taken. In a function's `SELECT`, the call takes the snapshot that the statement is about to take.
+Without a snapshot, the call waits for the commit that is under way. If that is stuck for a second, it gives the position before it.
+
+**Test.** `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`.
+
+**Cost.** Every lone read now waits for the commit that is under way, for a second at most, and the next commit waits for that read's snapshot. That was not measured. The same wait is thought to have made short transactions beside updates 30% slower.
