@@ -107,6 +107,34 @@ pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure>
     Ok(())
 }
 
+/// An `ALTER TABLE` that may fill a column works out the constants of each `IN` with its own date and modes, as earlier builds do.
+/// It must not fill an index from those, since every other statement takes the server's.
+pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    if table.is_instant || !thread.may_fill_column() {
+        return Ok(());
+    }
+    let has_own_mode = thread.overridden_variables().iter().any(|it| it == "sql_mode");
+    let is_plain = |token: &&[u8]| {
+        is_listed(", - null date timestamp", token) || matches!(token[0], b'\'' | b'.' | b'_' | b'0'..=b'9')
+    };
+    let may_vary = |(_, text): &(usize, Vec<u8>)| {
+        let words = Vec::from_iter(tokens(text));
+        (2..words.len()).filter(|&at| words[at - 2] == b"in" && words[at - 1] == b"(").any(|at| {
+            let mut list = words[at..].iter().take_while(|it| **it != b")");
+            // A mode can round the fraction of a second.
+            !list.all(|it| is_plain(it) && !(has_own_mode && it.contains(&b'.')))
+        })
+    };
+    if Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(may_vary))
+        && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
+    {
+        return Err(Failure::unrepeatable(
+            "a virtual column's IN would take this statement's date and modes; say DEFAULT or STORED only in a change that is instant, or before the key is made",
+        ));
+    }
+    Ok(())
+}
+
 /// The server's own variables have two `@`.
 fn names_user_variable(printed: &[u8]) -> bool {
     Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)

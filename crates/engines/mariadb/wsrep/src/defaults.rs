@@ -101,6 +101,7 @@ pub(crate) fn for_preparing(thread: &Thread, keeps_time_zone: bool, keeps_date: 
         variables[0].kept = !0;
     }
     if keeps_date {
+        variables[3].kept = !0;
         (variables[4].kept, variables[4].added) = (!0, 0);
     }
     replace(thread, &variables)

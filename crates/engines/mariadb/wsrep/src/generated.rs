@@ -113,10 +113,20 @@ pub(crate) unsafe fn begin_opening(share: Opaque) {
             || unsafe { field::<Buffer>(share, SHARE_PATH).bytes().windows(5).any(|it| it == b"/#sql") };
         // An `ALTER TABLE` also works out the defaults of its new columns before we hear of it again.
         let keeps_time_zone = thread.is_altering_table() && is_draft();
-        // In those, a time of day must get the statement's date.
-        let names_default = |text: &[u8]| text.windows(7).any(|it| it.eq_ignore_ascii_case(b"default"));
-        let keeps_date = keeps_time_zone && thread.with_query(names_default);
+        // In those, a time of day must get the statement's date, and a date the session's modes.
+        let keeps_date = keeps_time_zone && thread.may_fill_column();
         OPENING.set(Some((defaults::for_preparing(&thread, keeps_time_zone, keeps_date), share)));
+    }
+}
+
+impl Thread {
+    /// Whether its statement is an `ALTER TABLE` that may fill a column from an expression.
+    pub fn may_fill_column(&self) -> bool {
+        let says = |text: &[u8], word: &str| {
+            text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+        };
+        self.is_altering_table()
+            && self.with_query(|text| ["default", "stored", "persistent"].iter().any(|it| says(text, it)))
     }
 }
 

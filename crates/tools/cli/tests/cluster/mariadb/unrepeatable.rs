@@ -193,7 +193,32 @@ async fn an_alter_table_fills_a_column_in_its_sessions_modes() {
     let request = "INSERT t (id) VALUES (1); SET timestamp = 90000;
         ALTER TABLE t ADD e INT DEFAULT (NOW() IN (CAST(TIME '01:00:00' AS DATETIME), '2020-01-01')); SELECT e FROM t";
     assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "1");
+    let request = "SET sql_mode = ALLOW_INVALID_DATES;
+        ALTER TABLE t ADD f INT DEFAULT (2 IN (MONTH(CAST('2020-02-31' AS DATE)), 5)); SELECT IFNULL(f, 'none') FROM t";
+    assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "1");
+    let request = "SET sql_mode = ALLOW_INVALID_DATES;
+        ALTER TABLE t ADD g INT AS (id + 1 IN (MONTH(CAST('2020-02-31' AS DATE)), 5)) STORED; SELECT IFNULL(g, 'none') FROM t";
+    assert_eq!(ask(&mut cluster.connect_primary().await, request).await, "1");
     assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn no_index_is_filled_from_a_time_that_has_the_statements_date() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let tables = "CREATE TABLE u (id INT KEY, at DATETIME, v INT AS (at IN (TIME '01:00:00', TIMESTAMP '2020-01-01 00:00:00')));
+        CREATE TABLE plain (id INT KEY, at DATETIME, v INT AS (at IN ('2020-01-01', NULL, DATE '2020-01-02') OR id IN (-1, 2.5)));
+        SET timestamp = 90000; INSERT u (id, at) VALUES (1, '1970-01-02 01:00:00')";
+    session.query(tables).await.unwrap();
+    let both = "ALTER TABLE u ADD KEY (v), ALTER at SET DEFAULT NULL";
+    for algorithm in ["INPLACE", "COPY"] {
+        assert_eq!(error_of(&mut session, &format!("{both}, ALGORITHM = {algorithm}")).await, Some(1235));
+    }
+    session.query(both.replace(" u ", " plain ")).await.unwrap();
+    session.query(both.replace(",", "; ALTER TABLE u")).await.unwrap();
+    for index in ["FORCE", "IGNORE"] {
+        assert_eq!(ask(&mut session, &format!("SELECT v FROM u {index} INDEX (v)")).await, "0");
+    }
 }
 
 #[tokio::test]
