@@ -96,8 +96,9 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
          WHERE column_default IS NOT NULL AND {}",
         is_users_table(sql)?
     );
-    for [database, table, default] in texts(sql, &defaults)? {
-        if let Some(problem) = objection_to_default(&default) {
+    let defaults = texts(sql, &defaults)?;
+    for [database, table, default] in &defaults {
+        if let Some(problem) = objection_to_default(default) {
             note(format!("{database}.{table}"), problem);
         }
     }
@@ -134,6 +135,23 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
     let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";
     let virtual_keys = tables_with_virtual_keys(sql)?;
+    let computed = format!(
+        "SELECT table_schema, table_name, generation_expression FROM information_schema.columns \
+         WHERE extra LIKE 'VIRTUAL%' AND {}",
+        is_users_table(sql)?
+    );
+    for [table @ .., expression] in texts::<3>(sql, &computed)? {
+        if outside_quotes(&expression).contains("default(")
+            && virtual_keys.contains(&table)
+            && defaults.iter().any(|[its @ .., default]| *its == table && !is_literal(default))
+        {
+            note(
+                table.join("."),
+                "DEFAULT() in a virtual column may not be constant here, so a key on it can show rows twice; \
+                 write the value out, or make the column STORED",
+            );
+        }
+    }
     for table in tables(sql, &format!("FROM ({keys} WHERE {CASCADES}) AS cascading WHERE TRUE"))? {
         if virtual_keys.contains(&table) {
             note(
@@ -183,8 +201,8 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     Ok(Eligibility { tables: all.len(), findings })
 }
 
-/// Judges a default, as the server prints it, by what is outside its quotes.
-fn objection_to_default(printed: &str) -> Option<&'static str> {
+/// What an expression, as the server prints it, has outside its quotes.
+fn outside_quotes(printed: &str) -> String {
     let (mut bare, mut quote, mut characters) = (String::new(), None, printed.chars());
     while let Some(character) = characters.next() {
         match quote {
@@ -194,6 +212,17 @@ fn objection_to_default(printed: &str) -> Option<&'static str> {
             Some(_) => drop(quote.take_if(|it| *it == character)),
         }
     }
+    bare
+}
+
+/// The server prints a name in backquotes, a call with brackets, and a variable with an `@`.
+fn is_literal(default: &str) -> bool {
+    !default.starts_with('`') && !outside_quotes(default).contains(['(', '@'])
+}
+
+/// Judges a default, as the server prints it.
+fn objection_to_default(printed: &str) -> Option<&'static str> {
+    let bare = outside_quotes(printed);
     if ["nextval(", "lastval(", "setval("].iter().any(|call| bare.contains(call)) {
         Some(
             "a default from a sequence can corrupt the server's memory; drop it, and name NEXTVAL() in a trigger",

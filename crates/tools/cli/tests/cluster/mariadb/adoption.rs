@@ -145,7 +145,17 @@ async fn an_account_is_named_however_it_could_get_around_the_log() {
 
 #[tokio::test]
 async fn each_table_that_could_not_be_created_is_named() {
-    const UNFIT: [(&str, &str, &str); 10] = [
+    const UNFIT: [(&str, &str, &str); 12] = [
+        (
+            "twice",
+            ", r TEXT DEFAULT NOW(6), q CHAR(40) AS (DEFAULT(r)), KEY (q))",
+            "DEFAULT() in a virtual column",
+        ),
+        (
+            "thrice",
+            ", r INT DEFAULT (id), p INT AS (DEFAULT(r)), q INT AS (p), KEY (q))",
+            "DEFAULT() in a virtual column",
+        ),
         ("counted", ", v INT DEFAULT NEXTVAL(s))", "a default from a sequence"),
         ("labelled", r", v TEXT DEFAULT CONCAT('it''s\\', NEXTVAL(s)))", "a default from a sequence"),
         ("varying1", ", v INT DEFAULT @v)", "a default from a user variable"),
@@ -176,6 +186,7 @@ async fn each_table_that_could_not_be_created_is_named() {
     let fit = r"CREATE DATABASE d; USE d; CREATE SEQUENCE s NOCACHE;
         CREATE TABLE fit (id INT PRIMARY KEY, `a@b` CHAR(40) DEFAULT 'it''s a@b, nextval(s)', FULLTEXT (`a@b`),
             c TEXT DEFAULT CONCAT('\'@', `a@b`, @@version), UNIQUE (c));
+        CREATE TABLE once (id INT PRIMARY KEY, r TEXT DEFAULT 'now()', q CHAR(9) AS (DEFAULT(r)), KEY (q));
         CREATE TABLE daily (id INT PRIMARY KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY PARTITIONS 3";
     let (server, home) = (OrdinaryServer::start(fit).await, Home::new(1));
     let check = format!("check --server {} --user root", server.options().address);
