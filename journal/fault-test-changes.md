@@ -1554,3 +1554,9 @@ Its tables `later`, `con` and `ignored` are in `mariadb::fulltext::no_table_give
 which has the same writer and demands the exact position, for 2,000 reads in place of 15 s.
 
 *Check: pending*
+
+### The script on the row store's collations has new cases
+
+Its two tables are now refused, which it counted as right, and are the first two cases of `like_mariadb::no_new_table_keeps_apart_keys_that_its_collation_takes_for_one`. It now shows what is left.
+
+*Check: pending*

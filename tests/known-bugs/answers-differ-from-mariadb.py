@@ -7,9 +7,20 @@ root without a password.
 import pymysql
 from lib import CONTROL, PORT, Cluster, verdict
 
+TEXT = "CREATE TABLE c (id INT PRIMARY KEY, v VARCHAR(4))"
+FILL = "INSERT INTO c VALUES (1, 'a')"
 CASES = [
-    (["CREATE TABLE c (k VARCHAR(4) PRIMARY KEY) COLLATE=utf8mb4_bin", "INSERT INTO c VALUES ('a'), ('a ')"], 1062),
-    (["CREATE TABLE c (k VARCHAR(4) PRIMARY KEY) CHARSET=utf8mb4", "INSERT INTO c VALUES ('a'), ('A')"], 1062),
+    ([f"{TEXT} COLLATE=utf8mb4_bin", FILL, "SELECT id FROM c WHERE v = 'a '"], "1"),
+    ([f"{TEXT} CHARSET=utf8mb4", FILL, "SELECT id FROM c WHERE v = 'A'"], "1"),
+    (
+        [
+            "DROP DATABASE differences",
+            "CREATE DATABASE differences CHARSET=utf8mb4",
+            "CREATE TABLE differences.c (k VARCHAR(4) PRIMARY KEY)",
+            "INSERT INTO differences.c VALUES ('a'), ('A')",
+        ],
+        1062,
+    ),
 ]
 
 

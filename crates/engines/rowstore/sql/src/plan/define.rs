@@ -6,7 +6,7 @@ use super::rows::MAX_COLUMNS;
 use super::{NAME_COMPARISON, same_column};
 use crate::error::{Error, Result};
 use crate::limits::work;
-use crate::syntax::ast::{ColumnDefinition, CreateTable, Name, TypeName};
+use crate::syntax::ast::{Collation, ColumnDefinition, CreateTable, Name, TypeName};
 use crate::value::cast;
 
 // These limits are those of MySQL's InnoDB with utf8mb4.
@@ -50,6 +50,23 @@ pub fn schema(database: &str, create: &CreateTable<'_>) -> Result<Schema> {
         columns[index].default.take_if(|default| *default == Stored::Null);
     }
     Ok(Schema { database: database.to_owned(), name: create.name.table.to_string(), columns, key })
+}
+
+/// Refuses a key whose collation would have MariaDB take two values for one, which the store keeps apart.
+pub fn check_key_collation(create: &CreateTable<'_>, schema: &Schema) -> Result<()> {
+    for column in schema.key.iter().map(|&index| &create.columns[index]) {
+        let collation =
+            if column.collation == Collation::Unnamed { create.collation } else { column.collation };
+        // A `CHAR` has no trailing blanks.
+        if let (TypeName::VarChar(_), Collation::Usual | Collation::Padded)
+        | (TypeName::Char(_), Collation::Usual) = (column.kind, collation)
+        {
+            return Err(Error::unsupported(
+                "a key of text that is not compared as bytes; say COLLATE utf8mb4_nopad_bin",
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn column(definition: &ColumnDefinition<'_>) -> Result<Column> {

@@ -134,6 +134,12 @@ impl Session {
             }
             Define::CreateTable(create) => {
                 let schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
+                // Earlier builds have made such tables, and a program may send their statements at each start.
+                let exists =
+                    self.admission.engine().catalog().table(&schema.database, &schema.name).is_some();
+                if !exists {
+                    plan::check_key_collation(create, &schema)?;
+                }
                 (SchemaChange::CreateTable(schema), create.if_not_exists)
             }
             Define::DropTables { names, if_exists } => {

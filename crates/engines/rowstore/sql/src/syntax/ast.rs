@@ -223,6 +223,18 @@ pub struct CreateTable<'a> {
     pub columns: Vec<ColumnDefinition<'a>>,
     /// Every `PRIMARY KEY` that was given; a table needs exactly one.
     pub keys: Vec<Vec<Name<'a>>>,
+    pub collation: Collation,
+}
+
+/// How MariaDB would compare the text of a table or a column. Of two clauses, the later of these holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Collation {
+    Unnamed,
+    /// A character set alone stands for its usual collation, which ignores case.
+    Usual,
+    /// As bytes, but without trailing blanks.
+    Padded,
+    Bytes,
 }
 
 #[derive(Debug, PartialEq)]
@@ -231,6 +243,7 @@ pub struct ColumnDefinition<'a> {
     pub kind: TypeName,
     pub not_null: bool,
     pub default: Option<Value<'a>>,
+    pub collation: Collation,
 }
 
 /// A type as written; its sizes are not checked yet.

@@ -1,6 +1,6 @@
 //! `CREATE` and `DROP`. Each rule starts after its first keyword.
 
-use super::ast::{ColumnDefinition, CreateTable, Define, ExprKind, Name, Statement, TypeName};
+use super::ast::{Collation, ColumnDefinition, CreateTable, Define, ExprKind, Name, Statement, TypeName};
 use super::keyword::Keyword::*;
 use super::lexer::TokenKind;
 use super::parser::Parser;
@@ -15,7 +15,7 @@ impl<'a> Parser<'a> {
         let define = if self.eat(DATABASE) || self.eat(SCHEMA) {
             let if_not_exists = self.eat_phrase(&[IF, NOT, EXISTS])?;
             let name = self.name()?;
-            while self.text_option()? {}
+            while self.text_option(&mut Collation::Unnamed)? {}
             Define::CreateDatabase { name, if_not_exists }
         } else if self.eat(TABLE) {
             Define::CreateTable(self.create_table()?)
@@ -41,15 +41,20 @@ impl<'a> Parser<'a> {
 
     fn create_table(&mut self) -> Result<CreateTable<'a>> {
         let if_not_exists = self.eat_phrase(&[IF, NOT, EXISTS])?;
-        let mut table =
-            CreateTable { name: self.table_name()?, if_not_exists, columns: Vec::new(), keys: Vec::new() };
+        let mut table = CreateTable {
+            name: self.table_name()?,
+            if_not_exists,
+            columns: Vec::new(),
+            keys: Vec::new(),
+            collation: Collation::Unnamed,
+        };
         if self.at(AS) {
             return Err(self.unsupported());
         }
         self.expect_mark(b'(')?;
         self.list(|parser| parser.table_element(&mut table))?;
         self.expect_mark(b')')?;
-        while self.table_option()? {
+        while self.table_option(&mut table.collation)? {
             self.eat_mark(b',');
         }
         if self.at_name() || self.at(AS) || self.at(SELECT) { Err(self.unsupported()) } else { Ok(table) }
@@ -68,8 +73,13 @@ impl<'a> Parser<'a> {
         if constraint || self.at(KEY) {
             return Err(self.unsupported());
         }
-        let mut column =
-            ColumnDefinition { name: self.name()?, kind: self.type_name()?, not_null: false, default: None };
+        let mut column = ColumnDefinition {
+            name: self.name()?,
+            kind: self.type_name()?,
+            not_null: false,
+            default: None,
+            collation: Collation::Unnamed,
+        };
         loop {
             if self.eat_phrase(&[NOT, NULL])? {
                 column.not_null = true;
@@ -79,7 +89,7 @@ impl<'a> Parser<'a> {
                 column.default = Some(self.default_value()?);
             } else if self.eat_phrase(&[PRIMARY, KEY])? || self.eat(KEY) {
                 table.keys.push(vec![column.name.clone()]);
-            } else if !self.text_option()? {
+            } else if !self.text_option(&mut column.collation)? {
                 table.columns.push(column);
                 return Ok(());
             }
@@ -146,9 +156,9 @@ impl<'a> Parser<'a> {
     }
 
     /// Takes one table option, if it asks for what the store does anyway.
-    fn table_option(&mut self) -> Result<bool> {
+    fn table_option(&mut self, collation: &mut Collation) -> Result<bool> {
         if !self.eat(ENGINE) {
-            return self.text_option();
+            return self.text_option(collation);
         }
         let engine = self.option_value()?;
         if engine.eq_ignore_ascii_case("innodb") {
@@ -158,8 +168,8 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// Takes a comment, or a character set or collation that says "UTF-8, compared as bytes".
-    fn text_option(&mut self) -> Result<bool> {
+    /// Takes a comment, or a character set or collation of UTF-8, which it notes in `collation`.
+    fn text_option(&mut self, collation: &mut Collation) -> Result<bool> {
         if self.eat(COMMENT) {
             self.eat_mark(b'=');
             return self.expect_string().map(|_| true);
@@ -167,16 +177,17 @@ impl<'a> Parser<'a> {
         if self.at(DEFAULT) && matches!(self.ahead(), [TokenKind::Keyword(CHARSET | CHARACTER | COLLATE)]) {
             self.advance();
         }
-        let suffixes: &[&str] = if self.eat(CHARSET) || self.eat_phrase(&[CHARACTER, SET])? {
-            &[""]
+        let suffixes: &[_] = if self.eat(CHARSET) || self.eat_phrase(&[CHARACTER, SET])? {
+            &[("", Collation::Usual)]
         } else if self.eat(COLLATE) {
-            &["_bin", "_nopad_bin", "_0900_bin"]
+            &[("_bin", Collation::Padded), ("_nopad_bin", Collation::Bytes), ("_0900_bin", Collation::Bytes)]
         } else {
             return Ok(false);
         };
         let value = self.option_value()?.to_ascii_lowercase();
         let suffix = ["utf8mb4", "utf8mb3", "utf8"].iter().find_map(|charset| value.strip_prefix(charset));
-        if suffix.is_some_and(|suffix| suffixes.contains(&suffix)) {
+        if let Some(&(_, named)) = suffixes.iter().find(|(it, _)| Some(*it) == suffix) {
+            *collation = named.max(*collation);
             Ok(true)
         } else {
             Err(Error::unsupported(format_args!("{value}: text is utf8mb4, compared as bytes")))

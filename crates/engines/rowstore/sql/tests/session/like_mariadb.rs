@@ -66,6 +66,27 @@ async fn small_cases_get_mariadbs_answer_or_are_refused() {
 }
 
 #[tokio::test]
+async fn no_new_table_keeps_apart_keys_that_its_collation_takes_for_one() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    for (definition, is_refused) in [
+        ("(k VARCHAR(4) KEY) COLLATE=utf8mb4_bin", true),
+        ("(k VARCHAR(4) KEY) CHARSET=utf8mb4", true),
+        ("(i INT, k CHAR(4), PRIMARY KEY (i, K)) DEFAULT CHARACTER SET utf8", true),
+        ("(k CHAR(4) CHARSET utf8mb4 KEY) COLLATE=utf8mb4_nopad_bin", true),
+        ("(k VARCHAR(4) KEY)", false),
+        ("(k VARCHAR(4) KEY) COLLATE=utf8mb4_nopad_bin CHARSET=utf8mb4", false),
+        ("(k VARCHAR(4) COLLATE utf8mb4_nopad_bin KEY) CHARSET=utf8mb4", false),
+        ("(k CHAR(4) KEY) CHARSET=utf8mb4 COLLATE=utf8mb4_bin", false),
+        ("(k VARBINARY(4) KEY, v VARCHAR(4)) CHARSET=utf8mb4", false),
+    ] {
+        let answer = client.ask(&format!("DROP TABLE IF EXISTS c; CREATE TABLE c {definition}")).await;
+        assert_eq!(answer, if is_refused { REFUSED } else { "changed 0" }, "{definition}");
+    }
+    client.ok("CREATE TABLE IF NOT EXISTS c (k VARCHAR(4) KEY) CHARSET=utf8mb4").await;
+}
+
+#[tokio::test]
 async fn a_null_parameter_makes_no_number_approximate() {
     let server = Server::start().await;
     for sum in ["b + ?", "b + -?"] {
