@@ -11,6 +11,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -22,7 +23,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, failure_in, removals_held, operations_left;
+        clock_ahead_h, failure_in, removals_held, operations_left, message_delay_ms;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -36,6 +37,12 @@ __attribute__((constructor)) static void map_knobs(void) {
     knobs = mmap(NULL, sizeof *knobs, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (knobs == MAP_FAILED) abort();
     close(file);
+}
+
+// MariaDB flushes each of its messages.
+int fflush(FILE *stream) {
+    if (stream == stderr && knobs->message_delay_ms) usleep(knobs->message_delay_ms * 1000);
+    return REAL(fflush)(stream);
 }
 
 // The source address becomes 127.1.PROCESS.(1 + the offset of the port that was dialled).

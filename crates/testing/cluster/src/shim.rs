@@ -39,6 +39,8 @@ pub enum Knob {
     RemovalsHeld,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
+    /// How long each of MariaDB's own messages takes.
+    MessageDelayMs,
 }
 
 /// The folder with the library and the knobs.
@@ -69,7 +71,7 @@ impl Shim {
     /// Takes effect at once, and outlasts restarts.
     pub fn set(&self, process: Process, knob: Knob, value: i32) -> Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.path(process))?;
-        file.set_len(((Knob::OperationsLeft as usize + 1) * KNOB_BYTES) as u64)?;
+        file.set_len(((Knob::MessageDelayMs as usize + 1) * KNOB_BYTES) as u64)?;
         Ok(file.write_all_at(&value.to_ne_bytes(), (knob as usize * KNOB_BYTES) as u64)?)
     }
 

@@ -36,6 +36,7 @@ mod parsing;
 mod power_cuts;
 mod private_state;
 mod provisional;
+mod readiness;
 mod replacements;
 mod rights;
 mod schema;
