@@ -8,6 +8,6 @@ and that fails for a missing account, is run again for each of its accounts alon
 
 Test: `mariadb::configured_users::a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user`. The test of every kind of statement in `backup::replaying` demanded the warning, and now demands that there is none.
 
-An old `GRANT ... IDENTIFIED BY` still makes the user. Nothing in such a log tells it from one that is meant to make an account.
+An old `GRANT ... IDENTIFIED BY` [has its own fix](old-grant-makes-a-removed-user.md).
 
 Cost: none beyond that of the other fix.

@@ -35,6 +35,7 @@ const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', a
     sql_select_limit = 18446744073709551615";
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
+/// Without a statement, the [names of its other accounts](crate::doubtful) follow.
 pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> {
     let read = move |sql: &mut Sql| {
         sql.query(SESSION)?;
@@ -46,7 +47,8 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> 
                 .filter(|name| statement.as_ref().is_some_and(|it| may_spell(it, name)))
                 .map(|it| hex(it.as_bytes())),
         );
-        lines_of(sql, &Vec::from_iter(users)).map(String::into_bytes)
+        let list = if statement.is_none() { crate::doubtful::list(sql)? } else { String::new() };
+        Ok((lines_of(sql, &Vec::from_iter(users))? + &list).into_bytes())
     };
     look(member, read)
 }
@@ -155,7 +157,7 @@ fn put_in_place(sql: &mut Sql, user: &str, rows: &[Vec<&str>]) -> Result<(), Sql
     Ok(())
 }
 
-fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
+pub fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
     let cells = sql.cells(&format!("SELECT name, entry FROM mysql.{ENTRIES}"))?;
     Ok(cells
         .as_chunks()
@@ -183,11 +185,11 @@ fn may_mean_its_sender(statement: &[u8]) -> bool {
     statement.contains("current_user") || statement.contains("role")
 }
 
-fn hex(bytes: &[u8]) -> String {
+pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn unhex(digits: &str) -> String {
+pub fn unhex(digits: &str) -> String {
     let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
     String::from_utf8_lossy(&Vec::from_iter((0..digits.len()).step_by(2).filter_map(byte))).into()
 }
@@ -197,7 +199,7 @@ fn literal(digits: &str) -> String {
     if is_hex { format!("_utf8mb4 x'{digits}'") } else { "NULL".into() }
 }
 
-fn run<T: Send + 'static>(
+pub fn run<T: Send + 'static>(
     member: &Member,
     work: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
 ) -> T {

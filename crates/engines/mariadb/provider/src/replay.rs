@@ -83,6 +83,7 @@ impl Replay {
         block_on(member.order.reached(tip.position));
         member.keeper.flush_now(member, tip.position)?;
         self.sum_rows(Moment::End);
+        member.schema.doubtful.lock_out(member);
         Ok(feed.send(&member.order.tip())?)
     }
 

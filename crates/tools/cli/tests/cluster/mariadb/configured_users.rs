@@ -285,15 +285,42 @@ async fn a_log_without_the_users_rows_stops_no_member_and_keeps_no_revoked_right
 }
 
 #[tokio::test]
-#[should_panic(expected = "the old user is back")]
 async fn a_log_without_the_users_rows_brings_no_old_user_into_a_restore() {
     let (cluster, place) = (at_level_two(1).await, Place::folder());
     place.back_up(&cluster).await;
-    configure(&cluster, |users| users.push(User::new("late", "first"))).await;
-    as_owner(&cluster, 1, "GRANT SELECT ON synod.* TO late IDENTIFIED BY 'second'").await.ok();
+    let names = ["late", "spared", "refused", "bare"];
+    configure(&cluster, |users| users.extend(names.map(|name| User::new(name, "first")))).await;
+    let statements = "GRANT SELECT ON synod.* TO late IDENTIFIED BY 'second', app IDENTIFIED BY 'second';
+        CREATE USER IF NOT EXISTS spared IDENTIFIED BY 'second'; CREATE USER clerk IDENTIFIED BY 'second';
+        SET sql_mode = ''; GRANT SELECT ON synod.* TO bare; GRANT SELECT ON synod.* TO clerk, spared";
+    as_owner(&cluster, 1, statements).await.ok();
+    let halfway = "CREATE USER refused IDENTIFIED BY 'second', other";
+    as_owner(&cluster, 1, halfway).await.fails(1, "ERROR 1396");
+    as_owner(&cluster, 1, "GRANT SELECT ON synod.* TO refused").await.ok();
     place.follow(&cluster).await.stop().await;
+    let assert_shut_out = async |cluster: &Cluster| {
+        for (name, password) in names.into_iter().zip(["second", "second", "second", ""]) {
+            assert!(log_in(cluster, 1, name, password).await.is_none(), "the old user is back: {name}");
+        }
+        assert!(log_in(cluster, 1, "clerk", "second").await.is_some());
+    };
     let restored = place.restore(1, "").await;
-    assert!(log_in(&restored, 1, "late", "second").await.is_none(), "the old user is back");
+    assert_shut_out(&restored).await;
+    as_owner(&restored, 1, "ALTER USER app ACCOUNT UNLOCK").await.ok();
+    assert!(log_in(&restored, 1, "app", "second").await.is_some());
+    drop(restored);
+
+    // Once the upgrade is finished, the log tells them apart: for a restore, and for a member that replays it.
+    // The rows of an earlier build lack this table.
+    behind_the_logs_back(&cluster, 1, "DROP TABLE mysql.synod_logged_users").await;
+    configure(&cluster, |users| users.retain(|user| !names.contains(&user.name.as_str()))).await;
+    wait_until_users_are_logged(&cluster, async { cluster.synod("finish-upgrade").await.ok() }).await;
+    place.follow(&cluster).await.stop().await;
+    rebuild_from_the_log(&cluster, 1).await;
+    for cluster in [&place.restore(1, "").await, &cluster] {
+        assert_shut_out(cluster).await;
+        assert!(log_in(cluster, 1, "app", "second").await.is_some());
+    }
 }
 
 /// The replay of the older backup has none of what the configurations have done since.
