@@ -7,9 +7,9 @@
 **Fix.** Each view, trigger, routine, event, account and grant now has a sum of its own. An account is left out, with its grants, if either side has it from a configuration.
 So is what an owner installs on each member, and what an upgrade of the server writes anew. The options of databases are not compared.
 
-**What stays open.** An account whose host is `%`, and that only the replay has, is no contradiction. If `[[users]]` takes an account over and later drops it, the log has neither step.
-That sound backup has the same accounts as one of a member that has lost the account, so no comparison of the two backups can tell them apart.
-The comparison between members covers it. Its test is `backup::witnesses::a_backup_that_lacks_an_account_fails_verification`.
+**A missing account.** If `[[users]]` takes an account over and later drops it, the log has neither step. So at first an account whose host is `%`, and that only the replay had, was no contradiction.
+A member now notes each user that it drops so, in `mysql.synod_former_users`, and its backups have that. Only those names are excused, or all if the older backup is from before that table.
+The test is `backup::witnesses::a_backup_that_lacks_an_account_fails_verification`. By reading, an account that an earlier build takes over and drops after a backup of this one makes a false contradiction.
 
 **Tests.** `backup::witnesses::a_backup_with_a_wrong_routine_fails_verification` and `a_backup_with_a_wrong_view_trigger_or_account_fails_verification`.
 `mariadb::configured_users::a_change_of_the_users_makes_no_backup_contradict_another` guards against false contradictions.

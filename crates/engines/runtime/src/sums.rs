@@ -39,8 +39,14 @@ pub struct Object {
     pub owner: String,
     /// It comes from the member's own configuration or build, and a replay has another.
     pub is_local: bool,
-    /// A configuration may take it over, and a later one drop it. The log has neither.
+    /// A configuration has dropped it outside the log, and this is only the note of that. In rows that keep no such notes,
+    /// it is set for all that a configuration could drop.
     pub may_go_unlogged: bool,
+}
+
+impl Object {
+    /// The hash of one that has been dropped.
+    pub const GONE: u64 = 0;
 }
 
 /// When in a replay the rows are summed.
@@ -129,8 +135,8 @@ impl RowSums {
     pub fn first_wrong_object<'a>(&'a self, copied: &'a Self) -> Option<&'a str> {
         let (replayed, copied) = self.objects.as_ref().zip(copied.objects.as_ref())?;
         let all = || replayed.iter().chain(copied);
-        let is_excused =
-            |it: &&Object| it.is_local || (it.may_go_unlogged && !copied.contains_key(&it.owner));
+        let is_gone = |owner| copied.get(owner).is_none_or(|it: &Object| it.hash == Object::GONE);
+        let is_excused = |it: &&'a Object| it.is_local || (it.may_go_unlogged && is_gone(&it.owner));
         let excused = BTreeSet::from_iter(all().map(|(_, it)| it).filter(is_excused).map(|it| &it.owner));
         let differs = |name| replayed.get(name).map(|it| it.hash) != copied.get(name).map(|it| it.hash);
         all().find(|(name, it)| !excused.contains(&it.owner) && differs(*name)).map(|(name, _)| name.as_str())

@@ -17,6 +17,9 @@ const APPLIED: &str = "mysql.synod_users";
 /// Its one row sums up the entries that the log has last had, if it has had any.
 pub const LOGGED_USERS: &str = "mysql.synod_logged_users";
 
+/// The users that were dropped here for want of an entry. The log does not have that, so a backup must show it.
+const FORMER: &str = "mysql.synod_former_users";
+
 const SESSION: &str =
     "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4";
 
@@ -37,6 +40,10 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
     let mut statements = vec![
         SESSION.into(),
         applied_table(),
+        format!(
+            "CREATE TABLE IF NOT EXISTS {FORMER} (name VARCHAR(128) PRIMARY KEY) ENGINE = Aria TRANSACTIONAL = 1 \
+             COLLATE utf8mb3_bin"
+        ),
         // If an earlier build has run on these rows, nobody knows what its log has.
         format!(
             "CREATE TABLE IF NOT EXISTS {LOGGED_USERS} (id INT PRIMARY KEY, entries TEXT) ENGINE = Aria TRANSACTIONAL = 1 \
@@ -55,6 +62,7 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
         format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
     statements.extend(entries(config).iter().map(Entry::apply_if_changed));
+    statements.push(format!("REPLACE INTO {FORMER} SELECT name FROM {APPLIED} WHERE NOT is_listed"));
     statements.push(format!(
         "BEGIN NOT ATOMIC FOR former IN (SELECT name FROM {APPLIED} WHERE NOT is_listed) \
          DO EXECUTE IMMEDIATE CONCAT('DROP USER IF EXISTS ', QUOTE(former.name)); END FOR; END"
@@ -95,6 +103,7 @@ pub fn reapply_entry(config: &Config, name: &str) -> Vec<String> {
     match entries(config).into_iter().find(|entry| entry.name == name) {
         Some(entry) => [entry.steps(), vec![entry.record()]].concat(),
         None => vec![
+            format!("REPLACE INTO {FORMER} VALUES ({})", quote(name)),
             format!("DROP USER IF EXISTS {}@'%'", quote(name)),
             format!("DELETE FROM {APPLIED} WHERE name = {}", quote(name)),
         ],

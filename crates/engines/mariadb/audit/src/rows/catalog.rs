@@ -112,6 +112,10 @@ const UNLOGGED: [&str; 7] = [
 const TO_DEFINERS: &str =
     "SELECT CONCAT('grant to ', definer, ' on ', type, ' ', db, '.', name) FROM mysql.proc";
 
+/// The accounts that are missing, and that a start has dropped for want of an entry. Rows of an earlier build lack this table.
+const FORMER: &str = "SELECT CONCAT('account ', name, '@%') FROM mysql.synod_former_users
+    WHERE name NOT IN (SELECT User FROM mysql.global_priv WHERE Host = '%')";
+
 pub(super) struct Catalog {
     entries: BTreeMap<Vec<u8>, String>,
     local: Vec<String>,
@@ -172,16 +176,24 @@ impl Catalog {
         for [name] in texts(sql, TO_DEFINERS)? {
             catalog.entries.remove(name.as_bytes());
         }
+        let former = match sql.query(FORMER) {
+            Err(error) if error.code == NO_SUCH_TABLE => None,
+            rows => Some(rows?),
+        };
         let entries = catalog.entries.iter().map(|(key, value)| (text(Some(key)), value));
         let logged = entries.filter(|(name, _)| !UNLOGGED.iter().any(|start| name.starts_with(start)));
         let describe = |(name, value): (String, &String)| {
             let owner = grantee(&name).map_or_else(|| name.clone(), |account| format!("account {account}"));
             // A configured user's host is always `%`.
-            let may_go_unlogged = owner.starts_with("account ") && owner.ends_with("@%");
+            let may_go_unlogged = former.is_none() && owner.starts_with("account ") && owner.ends_with("@%");
             let (hash, is_local) = (xxh3_64(value.as_bytes()), catalog.is_local(&name));
             (name, Object { hash, owner, is_local, may_go_unlogged })
         };
-        Ok(logged.map(describe).collect())
+        let dropped = former.iter().flatten().map(|row| {
+            let owner = text(row[0].as_deref());
+            (owner.clone(), Object { hash: Object::GONE, owner, is_local: false, may_go_unlogged: true })
+        });
+        Ok(logged.map(describe).chain(dropped).collect())
     }
 
     fn is_local(&self, name: &str) -> bool {

@@ -191,9 +191,7 @@ async fn a_grant_that_an_earlier_build_gave_to_a_routines_maker_contradicts_no_b
     assert!(!said.stdout.contains("maker@%"), "{said:?}");
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the missing account has passed")]
 async fn a_backup_that_lacks_an_account_fails_verification() {
     let (cluster, place) = (mariadb(1).start().await, Place::folder());
     let _archiver = place.follow(&cluster).await;
@@ -206,4 +204,5 @@ async fn a_backup_that_lacks_an_account_fails_verification() {
     place.catch_up(&cluster).await;
     let said = place.synod(&format!("backup verify {MODEST}")).await;
     assert!(!said.stdout.contains("Restorable"), "the missing account has passed");
+    said.fails(1, "differs in account clerk@%");
 }
