@@ -21,7 +21,8 @@ backups and `tail` do not take a lone member's word that it was forced. So an ar
 `fleet status` asked only the first member in its file, and so named a removed one as the primary though all members were up. It now polls everybody if that member's
 membership lacks one of the file's. The test is `a_removed_member_does_not_speak_for_its_cluster_in_a_fleet`.
 
-**What is left.** Status still takes a removed member's word if its folder lacks the revocation and no member that knows of it answers.
+Status still took a removed member's word if its folder lacked the revocation and no member that knew of it answered. It now names no primary then, and says why, as do `fleet status` and the dashboard.
+So after a real recovery to one member they say `unavailable` until they have `forced-epoch` or a second member is back. The test is `status_does_not_take_a_removed_members_word_while_the_others_are_away`.
 
 **A second attack** found that a restored cluster, whose epochs look forced, was no longer believed once it was shrunk to one voter: `member remove` ended in an error, and so did
 `txn`, `tail` and backups. A cluster that is founded in a new era now has `forced-epoch` from the start: `backup::restoring::a_restored_cluster_is_still_believed_when_one_voter_is_left`.

@@ -171,6 +171,26 @@ impl Remote {
         Ok(poll)
     }
 
+    /// Takes the primary out of `report`, if it rests on one member's word that it was forced.
+    fn doubting(&self, poll: &ClusterPoll, mut report: ClusterReport) -> ClusterReport {
+        let Ok((_, best)) = poll.best_log_node() else { return report };
+        if self.check_seconded(poll, best).is_err() {
+            // The recovery may have been recorded since this process began.
+            let _ = self.credentials.reload();
+        }
+        if let Err(doubt) = self.check_seconded(poll, best) {
+            (report.primary, report.health, report.survives) = (None, Health::Unavailable, None);
+            for member in report.members.iter_mut().filter(|member| member.role == Role::Primary) {
+                member.role = Role::Recovering;
+            }
+            report.advice.insert(
+                0,
+                format!("No primary is known: {doubt}. If not, it may have been removed: start the others."),
+            );
+        }
+        report
+    }
+
     /// Those who know that `best` was removed may all be silent just now.
     fn check_seconded(&self, poll: &ClusterPoll, best: &Status) -> Result<()> {
         let (member, epoch) = (best.node.member, best.view.epoch);

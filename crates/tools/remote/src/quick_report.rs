@@ -46,7 +46,10 @@ impl Remote {
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
-            None => ClusterReport::of(&self.poll(limit.saturating_sub(began.elapsed())).await),
+            None => {
+                let poll = self.poll(limit.saturating_sub(began.elapsed())).await;
+                self.doubting(&poll, ClusterReport::of(&poll))
+            }
         }
     }
 

@@ -162,7 +162,8 @@ impl Remote {
     /// The cluster's state, within two seconds whatever its members do.
     pub async fn report(&self) -> ClusterReport {
         let began = Instant::now();
-        let first = ClusterReport::of(&self.poll(ANSWER_WITHIN).await);
+        let poll = self.poll(ANSWER_WITHIN).await;
+        let first = self.doubting(&poll, ClusterReport::of(&poll));
         let first_took = began.elapsed();
         if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
             return first;
@@ -171,7 +172,8 @@ impl Remote {
         // the first poll waited for it.
         tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
-        ClusterReport::after(&first, between, &self.poll(SECOND_POLL).await)
+        let poll = self.poll(SECOND_POLL).await;
+        self.doubting(&poll, ClusterReport::after(&first, between, &poll))
     }
 }
 

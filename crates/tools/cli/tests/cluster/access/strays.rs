@@ -296,9 +296,8 @@ async fn a_removed_member_does_not_speak_for_its_cluster_in_a_fleet() {
     eventually("the cluster's own primary", names_a_member).await;
 }
 
-/// A known issue: nobody who could contradict it answers.
+/// Nobody who could contradict it answers.
 #[tokio::test]
-#[should_panic(expected = "status names the removed member")]
 async fn status_does_not_take_a_removed_members_word_while_the_others_are_away() {
     let cluster = Cluster::start().await;
     cluster.wait_until_settled().await;
@@ -311,5 +310,30 @@ async fn status_does_not_take_a_removed_members_word_while_the_others_are_away()
     for _ in 0..10 {
         let status = synod(&format!("status --config {}", stale.display())).await.stdout;
         assert!(!status.contains("member 3 is primary"), "status names the removed member: {status}");
+    }
+    let fleet = format!("fleet status --dir {}", stale.parent().unwrap().parent().unwrap().display());
+    let status = format!("status --config {}", stale.display());
+    wait_until("the reason", async || synod(&status).await.stdout.contains("only member 3 says")).await;
+    assert!(synod(&fleet).await.stdout.contains("1 unavailable"));
+}
+
+/// A known issue. It sees just what it would see in an operator's recovery.
+#[tokio::test]
+#[should_panic(expected = "the router follows the removed member")]
+async fn a_router_that_sees_a_removed_member_being_forced_does_not_follow_it() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.kill(Process::Router);
+    cluster.kill_member(3);
+    operator(&cluster, "member remove 3").await.ok();
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart(log(3)).await;
+    cluster.restart(Process::Router).await;
+    assert_no_route(&cluster).await;
+    take_over(&cluster, 3, &[]).await;
+    for _ in 0..10 {
+        let session = Connection::open(&cluster.router_options()).await;
+        assert!(session.is_err(), "the router follows the removed member");
     }
 }
