@@ -1560,3 +1560,9 @@ which has the same writer and demands the exact position, for 2,000 reads in pla
 Its two tables are now refused, which it counted as right, and are the first two cases of `like_mariadb::no_new_table_keeps_apart_keys_that_its_collation_takes_for_one`. It now shows what is left.
 
 *Check: pending*
+
+### A replica follows `SET STATEMENT innodb_strict_mode`
+
+`tests/known-bugs/binlog-statements-that-stop-a-replica.py` has lost that case, which is fixed. `mariadb::binlog::statements` has it.
+
+*Check: pending.*

@@ -4,15 +4,15 @@
 
 **Cause.** The first was cut before the comment's end when its columns were spelled out. The others are a stock replica's ways: it needs a view's definer, and no event carries that setting.
 
-**Fix.** The start of a copy is put together from its words, without comments. The other two are open. The replica stops with an error that names the cause, and no change to the stream was found that would avoid it.
+**Fix.** The start of a copy is put together from its words, without comments. For the last, a replica gets one group of `SET innodb_strict_mode = 0`, the statement, a `SET` back and `COMMIT`. Its filters still hold there. The view of a view is open.
 
 **Test.** `mariadb::binlog::statements`.
 
-**Cost.** None.
+**Cost.** By reading, a replica's own binlog gets the statement without those settings, so one that follows it still stops.
 
 **An attempt that failed.** A replica was sent a statement that sets `innodb_strict_mode` inside a `BEGIN NOT ATOMIC` block that turned the setting off. It then followed `CREATE TABLE`, `ALTER TABLE` and `CREATE INDEX`.
 But a replica does not apply `replicate_wild_do_table` inside a block. One with the filter that [the guide](../../docs/binlog.md) asks for ran a statement about a database that it leaves out, and stopped with 1049.
-Where it has such a table, it would change it in silence. That is worse, so the change was undone. Sending the `SET` as an event of its own, in one group with the statement, was not tried.
+Where it has such a table, it would change it in silence. That is worse, so the change was undone.
 
 **The view of a view.** The replica opens the inner view as its definer. The stream would have to make an account with rights on the replica, or change the view's definer or security.
 The first gives out rights on another's server, and the second gives it another view than the cluster has. Neither was tried.

@@ -16,7 +16,7 @@ use synod_types::{Position, Timestamp, Txn, Voids};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
-use crate::statement::{with_columns_of, with_definer};
+use crate::statement::{sets_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
 
 const QUERY: u8 = 2;
@@ -36,7 +36,8 @@ const MAY_IGNORE: u16 = 0x80;
 /// A GTID's flags for a transaction (transactional, may be applied in parallel), and for a statement (stands alone,
 /// may be applied in parallel, DDL).
 const OF_TRANSACTION: u8 = 4 | 8;
-const OF_STATEMENT: u8 = 1 | 8 | 32;
+const OF_STATEMENT: u8 = STANDS_ALONE | 8 | 32;
+const STANDS_ALONE: u8 = 1;
 /// Tells a replica that its `UNTIL` condition is met.
 const UNTIL_REACHED: u32 = 1 << 28;
 
@@ -56,6 +57,9 @@ const BEGIN: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x08\0\0\0\0\0\0\x07\0\0\0BEGIN";
 /// The start of the body of a statement's event that drops tables or views. Its two settings turn off the checks of foreign keys, and
 /// make the text UTF-8.
 const DROP: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x0c\0\0\0\0\0\x04\x04\x21\0\x21\0\x21\0\0DROP ";
+
+/// The same for a statement that needs no settings.
+const PLAIN: &[u8] = &[0; 14];
 
 /// The sizes of the fixed part of each kind of event in MariaDB 10.11: kinds 1 to 32, and 160 to 171.
 const COMMON_SIZES: [u8; 32] = [
@@ -266,7 +270,18 @@ impl Encoder {
             body.truncate(body.len() - text.len());
             body.extend(reworded);
         }
-        self.statement(point, time, Event { body: &body, ..statement }, out)
+        let statement = Event { body: &body, ..statement };
+        if !(self.options.counts_bytes && error == 0 && sets_strictness(&text)) {
+            return self.statement(point, time, statement, out);
+        }
+        // It has succeeded on the primary, and that setting only decides whether a warning is an error.
+        let gtid = self.gtid(point, OF_STATEMENT & !STANDS_ALONE);
+        let bodies = ["SET innodb_strict_mode = 0", "SET innodb_strict_mode = DEFAULT", "COMMIT"]
+            .map(|text| [PLAIN, text.as_bytes()].concat());
+        let [off, back, commit] =
+            bodies.each_ref().map(|body| Event { time, kind: QUERY, flags: SUPPRESS_USE, body });
+        let gtid = Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid };
+        self.group(point, &[gtid, off, statement, back, commit], out)
     }
 
     fn statement(

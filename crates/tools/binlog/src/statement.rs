@@ -39,3 +39,15 @@ fn end_of_name(statement: &[u8]) -> Option<usize> {
     let next = words.find(|word| *word == b"(" || word.eq_ignore_ascii_case(b"like"))?;
     Some(next.as_ptr().addr() - statement.as_ptr().addr())
 }
+
+/// Whether `SET STATEMENT` sets `innodb_strict_mode` for it. A replica passes over such settings.
+pub fn sets_strictness(statement: &[u8]) -> bool {
+    let is = |word: &[u8], keyword: &str| word.eq_ignore_ascii_case(keyword.as_bytes());
+    let mut words = tokens(statement);
+    while words.next().is_some_and(|word| is(word, "set")) {
+        if words.by_ref().take_while(|word| !is(word, "for")).any(|word| is(word, "innodb_strict_mode")) {
+            return true;
+        }
+    }
+    false
+}

@@ -134,4 +134,17 @@ async fn a_replica_has_the_clusters_definitions_and_rows_after_every_kind_of_sta
     session.query(referred).await.unwrap();
     assert_eq!(error_of(&mut session, "DROP TABLE referred").await, Some(1451));
     assert_alike(&cluster, &mut replica, "a refused drop").await;
+
+    // The filter holds for a statement that is sent with a setting, also on a replica with several appliers.
+    let parallel = "STOP SLAVE; SET GLOBAL slave_parallel_threads = 4; CHANGE MASTER TO MASTER_PASSWORD = 'x'; START SLAVE";
+    replica.session.query(parallel).await.unwrap();
+    for table in ["unseen.lax", "lax"] {
+        let lax = "SET STATEMENT innodb_strict_mode = 0 FOR";
+        let sql = format!(
+            "{lax} CREATE TABLE {table} (id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3; INSERT INTO {table} VALUES (1);
+             {lax} ALTER TABLE {table} ADD a INT, ALGORITHM = COPY; INSERT INTO {table} VALUES (2, 2)"
+        );
+        session.query(sql).await.unwrap();
+        assert_alike(&cluster, &mut replica, table).await;
+    }
 }
