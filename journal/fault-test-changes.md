@@ -1566,3 +1566,10 @@ Its two tables are now refused, which it counted as right, and are the first two
 `tests/known-bugs/binlog-statements-that-stop-a-replica.py` has lost that case, which is fixed. `mariadb::binlog::statements` has it.
 
 *Check: pending.*
+
+### A reader by offset names the offset that it was given
+
+`tests/known-bugs/reader-by-offset-is-stopped-wrongly.py` is deleted. It worked out the slot's end by itself, which a reader that has applied the record names too, and which must be refused.
+`mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped` has its case with a stock replica, which connects three times from the offset that it was sent.
+
+*Check: pending.*

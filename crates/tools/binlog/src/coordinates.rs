@@ -14,6 +14,8 @@
 //! A transaction that is larger than its slot has offsets that later ones have too. While a replica reads it, the
 //! file's name therefore ends in a mark: `.220000000001-40003`. A replica orders files by the digits after the dot,
 //! and so takes that for the same file.
+//!
+//! A transaction that rulings [cover](crate::voids) ends short of its slot's end, by ten for each that the stream knew.
 
 use synod_client::Outline;
 use synod_types::{ClusterId, Epoch, Position, Rulings};
@@ -24,6 +26,9 @@ use crate::error::Stranded;
 pub const SLOT_BYTES: u64 = 100_000;
 /// This leaves room below 2^32 for the largest transaction to run over from the last slot.
 const SLOTS_PER_FILE: u64 = 40_000;
+
+/// How far a transaction ends short of its slot's end for each ruling. It keeps the last digit.
+pub const RULING_BYTES: u64 = 10;
 
 /// A file's number is its epoch, followed by this many decimal places for its index, so it rises with the log.
 const INDEXES: u64 = 10_000_000_000;
@@ -115,11 +120,13 @@ pub struct Start {
     pub offset: u64,
     /// How many of the rulings that cover `after` it is known to have been served by.
     pub honoured: usize,
+    /// By how much the offset that it has named is short of `offset`, to show that.
+    pub shortfall: u64,
 }
 
 impl From<Point> for Start {
     fn from(after: Point) -> Self {
-        Self { after, file: after.file(), mark: None, offset: after.offset(), honoured: 0 }
+        Self { after, file: after.file(), mark: None, offset: after.offset(), honoured: 0, shortfall: 0 }
     }
 }
 
@@ -180,6 +187,12 @@ impl Names {
         let foreign = || Stranded::Foreign(format!("{name}:{offset}"));
         let (file, mark) = self.parse_file(name).ok_or_else(foreign)?;
         let before = Position(file.index * SLOTS_PER_FILE);
+        let gap = offset.next_multiple_of(SLOT_BYTES) - offset;
+        let is_short = offset > SLOT_BYTES
+            && gap.is_multiple_of(RULING_BYTES)
+            && gap / RULING_BYTES <= Rulings::MAX_RECORDS as u64;
+        let shortfall = if is_short { gap } else { 0 };
+        let (offset, honoured) = (offset + shortfall, (shortfall / RULING_BYTES) as usize);
         let (after, offset) = if offset < SLOT_BYTES {
             // An epoch's first file begins in the middle of its run of positions.
             let own = outline.spans().find(|(epoch, _)| *epoch == file.epoch);
@@ -200,7 +213,7 @@ impl Names {
             next.is_ok_and(|next| next.file() == file)
         };
         (is_after_own || is_before_own())
-            .then_some(Start { after, file, mark, offset, honoured: 0 })
+            .then_some(Start { after, file, mark, offset, honoured, shortfall })
             .ok_or(Stranded::GivenUp(after.position))
     }
 

@@ -14,7 +14,7 @@ use crate::error::{Error, Stranded};
 use crate::events::{Encoder, Options};
 use crate::link::Link;
 use crate::source::{Feed, Step};
-use crate::voids::Heard;
+use crate::voids::{Heard, covering};
 
 /// The flags of the request: end at the end of the log; send the statements' text with their rows.
 const NON_BLOCKING: u16 = 1;
@@ -68,6 +68,7 @@ impl Request {
             counts_bytes: is_replica,
             // Other readers would take a marked name for another file.
             marks_files: is_replica && gtids.is_none(),
+            goes_by_offset: gtids.is_none(),
             counts_from: may_stop_at_offset.then_some(offset.into()),
         };
         Ok(Self {
@@ -108,6 +109,9 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
         Some(gtids) => names.start_by_gtid(gtids, &outline)?,
         None => names.start_by_file(&request.file, request.offset, &outline)?,
     };
+    if start.shortfall > 0 && start.honoured > covering(&voids, start.after.position).count() {
+        return Err(Stranded::Inside(request.offset).into());
+    }
     let mut heard = Heard::new(start.honoured);
     heard.learn(&voids, start.after.position)?;
     tracing::info!("the reader at {peer} starts after position {}", start.after.position);

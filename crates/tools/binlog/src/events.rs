@@ -14,7 +14,7 @@ use synod_mariadb_record::{Event, Record, events, statements};
 use synod_mysql_protocol::Outbox;
 use synod_types::{Position, Timestamp, Txn, Voids};
 
-use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
+use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
 use crate::statement::{sets_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
@@ -81,6 +81,8 @@ pub struct Options {
     pub counts_bytes: bool,
     /// Whether to mark the file's name during a large transaction, so that the reader can resume inside it.
     pub marks_files: bool,
+    /// Whether the reader resumes by its offset, which must then show the rulings that it was served by.
+    pub goes_by_offset: bool,
     /// The offset from which the reader counts the bytes that it gets, if it takes that count for its offset. The holes are
     /// then filled. `mariadb-binlog` compares its `--stop-position` with such a count, and does not tell the server of it.
     pub counts_from: Option<u64>,
@@ -98,6 +100,8 @@ pub struct Encoder {
     file: File,
     mark: Option<Position>,
     offset: u64,
+    /// By how much the reader's own offset is short of that, for the rulings that cover it.
+    shortfall: u64,
     /// The reader's own count, if holes are filled for it.
     counted: Option<u64>,
     /// A schema change that waits for its result: its point, its commit time in seconds, its events, and whether it is provisional.
@@ -107,10 +111,21 @@ pub struct Encoder {
 impl Encoder {
     /// Begins a stream.
     pub fn new(names: Names, options: Options, start: Start, out: &mut Outbox) -> Self {
-        let Start { after: sent, file, mark, offset, honoured } = start;
+        let Start { after: sent, file, mark, offset, honoured, shortfall } = start;
         let (sent_id, voids) = (sent.server_id(honoured), Voids::new());
-        let mut encoder =
-            Self { names, options, sent, sent_id, voids, file, mark, offset, counted: None, change: None };
+        let mut encoder = Self {
+            names,
+            options,
+            sent,
+            sent_id,
+            voids,
+            file,
+            mark,
+            offset,
+            shortfall,
+            counted: None,
+            change: None,
+        };
         let format_bytes = encoder.announce(encoder.options.first_has_checksum, out);
         let list_bytes = encoder.gtid_list(0, out);
         // `mariadb-binlog` counts the description of the format only at the start of a file.
@@ -194,7 +209,7 @@ impl Encoder {
         write(
             Event { time: 0, kind: HEARTBEAT, flags: 0, body: name.as_bytes() },
             SERVER_ID,
-            self.offset,
+            self.told(),
             out,
         );
     }
@@ -299,13 +314,16 @@ impl Encoder {
     fn group(&mut self, point: Point, group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
         let (slot_end, slot_start) = (point.offset(), point.offset() - SLOT_BYTES);
         let (ends, fits) = lay_out(slot_start, group);
-        let server_id = point.server_id(covering(&self.voids, point.position).count());
+        let honoured = covering(&self.voids, point.position).count();
+        let server_id = point.server_id(honoured);
         let mark = (!fits && self.options.marks_files).then_some(point.position);
         if point.file() != self.file || (self.offset == slot_start && mark != self.mark) {
             self.rotate(point.file(), mark, slot_start, group[0].time, out);
         }
         // A replica that has counted beyond the slot adds the last event's size, whatever end that event states.
         let counted_end = ends[ends.len() - 2] + sent_size(&group[group.len() - 1]);
+        let shortfall = if self.options.goes_by_offset { honoured as u64 * RULING_BYTES } else { 0 };
+        let shortfall = if fits && counted_end + shortfall <= slot_end { shortfall } else { 0 };
         let skipped = match ends.iter().position(|end| *end == self.offset) {
             Some(index) => index + 1,
             None if self.offset == slot_start => 0,
@@ -318,7 +336,9 @@ impl Encoder {
                 QUERY if event.body == BEGIN => self.options.spells_begin,
                 _ => true,
             };
-            if end == slot_end {
+            let is_last = end == slot_end;
+            let end = if is_last { end - shortfall } else { end };
+            if is_last {
                 self.fill(end - sent_size(event).min(SLOT_BYTES), event.time, out);
             }
             if is_wanted {
@@ -326,7 +346,10 @@ impl Encoder {
                 self.count(event);
             }
         }
-        (self.sent, self.sent_id, self.offset) = (point, server_id, slot_end);
+        (self.sent, self.sent_id, self.offset, self.shortfall) = (point, server_id, slot_end, shortfall);
+        if shortfall > 0 {
+            self.fill(slot_end, group[0].time, out);
+        }
         if self.mark.is_some() {
             self.rotate(self.file, None, slot_end, group[0].time, out);
         } else if !fits && self.options.counts_bytes {
@@ -353,14 +376,20 @@ impl Encoder {
         }
     }
 
+    /// The offset that the reader is to have.
+    fn told(&self) -> u64 {
+        self.offset - self.shortfall
+    }
+
     fn file_name(&self) -> String {
         self.names.marked_file(self.file, self.mark)
     }
 
     fn rotate(&mut self, file: File, mark: Option<Position>, offset: u64, time: u32, out: &mut Outbox) {
-        let body = rotation(&self.names.marked_file(file, mark), offset);
-        write(Event { time, kind: ROTATE, flags: 0, body: &body }, SERVER_ID, self.offset, out);
-        (self.file, self.mark, self.offset) = (file, mark, offset);
+        let shortfall = if offset == self.offset && offset > SLOT_BYTES { self.shortfall } else { 0 };
+        let body = rotation(&self.names.marked_file(file, mark), offset - shortfall);
+        write(Event { time, kind: ROTATE, flags: 0, body: &body }, SERVER_ID, self.told(), out);
+        (self.file, self.mark, self.offset, self.shortfall) = (file, mark, offset, shortfall);
         // No server makes a count mean anything in the next file.
         self.counted = None;
         self.announce(true, out);
@@ -369,7 +398,7 @@ impl Encoder {
     /// Tells the reader where it is. A replica forgets the format at every rotation, so that must follow.
     /// Returns the size of the latter.
     fn announce(&self, has_checksum: bool, out: &mut Outbox) -> u64 {
-        let body = rotation(&self.file_name(), self.offset);
+        let body = rotation(&self.file_name(), self.told());
         let event = Event { time: 0, kind: ROTATE, flags: ARTIFICIAL, body: &body };
         write_with(has_checksum, event, SERVER_ID, 0, out);
 
@@ -407,7 +436,7 @@ impl Encoder {
             body.put_u64_le(self.sent.position.0);
         }
         let list = Event { time: 0, kind: GTID_LIST, flags: ARTIFICIAL, body: &body };
-        write(list, SERVER_ID, self.offset, out);
+        write(list, SERVER_ID, self.told(), out);
         sent_size(&list)
     }
 }
@@ -508,11 +537,12 @@ mod tests {
             spells_begin: true,
             counts_bytes: true,
             marks_files: true,
+            goes_by_offset: true,
             counts_from: None,
         };
         let file = Point { epoch: Epoch(11), position: Position(1) }.file();
         let (mut out, mut inbox) = (Outbox::default(), Inbox::new(usize::MAX));
-        let start = Start { after: Point::default(), file, mark: None, offset, honoured: 0 };
+        let start = Start { after: Point::default(), file, mark: None, offset, honoured: 0, shortfall: 0 };
         let mut encoder = Encoder::new(Names(ClusterId(7)), options, start, &mut out);
         batch.txns().try_for_each(|txn| encoder.add(txn, Position(u64::MAX), &mut out))?;
         inbox.space().extend_from_slice(out.bytes());

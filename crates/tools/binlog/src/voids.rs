@@ -1,8 +1,8 @@
 //! Which readers may have applied a void record.
 //!
 //! A ruling *covers* the positions from its record to where the log ended then. A reader beyond those was served by
-//! somebody who knew of it. One among them may have got the record whole. So the GTID of each position tells how many of
-//! the rulings that cover it were known when it was sent. Rulings only grow in number, so that count says which.
+//! somebody who knew of it. One among them may have got the record whole. So the GTID of each position, and the offset of its
+//! end, tell how many of the rulings that cover it were known when it was sent. Rulings only grow in number, so that count says which.
 
 use std::ops::RangeInclusive;
 

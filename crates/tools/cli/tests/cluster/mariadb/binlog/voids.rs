@@ -57,6 +57,8 @@ async fn on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped(
     let cluster = mariadb(2).not_comparing().options(&["--lease", "3s"]).start().await;
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut by_offset = Replica::seed(&cluster, false).await;
+    by_offset.session.query("STOP SLAVE; SET GLOBAL server_id = 4").await.unwrap();
     let (mut early, mut late) = tokio::join!(Replica::seed(&cluster, false), Replica::seed(&cluster, true));
     late.session.query("STOP SLAVE").await.unwrap();
     plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
@@ -80,7 +82,23 @@ async fn on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped(
     late.session.query("START SLAVE").await.unwrap();
     late.catch_up(&cluster).await;
     late.session.query("STOP SLAVE; START SLAVE").await.unwrap();
+    // So does one that goes by file and offset, time and again.
+    for _ in 0..3 {
+        by_offset.session.query("STOP SLAVE; START SLAVE").await.unwrap();
+        let heartbeats = "SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'slave_received_heartbeats'";
+        let before = ask(&mut by_offset.session, heartbeats).await;
+        wait_until("it to have all", async || {
+            let status = by_offset.status().await;
+            assert_eq!(status["Last_IO_Error"], "", "the reader is stopped wrongly");
+            ask(&mut by_offset.session, heartbeats).await != before
+                && status["Exec_Master_Log_Pos"] == status["Read_Master_Log_Pos"]
+                && status["Read_Master_Log_Pos"].parse::<u64>().unwrap() > position.0 * 100_000
+        })
+        .await;
+    }
     cluster.write("UPDATE account SET balance = 8 WHERE id = 3").await;
-    late.catch_up(&cluster).await;
-    assert_eq!(ask(&mut late.session, BALANCES).await, "100,100,8");
+    for replica in [&mut late, &mut by_offset] {
+        replica.catch_up(&cluster).await;
+        assert_eq!(ask(&mut replica.session, BALANCES).await, "100,100,8");
+    }
 }
