@@ -1573,3 +1573,9 @@ Its two tables are now refused, which it counted as right, and are the first two
 `mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped` has its case with a stock replica, which connects three times from the offset that it was sent.
 
 *Check: pending.*
+
+### A stopped binlog server is looked for in words again
+
+`fleet::the_machine_that_is_to_serve_a_binlog_runs_its_server` has its assertion back, beside the one on JSON.
+
+*Check: pending.*

@@ -48,11 +48,15 @@ pub async fn run(args: Args) -> Result<()> {
         );
         let text = match &remote.binlog {
             binlog if args.json => serde_json::to_string(&Json { report: &report, binlog, binlog_listens })?,
-            // The binlog server is optional, so nothing is said of one that does not run.
             Some(address) if binlog_listens == Some(true) => {
                 format!("{}\n\nBinlog readers connect to {address}.", describe(&report))
             }
-            _ => describe(&report),
+            // It is optional, so this is no alarm.
+            Some(address) => format!(
+                "{}\n\nThe binlog server at {address} does not answer. Start it if anything reads the binlog.",
+                describe(&report)
+            ),
+            None => describe(&report),
         };
         let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
         if !args.watch || written.is_err() {

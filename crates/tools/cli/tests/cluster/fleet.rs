@@ -129,6 +129,7 @@ async fn the_machine_that_is_to_serve_a_binlog_runs_its_server() {
 
     synod(&format!("fleet down --dir {share}")).await.ok();
     assert!(status(" --json").await.contains(r#""binlog_listens":false"#));
+    assert!(status("").await.contains("The binlog server at 127.0.0.2"));
 }
 
 /// The last number of each primary's address, in order.
