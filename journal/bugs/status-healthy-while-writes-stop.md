@@ -14,4 +14,8 @@ Status asks the `/health` of a router that was started from its folder, so a fro
 
 **Attack.** The look for waits needs a temporary file. When none could be made, the keeper's whole round failed, and a busy primary was deposed after 6 s. Now only that look fails
 (`outages::a_look_for_lock_waits_that_fails_does_not_depose_the_primary`). The row store did not show waits for rows, and now does (`outages::status_names_a_wait_for_a_lock_on_the_row_store`).
-`/health/primary` still passes during a holdup, so a load balancer keeps the primary. Status of da5c29de says healthy, and does not fail. A router elsewhere stays open, with a test.
+`/health/primary` still passes during a holdup, so a load balancer keeps the primary. Status of da5c29de says healthy, and does not fail.
+
+**A router elsewhere.** Each log node now says how many routers are connected, once it has had one. If all have left, status says so, and `degraded`: clients may reach the members by themselves.
+The test is `outages::status_on_a_members_machine_sees_that_the_router_is_down`. It costs a field in a log node's status. After the last router is retired, status says that until the log nodes have restarted.
+A router that is frozen, or whose machine has vanished, counts until its connections close.

@@ -123,6 +123,9 @@ pub struct Status {
     /// How ready its store is and, if it leads, each follower's. One that it has not heard from is left out.
     #[serde(default, with = "Added::<71>")]
     pub readiness: Vec<(MemberId, Readiness)>,
+    /// How many routers are connected to it, unless none has been since it started.
+    #[serde(default, with = "Added::<436>")]
+    pub routers: Option<u32>,
 }
 
 impl Status {

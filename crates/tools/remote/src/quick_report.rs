@@ -60,7 +60,8 @@ impl Remote {
     }
 
     fn vouched_by(&self, leader: &Status, engine: String) -> Option<ClusterReport> {
-        let names_nobody = leader.sick.is_empty() && leader.wrong_clocks.is_empty();
+        let names_nobody =
+            leader.sick.is_empty() && leader.wrong_clocks.is_empty() && leader.routers != Some(0);
         let primary = leader.view.primary.filter(|&primary| primary == leader.node.member && names_nobody)?;
         let own = (primary, leader.store?.applied);
         let vouch = |Member { id, addresses, .. }: &Member| {
@@ -107,6 +108,7 @@ impl Remote {
             lacks_successor: false,
             disputes: Vec::new(),
             router_error: None,
+            has_lost_routers: false,
             survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
             advice: archives.iter().filter_map(ArchiveReport::advice).collect(),

@@ -49,6 +49,9 @@ pub struct ClusterReport {
     /// Why the router gave no answer, if it was asked.
     #[serde(default)]
     pub router_error: Option<String>,
+    /// Whether the log nodes that answer have had a router, and have none now.
+    #[serde(default)]
+    pub has_lost_routers: bool,
     /// What is wrong and what to do about it, the most urgent first.
     pub advice: Vec<String>,
 }
@@ -243,6 +246,8 @@ impl ClusterReport {
             differences,
             disputes,
             router_error: None,
+            has_lost_routers: poll.members().filter_map(|(_, seen)| seen.log.as_ref().ok()?.routers).max()
+                == Some(0),
             survives: best.map(|_| margin),
             members,
         }

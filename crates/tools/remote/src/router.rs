@@ -1,4 +1,4 @@
-//! Whether the router answers. No member can tell, and yet no client gets a write through without it.
+//! Whether the router answers. Its clients get no write through without it, and a member can only tell that all routers have left.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -33,6 +33,15 @@ impl Remote {
                      `router.pid` if none is meant to run here."),
             );
             report.router_error = Some(trouble);
+        } else if report.has_lost_routers && report.primary.is_some() {
+            // Clients may reach the members by themselves, so this is not known to be an outage.
+            report.health = report.health.min(Health::Degraded);
+            report.advice.insert(
+                0,
+                "No writes through the router: the log nodes have had one, and none is connected now. Start it again. If none \
+                 is meant to run, this ends once each log node has restarted."
+                    .into(),
+            );
         }
         report
     }

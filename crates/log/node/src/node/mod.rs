@@ -23,6 +23,7 @@ use crate::failovers::Failovers;
 use crate::history::History;
 use crate::links::Links;
 use crate::meters::Meters;
+use crate::serve::Routers;
 
 /// The parts of the node that every task may use, and that are never replaced.
 pub struct Context {
@@ -34,6 +35,7 @@ pub struct Context {
     pub contradicted: Option<String>,
     pub history: History,
     pub meters: Meters,
+    pub routers: Routers,
     /// For work that must not hold up the loop thread.
     pub background: Handle,
 }
@@ -113,6 +115,7 @@ impl Node {
             build: Build::this(),
             contradicted: context.contradicted.clone(),
             readiness,
+            routers: context.routers.count(),
         }
     }
 

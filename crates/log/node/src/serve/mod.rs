@@ -17,18 +17,18 @@ use tokio::task::spawn_local;
 use tracing::warn;
 
 pub use self::orders::{Relay, retire};
+pub use self::watch::Routers;
 use crate::links::Inbox;
 use crate::node::Shared;
 
 pub async fn accept(node: Shared, mut listener: Listener<Call>) {
-    let (relay, routers) = (Rc::new(orders::Relay::default()), watch::Routers::default());
+    let relay = Rc::new(orders::Relay::default());
     loop {
         let (caller, call) = listener.accept().await;
-        let (node, relay, routers) = (node.clone(), relay.clone(), routers.clone());
+        let (node, relay) = (node.clone(), relay.clone());
         spawn_local(async move {
             let identity = caller.identity;
-            if let Err(error @ (Error::Frame(_) | Error::Refused(_))) =
-                serve(node, relay, routers, caller, call).await
+            if let Err(error @ (Error::Frame(_) | Error::Refused(_))) = serve(node, relay, caller, call).await
             {
                 warn!("dropped a connection from {identity}: {error}");
             }
@@ -37,13 +37,7 @@ pub async fn accept(node: Shared, mut listener: Listener<Call>) {
 }
 
 /// Routers and history are served in the background, where they cannot delay a commit.
-async fn serve(
-    node: Shared,
-    relay: Rc<orders::Relay>,
-    routers: watch::Routers,
-    caller: Caller,
-    call: Call,
-) -> Result<(), Error> {
+async fn serve(node: Shared, relay: Rc<orders::Relay>, caller: Caller, call: Call) -> Result<(), Error> {
     if node.contradicted.is_some() && call != Call::Ask {
         return if call == Call::Attach { store::turn_away(caller.into_connection()).await } else { Ok(()) };
     }
@@ -68,7 +62,7 @@ async fn serve(
             if caller.identity != Identity::Router {
                 return watch::serve(caller, views, None).await;
             }
-            node.background.spawn(watch::serve(caller, views, Some(routers)));
+            node.background.spawn(watch::serve(caller, views, Some(node.routers.admit())));
             Ok(())
         }
         Call::History => {

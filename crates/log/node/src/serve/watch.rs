@@ -1,6 +1,8 @@
 //! Telling routers and stores who is primary: at once when that changes, and now and then as a heartbeat.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_client::View;
@@ -12,9 +14,20 @@ use tokio::time::timeout;
 /// node is still there; no failover waits for it.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(2);
 
-/// Counts the routers that are being served: each holds a clone.
-#[derive(Clone, Default)]
-pub struct Routers(Arc<()>);
+/// Counts the routers that are being served: each holds a clone. The flag says whether there has been one.
+#[derive(Default)]
+pub struct Routers(Arc<AtomicBool>);
+
+impl Routers {
+    pub fn admit(&self) -> Self {
+        self.0.store(true, Relaxed);
+        Self(self.0.clone())
+    }
+
+    pub fn count(&self) -> Option<u32> {
+        self.0.load(Relaxed).then(|| Arc::strong_count(&self.0) as u32 - 1)
+    }
+}
 
 pub async fn serve(
     caller: Caller,

@@ -99,18 +99,21 @@ async fn status_names_a_wait_for_a_lock_on_the_row_store() {
     wait_until_healthy(&cluster).await;
 }
 
-/// A known issue. A member's own file is beside no router's.
+/// A member's own file is beside no router's.
 #[tokio::test]
-#[should_panic(expected = "status has missed the router")]
 async fn status_on_a_members_machine_sees_that_the_router_is_down() {
     let cluster = Cluster::of(1).start().await;
+    cluster.write(ACCOUNTS).await;
     cluster.kill(Process::Router);
     let file = cluster.folder.member_file(synod_types::MemberId::new(1));
-    let said = eventually("an answer from the member", async || {
-        let said = synod(&format!("status --config {}", file.display())).await.stdout;
-        (said.starts_with("healthy") || said.contains("the router")).then_some(said)
-    });
-    assert!(said.await.contains("the router"), "status has missed the router");
+    let said = async || synod(&format!("status --config {}", file.display())).await.stdout;
+    wait_until("status to miss the router", async || {
+        let said = said().await;
+        said.starts_with("degraded") && said.contains("No writes through the router")
+    })
+    .await;
+    cluster.restart(Process::Router).await;
+    wait_until("health", async || said().await.starts_with("healthy")).await;
 }
 
 async fn use_up_connections(cluster: &Cluster) {

@@ -52,6 +52,7 @@ impl Line {
         let mut trouble: Vec<String> = members.iter().filter_map(trouble).collect();
         let well = format!("{}/{}", members.len() - trouble.len(), members.len());
         trouble.extend(router_error.iter().map(|why| format!("the router: {why}")));
+        trouble.extend((self.report.has_lost_routers && router_error.is_none()).then(|| "no router".into()));
         let chosen = or_dash(members.iter().filter_map(|member| member.chosen).max());
         let (health, primary, trouble) = (word(health), or_dash(*primary), trouble.join("; "));
         format!("{cluster:<7}  {health:<11}  {well:<7}  {primary:<7}  {chosen:>11}  {trouble}")
