@@ -149,6 +149,7 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
 fn on_progress(member: &MemberReport, progress: &CatchUpProgress, is_unhindered: bool) -> String {
     let outlook = match progress.is_closing {
         _ if member.is_changing_schema => " It applies the rest once that ends.",
+        _ if progress.is_waiting() => "",
         Some(true) if is_unhindered => " It needs no help.",
         Some(false) => {
             " The gap did not shrink just now. If that lasts, check its messages, its disk and its network."

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use synod_runtime::admin::StoreStatus;
 use synod_runtime::{Dispute, Holdup, Throttling, Verdict};
 use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Readiness, Symptom};
 
@@ -422,6 +423,20 @@ impl CatchUpProgress {
         if let Some(rebuild) = store.and_then(|store| store.rebuild) {
             return Some(reported("copying a checkpoint", rebuild));
         }
+        if let Some(store) = store.filter(|_| is_behind) {
+            if poll.disputes().iter().any(|it| it.stopped.contains(&log.node.member)) {
+                return Some(task("waiting at a record that it cannot apply", 0, 0));
+            }
+            let stores = || poll.members().filter_map(|(_, seen)| seen.store.as_ref().ok());
+            let is_running_next = |other: &StoreStatus| {
+                other.role == synod_runtime::Role::Primary
+                    && other.is_changing_schema
+                    && other.applied == store.applied
+            };
+            if !store.is_changing_schema && stores().any(is_running_next) {
+                return Some(task("waiting for the result of a schema change", 0, 0));
+            }
+        }
         // The store can apply only what its log node has, so its lag is the measure of the whole.
         if let Some(store) = store.filter(|_| is_behind) {
             // In bytes where it can be, since a million payments may weigh less than one bulk update.
@@ -444,6 +459,11 @@ impl CatchUpProgress {
         (log.history.missing > 0).then(|| task("filling its log", kept - log.history.missing, kept))
     }
 
+    /// Whether there is nothing for the member itself to do.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.task.starts_with("waiting")
+    }
+
     fn estimate(&mut self, before: &Self, elapsed: Duration) {
         let left = |progress: &Self| progress.total.saturating_sub(progress.done);
         let closed = left(before).saturating_sub(left(self));
@@ -460,6 +480,9 @@ impl CatchUpProgress {
 
 impl std::fmt::Display for CatchUpProgress {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.is_waiting() {
+            return f.write_str(&self.task);
+        }
         write!(f, "{}, {}% done", self.task, u128::from(self.done) * 100 / u128::from(self.total.max(1)))?;
         let Some(seconds) = self.seconds_left else { return Ok(()) };
         write!(f, ", about {} left", humantime::format_duration(Duration::from_secs(seconds.max(1))))

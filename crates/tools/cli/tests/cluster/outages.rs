@@ -3,7 +3,7 @@
 use synod_mysql_protocol::client::Connection;
 
 use crate::mariadb::{as_owner, mariadb};
-use crate::runbook::disputes::{ACCOUNTS, OPENING};
+use crate::runbook::disputes::{ACCOUNTS, OPENING, commit, plant, wait_for_dispute};
 use crate::support::*;
 
 /// Of a fleet that has only this cluster.
@@ -114,6 +114,41 @@ async fn status_on_a_members_machine_sees_that_the_router_is_down() {
     .await;
     cluster.restart(Process::Router).await;
     wait_until("health", async || said().await.starts_with("healthy")).await;
+}
+
+#[tokio::test]
+async fn status_says_what_a_replica_waits_for() {
+    let wait_for_words = async |cluster: &Cluster, words: &str| {
+        let said = eventually("a replica that lags", async || {
+            let said = cluster.synod("status").await.stdout;
+            (said.contains("behind, and") && said.contains(words)).then_some(said)
+        });
+        let said = said.await;
+        assert!(!said.contains("% done"), "{said}");
+    };
+    let start = async || {
+        let cluster = mariadb(2).not_comparing().options(&["--lease", "3s"]).start().await;
+        cluster.write(&format!("{ACCOUNTS}; INSERT INTO account SELECT seq, 100 FROM seq_1_to_20000")).await;
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        (cluster, primary)
+    };
+
+    let (cluster, primary) = start().await;
+    let mut changer = cluster.connect(primary).await;
+    // Each row takes a while to check.
+    changer.send(
+        "SET max_statement_time = 600; ALTER TABLE account ADD CHECK (MD5(REPEAT('a', 8000000 + id)) <> '')",
+    );
+    changer.flush().await.unwrap();
+    wait_for_words(&cluster, "waiting for the result of a schema change").await;
+    cluster.kill(store(primary));
+    drop(cluster);
+
+    let (cluster, primary) = start().await;
+    plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    wait_for_dispute(&cluster, position, |it| it.verdict == synod_runtime::Verdict::Deadlocked).await;
+    wait_for_words(&cluster, "waiting at a record that it cannot apply").await;
 }
 
 async fn use_up_connections(cluster: &Cluster) {
