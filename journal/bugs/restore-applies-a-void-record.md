@@ -18,3 +18,11 @@ still cannot know, since it must work without the cluster.
 Take two histories that are the same until the place is cut off. In one the record is then voided, and in the other it stands and was acknowledged. The place has the same bytes in both, so a restore does the same in both.
 To leave the record out loses a payment in the second, and to refuse forbids every restore. The cluster could only refuse to rule until every place has heard, which would keep all writes stopped while one is away.
 An option that names the old cluster would help only an operator who can reach both, and that one can run `synod dispute void` again, which tells the place.
+
+**So a fix must give up one of two promises.** By that argument, a restore can be right in both histories only if one of them cannot happen. Either the place lacks the record while it can still be voided,
+or no ruling is made while a place that has it is away. The first breaks [what the archiver promises](../../docs/backups.md): a commit is in the place after about `--interval`, whatever the stores do.
+The second breaks [what a void needs](../../docs/runbook.md#a-record-that-members-cannot-apply): only a majority of the log nodes.
+
+**An attempt that failed** built both halves. The archiver wrote a record only once most stores had applied it, and `synod dispute void` refused while a place that had the record was out of reach.
+With the stores of two members of three killed, the primary acknowledged 20 commits, and 15 s later the archive had none of them. Without the change it had all.
+The loss of that cluster would have lost them, with no operator's doing, which is worse than the bug. And a record that the refusal protects stays in force for as long as the place is away. It was undone.
