@@ -25,7 +25,6 @@ Many changes were weaker as first made, and their entries say how that was put r
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
 - The test of upgrades no longer lengthens the header of a schema change's result (bb8825f). Only a unit test reads such a header.
 - Only the scenario `outrun`, which no `make` target runs, shows that pacing keeps a backlog short (41ef790).
-- No test demands that an operator is told of a stopped binlog server, since status no longer says so in words (fdeddea).
 - On the row store no test crashes a wrong primary before it has flushed the disputed record (fed51c2).
 - Only a primary is killed while it records a schema change that has failed, and only root can run the test for a change without effect (35ad7a5).
 - In `backup::replaying` the owner sets the new user's password, which that user once did (9f817d8).
@@ -1577,5 +1576,6 @@ Its two tables are now refused, which it counted as right, and are the first two
 ### A stopped binlog server is looked for in words again
 
 `fleet::the_machine_that_is_to_serve_a_binlog_runs_its_server` has its assertion back, beside the one on JSON.
+`alarms::a_binlog_server_that_does_not_run_is_no_trouble` demanded that status says nothing of it. It now demands those words, and still that status is healthy and exits with 0.
 
 *Check: pending.*

@@ -139,5 +139,5 @@ async fn a_binlog_server_that_does_not_run_is_no_trouble() {
     cluster.kill(Process::Binlog);
     cluster.wait_until_settled().await;
     let said = cluster.synod("status").await.ok();
-    assert!(!said.to_lowercase().contains("binlog"), "{said}");
+    assert!(said.starts_with("healthy") && said.contains("Start it if anything reads the binlog"), "{said}");
 }
