@@ -1,5 +1,5 @@
 """On MariaDB, a crash of the primary just after a schema change that took it over 10 s stops writes for as long again.
-In the control the table has few rows.
+The session must have lifted its time limit. In the control the table has few rows.
 
 It depends on timing.
 """
@@ -15,7 +15,8 @@ began = time.monotonic()
 cluster.sql(f"SELECT MAX({COSTLY}) FROM (SELECT 10000 + seq AS id FROM seq_1_to_50) AS sample")
 rows = 1 if CONTROL else int(50 * 14 / (time.monotonic() - began))
 cluster.sql(f"INSERT INTO slow SELECT 10000 + seq FROM seq_1_to_{rows}")
-cluster.sql(f"ALTER TABLE slow ADD digest CHAR(64) AS ({COSTLY}) STORED", timeout=100)
+change = f"ALTER TABLE slow ADD digest CHAR(64) AS ({COSTLY}) STORED"
+cluster.sql("SET max_statement_time = 3600", change, timeout=100)
 cluster.crash(cluster.primary())
 gap = cluster.seconds_until(0, "REPLACE INTO t VALUES (1)", 60)
 verdict(gap is None or gap > 10, f"writes stopped for {'over 60' if gap is None else gap} s")

@@ -2,19 +2,22 @@
 //!
 //! The clock must not fail an ordinary migration on a slow disk or a busy machine. So it starts only when InnoDB is
 //! about to go through the rows, and only if there are so many that a quick machine would need about that long.
+//! Few rows can take long too, as with a costly expression, and a failover would wait as long again. So work counts there.
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use wsrep::{Pass, Subject, Thread};
+use wsrep::{Allowance, Pass, Subject, Thread};
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::table_rules;
 
 const LIMIT: Duration = Duration::from_secs(1);
-/// A table that is smaller in both ways is never interrupted. Its files lack the rows that InnoDB has yet to write.
+/// The processor's time for small tables. A replica needs as much, and may have to finish the change before it first.
+const SMALL_WORK: Duration = Duration::from_secs(4);
+/// A table is small if it is so in both ways. Its files lack the rows that InnoDB has yet to write.
 const LARGE_BYTES: u64 = 32 << 20;
 const LARGE_ROWS: u64 = 200_000;
 
@@ -33,11 +36,12 @@ pub fn start(member: &Member, thread: &Thread, path: &Path, pass: Pass) {
     if !can_be_undone || member.schema.connection() != Some(thread.connection()) {
         return;
     }
-    if let Some(limit) = thread.time_limit() {
-        thread.limit_pass(pass, limit);
-    } else if is_large(member, thread.statement(), path) {
-        thread.limit_pass(pass, LIMIT);
-    }
+    let allowance = match thread.time_limit() {
+        Some(limit) => Allowance::Time(limit),
+        None if is_large(member, thread.statement(), path) => Allowance::Time(LIMIT),
+        None => Allowance::Work(SMALL_WORK),
+    };
+    thread.limit_pass(pass, allowance);
 }
 
 fn is_large(member: &Member, statement: u64, path: &Path) -> bool {
@@ -60,7 +64,7 @@ fn has_many_rows(member: &Member, path: &Path) -> bool {
 
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.
 pub fn explain(thread: &Thread, code: u32) -> Option<Failure> {
-    let advice = "this held up all writes for a second, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
+    let advice = "this held up all writes for too long, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
                   or allow it longer with SET max_statement_time = SECONDS";
     let is_interruption = [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&code);
     let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();

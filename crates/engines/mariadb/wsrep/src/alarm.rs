@@ -25,9 +25,56 @@ pub enum Pass {
     Scan,
 }
 
+/// How long a schema change may go through rows.
+#[derive(Clone, Copy)]
+pub enum Allowance {
+    /// By the clock.
+    Time(Duration),
+    /// By what its thread has of the processor, which neither a slow disk nor other work adds to.
+    Work(Duration),
+}
+
+/// Each counts from the first pass that has such an [`Allowance`].
+#[derive(Clone, Copy, Default)]
+struct Deadlines {
+    time: Option<Instant>,
+    /// The thread's clock, and what that may show.
+    work: Option<(libc::clockid_t, Duration)>,
+}
+
+impl Deadlines {
+    fn add(&mut self, allowance: Allowance) {
+        match allowance {
+            Allowance::Time(time) => drop(self.time.get_or_insert(Instant::now() + time)),
+            Allowance::Work(work) => {
+                let mut clock = 0;
+                // SAFETY: the current thread is alive, and the call writes only to `clock`.
+                if unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) } == 0 {
+                    self.work.get_or_insert((clock, work_done(clock) + work));
+                }
+            }
+        }
+    }
+
+    /// Neither can have passed any sooner.
+    fn left(&self) -> Duration {
+        let time = self.time.map(|it| it.saturating_duration_since(Instant::now()));
+        let work = self.work.map(|(clock, most)| most.saturating_sub(work_done(clock)));
+        time.into_iter().chain(work).min().unwrap_or(Duration::MAX)
+    }
+}
+
+fn work_done(clock: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`.
+    unsafe { libc::clock_gettime(clock, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// The time limit of the thread's schema change, which all its passes share.
+#[derive(Default)]
 struct Limit {
-    deadline: Instant,
+    deadlines: Deadlines,
     has_rung: Arc<AtomicBool>,
     alarm: Option<Alarm>,
 }
@@ -93,29 +140,31 @@ impl Thread {
         }
     }
 
-    /// Stops the session's schema change as `max_statement_time` would, if this pass is still under way `time` after the
-    /// first one began. This does nothing on an applier, outside a schema change, or within another pass.
-    pub fn limit_pass(&self, pass: Pass, time: Duration) {
+    /// Stops the session's schema change as `max_statement_time` would, if this pass is still under way when the `allowance`
+    /// is spent. This does nothing on an applier, outside a schema change, or within another pass.
+    pub fn limit_pass(&self, pass: Pass, allowance: Allowance) {
         // SAFETY: a `Thread` is alive for as long as it is lent.
         if unsafe { (symbols().wsrep_thd_is_local_toi)(self.0) } == 0 {
             return;
         }
         LIMIT.with_borrow_mut(|limit| {
-            let new = || Limit { deadline: Instant::now() + time, has_rung: Arc::default(), alarm: None };
-            let limit = limit.get_or_insert_with(new);
+            let limit = limit.get_or_insert_default();
             if limit.alarm.is_none() {
-                limit.alarm = self.set_alarm(pass, limit.deadline, limit.has_rung.clone());
+                limit.deadlines.add(allowance);
+                limit.alarm = self.set_alarm(pass, limit.deadlines, limit.has_rung.clone());
             }
         });
     }
 
     /// Without a thread to spare there is no alarm, and the change only takes its time.
-    fn set_alarm(&self, pass: Pass, deadline: Instant, has_rung: Arc<AtomicBool>) -> Option<Alarm> {
+    fn set_alarm(&self, pass: Pass, deadlines: Deadlines, has_rung: Arc<AtomicBool>) -> Option<Alarm> {
         let (cancel, cancelled) = mpsc::channel();
         let session = self.0 as usize;
         let wait = move || {
-            let left = deadline.saturating_duration_since(Instant::now());
-            if cancelled.recv_timeout(left) == Err(RecvTimeoutError::Timeout) {
+            while cancelled.recv_timeout(deadlines.left()) == Err(RecvTimeoutError::Timeout) {
+                if !deadlines.left().is_zero() {
+                    continue;
+                }
                 has_rung.store(true, SeqCst);
                 // SAFETY: the session outlives its schema change, whose end waits for this thread in `Alarm::stop`.
                 unsafe {
@@ -123,6 +172,7 @@ impl Thread {
                     (symbols().thd_kill_timeout)(session as Opaque);
                     (symbols().my_thread_end)();
                 }
+                break;
             }
         };
         let waiter = std::thread::Builder::new().name("synod-alarm".into()).spawn(wait).ok()?;

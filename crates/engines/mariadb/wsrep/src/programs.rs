@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use crate::abi::Opaque;
 use crate::snapshot::{HEADER, place_in, replace_method, words_of};
-use crate::{Pass, Thread, fields, guarded, parsing};
+use crate::{Allowance, Pass, Thread, fields, guarded, parsing};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
 const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \
@@ -43,7 +43,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 
 fn begin_instruction(thread: &Thread) {
     if thread.is_changing_schema() {
-        thread.limit_pass(Pass::Rebuild, LIMIT);
+        thread.limit_pass(Pass::Rebuild, Allowance::Time(LIMIT));
     }
 }
 

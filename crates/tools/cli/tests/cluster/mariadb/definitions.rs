@@ -29,7 +29,7 @@ async fn start() -> Cluster {
     cluster
 }
 
-async fn assert_members_are_unharmed(cluster: &Cluster) {
+pub async fn assert_members_are_unharmed(cluster: &Cluster) {
     assert_no_rows_were_replaced(cluster, &cluster.members()).await;
     for member in cluster.members() {
         let starts = cluster.output(store(member)).matches("ready for connections.").count();

@@ -3,8 +3,10 @@
 use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
+use std::time::Instant;
 
 use super::copies::outgrow_the_log;
+use super::definitions::assert_members_are_unharmed;
 use super::{ask, error_of, mariadb};
 use crate::support::*;
 
@@ -44,6 +46,27 @@ async fn a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in
         assert_eq!(error_of(&mut session, &insert(most + 1)).await, Some(1041));
         session.query(insert(most)).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let table = "CREATE TABLE t (id INT PRIMARY KEY); INSERT t SELECT 10000 + seq FROM seq_1_to_50000";
+    session.query(table).await.unwrap();
+    // Each takes many minutes on any machine.
+    let sum = "SHA2(REPEAT(id, 1000000), 256)";
+    let stored = format!("ALTER TABLE t ADD s CHAR(64) AS ({sum}) STORED");
+    session.query(format!("ALTER TABLE t ADD v CHAR(64) AS ({sum}) VIRTUAL")).await.unwrap();
+    for change in [&stored, "CREATE INDEX v ON t (v)"] {
+        let error = session.query(change).await.unwrap_err();
+        assert!(error.code() == Some(1969) && error.to_string().contains("max_statement_time"), "{error}");
+    }
+    let began = Instant::now();
+    assert_eq!(error_of(&mut session, &format!("SET max_statement_time = 6; {stored}")).await, Some(1969));
+    assert!(began.elapsed().as_secs() >= 6, "the session's own limit does not count");
+    cluster.write("ALTER TABLE t DROP v").await;
+    assert_members_are_unharmed(&cluster).await;
 }
 
 /// At its first call this holds the server's commits, as the copying tool does in its last step, and never ends.

@@ -1,0 +1,24 @@
+# A failover waited for a long schema change
+
+On MariaDB, a crash of the primary just after an `ALTER TABLE` of 14 s stopped writes for as long again, since replicas run a change only once it has its result.
+The session had lifted no limit. The table had few rows and a costly expression, and small tables had no limit at all.
+
+They now get 4 s of the thread's own processor time, after which the change is undone with 1969, as a large table's is after a second. A slow disk or a busy machine adds nothing to that,
+so they still fail no small migration. The test is `mariadb::failovers::a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it`.
+One run each: a change of 14 s was undone after 4.4 s, and a crash then stopped writes for 0.5 s. A crash just after one of 2.9 s stopped them for 3.6 s.
+
+**Cost.** Such a change needs `SET max_statement_time`. Replicas that have far less of a processor than the primary can still take over 10 s.
+
+## Still open: a lifted limit
+
+The [script](../../tests/known-bugs/failover-waits-for-a-schema-change.py) now lifts it. Nothing was built for that, because no fix exists while these hold: no applier runs a change that has no result,
+and a change whose result is chosen stays. Let the primary be lost for good just as the result is chosen. No other member has begun the change, and the client may have its OK.
+Whether the next write to that table succeeds can depend on all of the work, as with a new unique key. So some replica must do it first, however long the session has allowed.
+
+- *The void rule* ends with the result. To answer the client only once a replica has finished, and let a failover void the change until then, gives up the second rule. Every long change would then
+  stop writes for twice its time, which now takes a crash.
+- *Replicas that start with the primary* give up the first rule, which is what keeps a denied statement from running.
+- *Writes to other tables* could go first only if members committed out of the log's order. InnoDB stores one position, so a crash would leave rows that none describes.
+- *The old primary's return* does serve, as it is: it holds the change, so it is the first that is ready. Restarted at once after a change of 27 s, it took writes after 7.0 s, in one run.
+
+The same wait follows a change that cannot be undone halfway, such as a `DROP DATABASE` of very many tables. `pt-online-schema-change` avoids it for large tables.
