@@ -1579,3 +1579,14 @@ Its two tables are now refused, which it counted as right, and are the first two
 `alarms::a_binlog_server_that_does_not_run_is_no_trouble` demanded that status says nothing of it. It now demands those words, and still that status is healthy and exits with 0.
 
 *Check: pending.*
+
+### Rows with many indexes are judged by their time
+
+`mariadb::failovers::a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes` had 11 indexes in 100,000 rows and 40 in 50,000, at the limit of 2,000,000 entries, which is
+[gone](bugs/failover-waits-for-many-indexes.md). It now has 10 in 100,000, at the limit that is left. `rows_with_many_indexes_are_refused_only_if_they_have_taken_long` has both sides of the new one.
+No test demands that over 1,000,000 entries commit on a slow machine any more, since they must not.
+
+Two scripts of known bugs keep what is left of them, with the same limit of 10 s: `failover-waits-for-many-indexes.py` has 10 long indexes in place of 20 short ones, and
+`failover-waits-for-a-schema-change.py` lifts its time limit. Their former cases are now refused, as that test and `a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it` show.
+
+*Check: pending.*

@@ -2,7 +2,7 @@
 
 On MariaDB, a crash of the primary just after a transaction of 4,000,000 short rows stopped writes for 17 s. A replica must apply it before it takes over, and only its bytes were limited.
 
-A commit is now refused with 1041, before anything is logged, if InnoDB has changed over 500,000 rows for it, or if those have over 1,000,000 entries in indexes. Up to 100,000 rows may have 2,000,000.
+A commit is now refused with 1041, before anything is logged, if InnoDB has changed over 500,000 rows for it, or if those have over 1,000,000 entries in indexes. Up to 100,000 rows [may have more if they are quick](failover-waits-for-many-indexes.md).
 A row has one entry for each index of its table. Cascades count, with four entries a row. Temporary tables and what was rolled back do not.
 
 A limit on rows alone failed: after an update of five indexes in 500,000 rows, writes stopped for 26 s. A late acknowledgement would not help, since a replica must apply what is chosen either way.
@@ -14,4 +14,4 @@ A dump of 400,000 rows with six indexes was loaded as `mariadb-dump` had written
 
 **Cost.** Larger transactions must be split, and so must the tables of a dump that was made with `--no-autocommit`. An update counts also for the indexes that it does not change.
 
-**Still open.** Waits for the disk are not counted, so with [indexes beyond memory](../../tests/known-bugs/failover-waits-for-many-indexes.py) a replica can still take longer.
+**Still open.** Within those entries, waits for the disk are not counted, so with [indexes beyond memory](../../tests/known-bugs/failover-waits-for-many-indexes.py) a replica can still take longer.

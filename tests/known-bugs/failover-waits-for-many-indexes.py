@@ -1,4 +1,4 @@
-"""On MariaDB, a crash of the primary just after a transaction of 100,000 rows, in a table with 20 indexes that
+"""On MariaDB, a crash of the primary just after a transaction of 100,000 rows, in a table with 10 long indexes that
 outgrow memory, stops writes for over 10 s. In the control there are few rows.
 
 It depends on timing.
@@ -7,10 +7,11 @@ It depends on timing.
 from lib import CONTROL, Cluster, need, verdict
 
 ROWS = 1000 if CONTROL else 100_000
-KEYS = "".join(f", KEY (v({length}))" for length in range(30, 49))
+KEYS = "".join(f", KEY (v({length}))" for length in range(247, 256))
 cluster = Cluster().create()
-cluster.sql(f"CREATE TABLE big (id INT PRIMARY KEY, v CHAR(64){KEYS})", "CREATE TABLE t (id INT PRIMARY KEY)")
-answer = cluster.ask(f"INSERT INTO big SELECT seq, SHA2(seq, 256) FROM seq_1_to_{ROWS}", timeout=200)
+cluster.sql(f"CREATE TABLE big (id INT PRIMARY KEY, v CHAR(255){KEYS})", "CREATE TABLE t (id INT PRIMARY KEY)")
+value = "LEFT(REPEAT(SHA2(seq, 256), 4), 255)"
+answer = cluster.ask(f"INSERT INTO big SELECT seq, {value} FROM seq_1_to_{ROWS}", timeout=200)
 need(answer in ((), 1041), answer)
 cluster.crash(cluster.primary())
 gap = cluster.seconds_until(0, "REPLACE INTO t VALUES (1)", 12)

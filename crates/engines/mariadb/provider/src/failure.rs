@@ -121,9 +121,11 @@ impl Failure {
         )
     }
 
-    pub fn too_much_effort(wsrep::Effort { rows, entries }: wsrep::Effort) -> Self {
+    pub fn too_much_effort(wsrep::Effort { rows, entries, .. }: wsrep::Effort, quick: wsrep::Effort) -> Self {
         let limit = format!(
-            "a transaction may change at most {rows} rows, cascades included, with {entries} entries in indexes"
+            "a transaction may change at most {rows} rows, cascades included, with {entries} entries in indexes \
+             (or more, for up to {} rows that InnoDB changes within {:?})",
+            quick.rows, quick.time
         );
         Self::new(
             TOO_LARGE,

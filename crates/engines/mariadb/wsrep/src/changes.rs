@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use synod_mariadb_record::{Digest, Version};
 
@@ -405,7 +405,8 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     // The two halves of a move are logged as one update.
     let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
     session.allow_cascades(kind);
-    TRANSACTION.with_borrow_mut(|it| it.first_change = it.first_change.or_else(|| Some(Instant::now())));
+    let began = Instant::now();
+    TRANSACTION.with_borrow_mut(|it| it.first_change = it.first_change.or(Some(began)));
     let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),
@@ -437,7 +438,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
                 }
             }
             _ if error == 0 || after > before => {
-                row.note(handler, change, before, after);
+                row.note(handler, change, before, after, began.elapsed());
                 TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
             }
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
@@ -504,7 +505,7 @@ impl Row<'_> {
         (matches!(change, Change::Delete(_)) && is_second_handler && is_same_statement).then_some(insert)
     }
 
-    unsafe fn note(&self, handler: Opaque, change: Change, undo_before: u64, undo: u64) {
+    unsafe fn note(&self, handler: Opaque, change: Change, undo_before: u64, undo: u64, time: Duration) {
         // SAFETY: the caller vouches for the records.
         let version = |record| unsafe { self.version(record) };
         // SAFETY: the table is open.
@@ -512,7 +513,7 @@ impl Row<'_> {
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
             it.last_insert = None;
-            it.tally.effort.add(undo.saturating_sub(undo_before), indexes);
+            it.tally.effort.add(undo.saturating_sub(undo_before), indexes, time);
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);

@@ -3,6 +3,8 @@
 //! InnoDB numbers a transaction's undo records, and every rollback sets that number back, whether or not the server
 //! hears of it. So the tally follows that number, and trusts nothing that the server says about rollbacks.
 
+use std::time::Duration;
+
 use synod_mariadb_record::Digest;
 
 /// A cascade does not show its table, which is taken to have this many indexes.
@@ -15,13 +17,16 @@ pub struct Effort {
     pub rows: u64,
     /// The same, with each counted once for every index of its table.
     pub entries: u64,
+    /// How long InnoDB has taken to make them, with its waits for the disk and for locks, but not to find the rows.
+    pub time: Duration,
 }
 
 impl Effort {
     /// Adds a change in a table with so many `indexes`. All but the first of its undo `records` count as cascades.
-    pub(crate) fn add(&mut self, records: u64, indexes: u32) {
+    pub(crate) fn add(&mut self, records: u64, indexes: u32, time: Duration) {
         if let Some(cascades) = records.checked_sub(1) {
             self.rows += records;
+            self.time += time;
             self.entries += u64::from(indexes) + cascades * INDEXES_OF_A_CHILD;
         }
     }

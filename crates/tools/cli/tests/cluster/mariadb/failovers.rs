@@ -34,17 +34,44 @@ async fn a_transaction_of_too_many_rows_is_refused_also_if_they_cascade() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM c").await, "500000");
 }
 
-/// The verdict depends on the rows and the table alone, and not on how long the machine takes.
+/// Beyond 100,000 rows the verdict depends on the rows and the table alone, and not on how long the machine takes.
 #[tokio::test]
 async fn a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes() {
     let cluster = mariadb(1).options(&["--lease", "5s"]).not_comparing().start().await;
     let mut session = cluster.connect_primary().await;
-    for (indexes, most) in [(8, 125_000), (11, 100_000), (40, 50_000)] {
+    for (indexes, most) in [(8, 125_000), (10, 100_000)] {
         let (table, keys) = (format!("t{indexes}"), ", KEY (v)".repeat(indexes - 1));
         session.query(format!("CREATE TABLE {table} (id INT PRIMARY KEY, v INT{keys})")).await.unwrap();
         let insert = |rows| format!("INSERT {table} SELECT seq, seq FROM seq_1_to_{rows}");
         assert_eq!(error_of(&mut session, &insert(most + 1)).await, Some(1041));
         session.query(insert(most)).await.unwrap();
+    }
+}
+
+/// A wait for a lock stands in for a slow disk, since it takes as long on any machine.
+#[tokio::test]
+async fn rows_with_many_indexes_are_refused_only_if_they_have_taken_long() {
+    let cluster = mariadb(1).options(&["--lease", "5s"]).not_comparing().start().await;
+    let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let keys = ", KEY (v)".repeat(63);
+    session.query(format!("CREATE TABLE t (id INT PRIMARY KEY, v INT{keys})")).await.unwrap();
+    let insert = |first, rows| format!("INSERT t SELECT {first} + seq, {first} + seq FROM seq_1_to_{rows}");
+    for (first, rows, error) in [(0, 15_626, Some(1041)), (100_000, 15_625, None)] {
+        other.query(format!("BEGIN; INSERT t VALUES ({first} + 1, 0)")).await.unwrap();
+        let insert = insert(first, rows);
+        let hold_up = async {
+            let waits =
+                "SHOW GLOBAL STATUS WHERE Variable_name = 'Innodb_row_lock_current_waits' AND Value > 0";
+            wait_until("the insert to wait", async || !other.query(waits).await.unwrap().rows.is_empty())
+                .await;
+            other.query("DO SLEEP(6.1); ROLLBACK").await.unwrap();
+        };
+        let (result, ()) = tokio::join!(session.query(insert), hold_up);
+        assert_eq!(result.err().map(|it| it.code()), error.map(Some));
+    }
+    let began = Instant::now();
+    if let Err(error) = session.query(insert(200_000, 31_251)).await {
+        assert!(error.code() == Some(1041) && began.elapsed().as_secs() >= 6, "{error}");
     }
 }
 
