@@ -15,4 +15,5 @@ answer = cluster.ask(f"INSERT INTO big SELECT seq, {value} FROM seq_1_to_{ROWS}"
 need(answer in ((), 1041), answer)
 cluster.crash(cluster.primary())
 gap = cluster.seconds_until(0, "REPLACE INTO t VALUES (1)", 12)
-verdict(gap is None or gap > 10, f"it gave {answer or 'OK'}, and then writes stopped for {gap or 'over 12'} s")
+seconds = "over 12" if gap is None else gap
+verdict(gap is None or gap > 10, f"it gave {answer or 'OK'}, and then writes stopped for {seconds} s")

@@ -21,8 +21,9 @@ use crate::order::Hold;
 use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
 
-/// The time between schema changes while a member lags. It lets a disk keep up that takes 200 ms for an fsync.
-const GAP: Duration = Duration::from_secs(5);
+/// The time between schema changes while a member lags. One costs it 11 to 46 syncs, so this lets a disk catch up that takes
+/// 200 ms for each.
+const GAP: Duration = Duration::from_secs(15);
 /// How many may come faster than that, one after another. Each [`GAP`] gives one back.
 const BURST: u32 = 250;
 /// A member is silent while it starts on a checkpoint. After this long it counts as dead.

@@ -35,6 +35,11 @@ const FUNCTIONS: [(&str, &str); 7] = [
 
 /// The script for a server that the system user `owner` runs.
 pub(crate) fn script(config: &Config, owner: &str) -> String {
+    accounts_script(config, owner) + &String::from_iter(functions().map(|statement| statement + ";\n"))
+}
+
+/// The same without the functions, which need the library.
+pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
     let name = quote(owner);
     let owner = format!("{name}@'localhost'");
     let mut statements = vec![
@@ -68,7 +73,6 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
          DO EXECUTE IMMEDIATE CONCAT('DROP USER IF EXISTS ', QUOTE(former.name)); END FOR; END"
     ));
     statements.push(format!("DELETE FROM {APPLIED} WHERE NOT is_listed"));
-    statements.extend(functions());
     statements.into_iter().map(|statement| statement + ";\n").collect()
 }
 

@@ -96,6 +96,18 @@ async fn a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it
     assert_members_are_unharmed(&cluster).await;
 }
 
+/// A server that starts makes its log of schema changes anew, and syncs each step after that.
+#[tokio::test]
+async fn a_new_members_tables_are_made_before_its_first_start() {
+    let cluster = mariadb(1).start().await;
+    let rows = cluster.data(store(1)).join("engine");
+    // Not every file system knows when a file was made.
+    let made = |file: &str| rows.join(file).metadata().unwrap().created().ok();
+    for table in ["wsrep_cluster.ibd", "wsrep_streaming_log.ibd", "synod_users.frm"] {
+        assert!(made(&format!("mysql/{table}")) <= made("ddl_recovery.log"), "{table}");
+    }
+}
+
 /// At its first call this holds the server's commits, as the copying tool does in its last step, and never ends.
 const STUCK_ONCE: &str = r#"#!/bin/bash
 mkdir "$0.called" 2>/dev/null || exec mariadb-backup "$@"
