@@ -137,7 +137,7 @@ impl Core {
             }
             Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
-                self.if_candidate(|candidate, _| candidate.handle_promise(from, epoch, summary));
+                self.if_candidate(|candidate, local| candidate.handle_promise(local, from, epoch, summary));
             }
             // Every message below is a vote of some kind or leads to one, so a disk that may be old
             // ignores it.

@@ -52,10 +52,9 @@ fn a_primary_whose_store_is_frozen_for_just_over_half_of_the_time_hands_over() {
     simulation::run_many(seed..seed + 1, 1).unwrap_or_else(|(_, why)| panic!("{why}"));
 }
 
-/// This is a known bug. One member of five reboots every second, has a link of 4 kB/s, and alone holds some unchosen
-/// entries. So it wins each election, and never gets those across. Another member is frozen for most of the time.
+/// One member of five reboots every second, has a link of 4 kB/s, and alone holds some unchosen entries. Another is
+/// frozen for most of the time.
 #[test]
-#[should_panic = "nothing was committed"]
 fn a_member_that_keeps_rebooting_behind_a_thin_link_does_not_keep_the_others_from_leading() {
     let seed = LASTING_SEEDS.start + 100_585;
     simulation::run_many(seed..seed + 1, 1).unwrap_or_else(|(_, why)| panic!("{why}"));

@@ -42,6 +42,10 @@ impl Adoption {
         }
     }
 
+    pub(super) fn source(&self) -> MemberId {
+        self.source
+    }
+
     pub fn is_done(&self, log: &Log) -> bool {
         log.height() >= self.height
     }

@@ -49,7 +49,11 @@ enum Phase {
         /// It has a majority, but hopes until then for one that spares it a fetch over a slow link.
         settles_at: Option<Time>,
     },
-    Adopting(Adoption),
+    Adopting {
+        adoption: Adoption,
+        /// The promises so far, while it hopes for a majority without the member that it fetches from.
+        promises: Option<Tally>,
+    },
 }
 
 /// What the core must do now that a phase is over.
@@ -115,11 +119,13 @@ impl Candidate {
         None
     }
 
-    pub fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: LogSummary) {
-        if let Phase::Preparing { epoch, promises, .. } = &mut self.phase
-            && *epoch == promised
-        {
-            promises.add(from, summary);
+    pub fn handle_promise(&mut self, local: &Local, from: Witness, promised: Epoch, summary: LogSummary) {
+        match &mut self.phase {
+            Phase::Preparing { epoch, promises, .. } if *epoch == promised => promises.add(from, summary),
+            Phase::Adopting { promises: Some(promises), .. } if local.promised == promised => {
+                promises.add(from, summary);
+            }
+            _ => {}
         }
     }
 
@@ -167,14 +173,28 @@ impl Candidate {
     }
 
     /// Starts to fetch the highest log of `count`. The node has just made its own promise.
+    ///
+    /// A leader that has restarted has forgotten whether its link is slow. If it is, the fetch is late, that member
+    /// stands with the highest log, and wins again. So a majority without it is preferred, even one that comes later.
     pub(super) fn adopt(&mut self, local: &mut Local, now: Time, count: &Count) {
-        self.phase = Phase::Adopting(Adoption::start(local, count));
+        let promises = match &mut self.phase {
+            Phase::Preparing { promises, .. } if self.forced.is_none() => Some(std::mem::take(promises)),
+            _ => None,
+        };
+        let promises = promises.filter(|promises| promises.has_restarted_since_it_led(count.holder.member));
+        self.phase = Phase::Adopting { adoption: Adoption::start(local, count), promises };
         self.gives_up_at = now + local.config.lease;
     }
 
     /// Ends the election once this node has the highest log.
     pub(super) fn poll_adopting(&mut self, local: &mut Local, now: Time) -> Option<Transition> {
-        let Phase::Adopting(adoption) = &self.phase else { return None };
+        let Phase::Adopting { adoption, promises } = &mut self.phase else { return None };
+        // What it has fetched meanwhile is a part of a majority's highest log, so it has cut nothing that is chosen.
+        let others = promises.as_ref().map(|promises| promises.count_without(local, Some(adoption.source())));
+        if let Some(others) = others.filter(|others| others.elects() && !adoption.is_done(&local.log)) {
+            (*adoption, *promises) = (Adoption::start(local, &others), None);
+            self.gives_up_at = now + local.config.lease;
+        }
         // Its own promise was part of the majority, so that too must survive a crash.
         if !adoption.is_done(&local.log) || local.disk.durable().promised != local.promised {
             return None;
@@ -199,12 +219,12 @@ impl Candidate {
 
     /// Whether it lacks only the highest log, or is waiting for a slow disk that a rival would wait for too.
     pub(super) fn is_about_to_lead(&self) -> bool {
-        matches!(self.phase, Phase::Adopting(_) | Phase::Preparing { waits_since: Some(_), .. })
+        matches!(self.phase, Phase::Adopting { .. } | Phase::Preparing { waits_since: Some(_), .. })
     }
 
     /// Its adoption and the deadline for that, while it is adopting.
     pub(super) fn adoption(&mut self) -> Option<(&mut Adoption, &mut Time)> {
-        let Phase::Adopting(adoption) = &mut self.phase else { return None };
+        let Phase::Adopting { adoption, .. } = &mut self.phase else { return None };
         Some((adoption, &mut self.gives_up_at))
     }
 

@@ -41,6 +41,15 @@ impl Tally {
         named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
+    /// Whether the log of `member` ends in an epoch that it led itself, before its present start.
+    pub fn has_restarted_since_it_led(&self, member: MemberId) -> bool {
+        self.0.iter().any(|(from, log)| {
+            from.node.member == member
+                && log.last_epoch.proposer() == Some(member)
+                && from.began.promised >= log.last_epoch
+        })
+    }
+
     /// Counts the answers. Witnesses are consulted only now, because a later answer may show that an
     /// earlier one came from an old disk.
     pub fn count(&self, local: &Local) -> Count {

@@ -184,3 +184,29 @@ fn a_candidate_that_lacks_chosen_entries_does_not_lead_with_a_hole() {
         assert!(!has_skipped, "after {entries} entries");
     }
 }
+
+/// A alone holds an entry that cannot cross its link, and has forgotten that. Whichever promise comes first, B does
+/// without that entry.
+#[test]
+fn a_candidate_does_not_wait_for_the_log_of_a_leader_that_has_restarted() {
+    for voters in [[A, C], [C, A]] {
+        let mut cluster = crash_in_a_commit(3, &[], 1);
+        cluster.restart(A);
+        cluster.campaign(B);
+        voters.into_iter().for_each(|voter| cluster.round_trip(B, voter));
+        assert_eq!(cluster.role(B), Role::Leader, "{voters:?}");
+    }
+}
+
+/// The entry is chosen, so the majority without A has it too.
+#[test]
+fn a_candidate_that_turns_from_a_restarted_leader_still_adopts_what_is_chosen() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let position = cluster.append(A);
+    cluster.settle(&[A, C]);
+    cluster.restart(A);
+    cluster.campaign(B);
+    [A, C].into_iter().for_each(|voter| cluster.round_trip(B, voter));
+    cluster.settle(&[B, C]);
+    assert_eq!((cluster.role(B), cluster.core(B).base().tip.position), (Role::Leader, position));
+}
