@@ -111,3 +111,19 @@ fn a_cut_within_the_tail_starts_no_new_file() {
     log.cut(point(25)).unwrap();
     assert_eq!(log.segments().list().len(), 1);
 }
+
+/// Each time that a write outgrows the file, it waits for a sync. A failover may be waiting for all of those.
+#[test]
+fn a_slow_disk_does_not_sync_again_and_again_to_grow_a_new_file() {
+    const WRITES: u64 = 300;
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk);
+    log.allow_overrun(1 << 20);
+    log.skip(point(0), point(1)).unwrap();
+    let before = disk.operations();
+    for index in 2..2 + WRITES {
+        log.append(index, &[0; 8000]).unwrap();
+        log.flush().unwrap();
+    }
+    assert_eq!(disk.operations() - before, WRITES);
+}

@@ -143,8 +143,12 @@ impl Appender {
     }
 
     /// Doubles the file, up to a little over a segment. The caller syncs it.
+    ///
+    /// A disk that is allowed an overrun is slow. Many small writes wait for each of its syncs, and would double a
+    /// new file ten times, at one more sync each. So it takes far larger steps.
     fn grow(&mut self) -> io::Result<()> {
-        self.grow_to(2 * (self.end.offset + HEADER_BYTES as u64))
+        let needed = self.end.offset + HEADER_BYTES as u64;
+        self.grow_to(if self.overrun > 0 { self.segment_bytes.max(8 * needed) } else { 2 * needed })
     }
 
     fn grow_to(&mut self, wanted: u64) -> io::Result<()> {

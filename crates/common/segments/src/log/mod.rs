@@ -204,6 +204,7 @@ impl Log {
             Some(spare) => Appender::reuse(spare, salt, segment_bytes)?,
             None => {
                 let mut tail = Appender::start(folder.create(&name)?, salt, segment_bytes)?;
+                tail.overrun = overrun;
                 tail.clear_ahead()?;
                 tail
             }
