@@ -89,8 +89,13 @@ fn carry_out(
     fsync: &Histogram,
 ) -> Result<Option<WriteId>, Error> {
     let (began, mut last, mut overrun) = (Instant::now(), None, None);
+    let mut following = jobs.iter().flat_map(|job| &job.writes).skip(1);
     for job in &jobs {
         for (id, write) in &job.writes {
+            // A save holds all that the one before it did, and each takes two syncs.
+            if matches!((write, following.next()), (Write::Save(_), Some((_, Write::Save(_))))) {
+                continue;
+            }
             if *is_slow || began.elapsed() >= SLOW {
                 overrun.get_or_insert_with(|| overrun_for(&jobs));
             }
@@ -107,4 +112,44 @@ fn carry_out(
         *is_slow = took >= SLOW;
     }
     Ok(last)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use synod_segments::SimDisk;
+    use synod_storage::Options;
+    use synod_telemetry::Metrics;
+    use synod_types::{Base, ClusterId, Durable, Epoch, Incarnation, MemberId, Membership};
+
+    use super::*;
+
+    /// Saves these promises in one round. Returns how many operations that took, and the promise after a power cut.
+    fn save(epochs: &[u64]) -> (u64, Epoch) {
+        let (disk, member) = (SimDisk::new(0), MemberId::new(1));
+        let options = Options { cluster: ClusterId(7), member, segment_bytes: 3000 };
+        let base = Base::founding(Membership::founding([(member, Default::default())]));
+        Storage::create(Arc::new(disk.clone()), &options, base).unwrap();
+        let open = || Storage::open(Arc::new(disk.clone()), &options, Incarnation(9)).unwrap();
+        let mut opened = open();
+        let job = |&epoch: &u64| {
+            let durable = Durable { promised: Epoch(epoch), ..opened.recovered.durable.clone() };
+            let writes = vec![(WriteId(epoch), Write::Save(Box::new(durable)))];
+            Job { writes, chosen: Slot(0), polling: Polling::default() }
+        };
+        let (jobs, before) = (epochs.iter().map(job).collect(), disk.operations());
+        let fsync = Metrics::new().durations("fsync", "Time to sync");
+        let last = carry_out(&mut opened.storage, jobs, &mut false, &fsync).unwrap();
+        assert_eq!(last, epochs.last().copied().map(WriteId));
+        let operations = disk.operations() - before;
+        disk.crash();
+        (operations, open().recovered.durable.promised)
+    }
+
+    /// A candidate that waits for a slow disk stands again every four periods.
+    #[test]
+    fn promises_that_have_queued_up_cost_no_more_than_the_last() {
+        assert_eq!(save(&[12, 22, 32]), (save(&[32]).0, Epoch(32)));
+    }
 }
