@@ -20,7 +20,7 @@ pub struct Config {
     /// How many bytes may wait to be chosen, or for the local disk, before appends are turned away.
     pub backlog_bytes: usize,
     /// How many bytes a follower may have been sent and not yet accepted before the leader waits for
-    /// it. A slow follower gets less, or up to `backlog_bytes` if only its syncs are slow.
+    /// it. A slow follower gets less, or up to four times `backlog_bytes` if only its syncs are slow.
     pub in_flight_bytes: usize,
     /// How many bytes of entries go in one `Accept`. A larger entry travels alone.
     pub slice_bytes: usize,

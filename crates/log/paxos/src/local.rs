@@ -160,9 +160,12 @@ impl Local {
             if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
                 self.save(now);
             } else {
-                // Nothing has changed for a whole period, so the node is idle and frees its window.
+                // Nothing has changed for a whole period, so the node frees its window. It keeps it through a
+                // failover, or the voter that all are waiting for would have to skip as well.
                 self.saved.due = now + self.config.lease;
-                window = 0;
+                if now < self.leader_lease.expires_at(true) && self.log.chosen() == self.log.end() {
+                    window = 0;
+                }
             }
         }
         self.log.evict(window, self.disk.durable().slot);

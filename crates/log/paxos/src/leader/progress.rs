@@ -18,6 +18,8 @@ const SICK_FOR_PERIODS: u32 = 3;
 
 /// A slow follower is sent what it can accept in this many lease periods. Its next promise waits for all of that.
 const QUEUE_PERIODS: u32 = 4;
+/// It is never sent more than this many times `backlog_bytes`, since it holds all of that in memory.
+const QUEUE_BACKLOGS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Progress {
@@ -133,6 +135,11 @@ impl Progress {
     /// The bytes in flight that are not known to have reached it.
     pub fn bytes_on_the_way(&self) -> usize {
         self.in_flight_bytes - self.queued_bytes
+    }
+
+    /// Whether a slice has reached it that still waits for its disk.
+    pub fn has_queue(&self) -> bool {
+        self.in_flight.front().is_some_and(|&(end, ..)| end <= self.matched)
     }
 
     /// Records how long an answer or an acceptance is overdue, just before heartbeat `round` is sent. A
@@ -282,8 +289,11 @@ impl Progress {
     fn window_after(&self, load: usize, took: Duration, config: &Config) -> usize {
         let limit = config.lease * QUEUE_PERIODS;
         let proven = (load as f64 * limit.div_duration_f64(took)) as usize;
-        let least = if took > limit { config.slice_bytes } else { self.window.unwrap_or(usize::MAX) };
-        proven.min(config.backlog_bytes).max(least.min(config.in_flight_bytes))
+        let least = match took > limit {
+            true => config.slice_bytes.min(config.in_flight_bytes),
+            false => self.window.unwrap_or(config.in_flight_bytes),
+        };
+        proven.min(QUEUE_BACKLOGS * config.backlog_bytes).max(least)
     }
 
     /// Notes what an answer shows of the oldest slice that had not arrived.

@@ -1,19 +1,27 @@
 //! What a follower with a slow disk has in its queue, since its next promise waits for all of that.
 
-use synod_paxos::Output;
+use synod_paxos::{Output, Role};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{Entry, Write};
+use synod_types::{Entry, MemberId, Write};
 
 /// For one of C's syncs, which takes so many periods, the log grows by 16 MB a period. Returns what C was asked to do.
 fn one_sync(cluster: &mut Cluster, periods: u32) -> Vec<Output> {
     cluster.stall_disk(C, true);
+    grow(cluster, periods, &[A, B, C]);
+    cluster.stall_disk(C, false);
+    std::mem::take(&mut cluster.machine(C).outputs)
+}
+
+fn grow(cluster: &mut Cluster, periods: u32, among: &[MemberId]) {
     for _ in 0..periods * 20 {
         let batch = cluster.sequence(A, &vec![0; 800_000]);
         cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
-        cluster.run_for(LEASE / 20, &[A, B, C]);
+        cluster.run_for(LEASE / 20, among);
     }
-    cluster.stall_disk(C, false);
-    std::mem::take(&mut cluster.machine(C).outputs)
+}
+
+fn skips(outputs: &[Output]) -> usize {
+    writes(outputs).filter(|write| matches!(write, Write::Skip { .. })).count()
 }
 
 fn writes(outputs: &[Output]) -> impl Iterator<Item = &Write> {
@@ -39,4 +47,50 @@ fn a_follower_whose_disk_takes_a_megabyte_a_second_is_sent_no_more_than_a_few_se
         writes(&outputs).filter_map(|it| if let Write::Append(all) = it { Some(all) } else { None });
     let bytes: usize = appended.flatten().map(Entry::bytes).sum();
     assert!((1..6_000_000).contains(&bytes), "{bytes} bytes");
+}
+
+/// Starting a file takes six syncs in a row, in which the log grows by more than the leader keeps in memory.
+#[test]
+fn a_follower_that_has_kept_up_with_slow_syncs_does_not_skip_after_a_long_one() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    for (periods, then_idle) in [(1, LEASE / 4), (1, LEASE / 4), (1, 2 * LEASE), (5, LEASE / 4)] {
+        cluster.stall_disk(C, true);
+        grow(&mut cluster, periods, &[A, B, C]);
+        cluster.run_for(then_idle, &[A, B, C]);
+        cluster.stall_disk(C, false);
+    }
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    assert_eq!(cluster.core(C).base(), cluster.core(A).base());
+    assert_eq!(skips(&cluster.machine(C).outputs), 0);
+}
+
+/// Its next promise would wait for both.
+#[test]
+fn a_follower_is_not_made_to_skip_again_while_its_disk_has_a_queue() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.stall_disk(C, true);
+    for _ in 0..2 {
+        grow(&mut cluster, 3, &[A, B]);
+        cluster.run_for(LEASE / 5, &[A, B, C]);
+    }
+    assert_eq!(skips(&cluster.machine(C).outputs), 1);
+
+    cluster.stall_disk(C, false);
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    assert_eq!(cluster.core(C).base(), cluster.core(A).base());
+}
+
+/// C lacks a few entries that are chosen. Its promise takes three periods, in which nothing else happens at B.
+#[test]
+fn a_slow_election_does_not_make_the_slow_voter_skip_as_well() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.run_for(LEASE / 10, &[A, B]);
+    cluster.stall_disk(C, true);
+    cluster.campaign(B);
+    cluster.run_for(3 * LEASE, &[B, C]);
+    cluster.stall_disk(C, false);
+    cluster.run_for(LEASE / 10, &[B, C]);
+    assert_eq!((cluster.role(B), cluster.core(C).base()), (Role::Leader, cluster.core(B).base()));
+    assert_eq!(skips(&cluster.machine(C).outputs), 0);
 }
