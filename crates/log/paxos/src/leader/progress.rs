@@ -63,6 +63,8 @@ pub(crate) struct Progress {
     in_flight: VecDeque<(Slot, usize, Time, usize)>,
     /// How many bytes may be in flight, if it is slow.
     window: Option<usize>,
+    /// The end of the last slice that made it skip, until that is accepted.
+    pub skip_end: Option<Slot>,
     in_flight_bytes: usize,
     /// How many of those have reached it, and wait for its disk.
     queued_bytes: usize,
@@ -103,6 +105,7 @@ impl Progress {
             timed_round: None,
             in_flight: VecDeque::new(),
             window: None,
+            skip_end: None,
             in_flight_bytes: 0,
             queued_bytes: 0,
             reached_at: Time::ZERO,
@@ -277,6 +280,15 @@ impl Progress {
         }
         if let Some((load, took)) = newest {
             self.window = (took > config.late_after()).then(|| self.window_after(load, took, config));
+        }
+        // What has waited behind a skip is timed from here. Otherwise the ten syncs of each skip would keep the
+        // window so small that the next one followed at once.
+        if self.skip_end.take_if(|end| *end <= self.accepted).is_some() {
+            let mut ahead = 0;
+            for (_, bytes, at, load) in &mut self.in_flight {
+                ahead += *bytes;
+                (*at, *load) = (now, ahead);
+            }
         }
         let arrived = self.in_flight.iter().take_while(|(end, ..)| *end <= self.matched);
         self.queued_bytes = arrived.map(|(_, bytes, ..)| bytes).sum();

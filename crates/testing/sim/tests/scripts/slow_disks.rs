@@ -13,11 +13,13 @@ fn one_sync(cluster: &mut Cluster, periods: u32) -> Vec<Output> {
 }
 
 fn grow(cluster: &mut Cluster, periods: u32, among: &[MemberId]) {
-    for _ in 0..periods * 20 {
-        let batch = cluster.sequence(A, &vec![0; 800_000]);
-        cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
-        cluster.run_for(LEASE / 20, among);
-    }
+    (0..periods * 20).for_each(|_| one_commit(cluster, among));
+}
+
+fn one_commit(cluster: &mut Cluster, among: &[MemberId]) {
+    let batch = cluster.sequence(A, &vec![0; 800_000]);
+    cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
+    cluster.run_for(LEASE / 20, among);
 }
 
 fn skips(outputs: &[Output]) -> usize {
@@ -93,4 +95,26 @@ fn a_slow_election_does_not_make_the_slow_voter_skip_as_well() {
     cluster.run_for(LEASE / 10, &[B, C]);
     assert_eq!((cluster.role(B), cluster.core(C).base()), (Role::Leader, cluster.core(B).base()));
     assert_eq!(skips(&cluster.machine(C).outputs), 0);
+}
+
+/// C's disk makes rounds as a real one does. A round with a skip outlasts the leader's memory, and any other is quick.
+#[test]
+fn a_follower_whose_skips_are_slow_does_not_skip_for_ever() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.stall_disk(C, true);
+    grow(&mut cluster, 4, &[A, B, C]);
+    let mut rounds = Vec::new();
+    for _ in 0..8 {
+        let outputs = std::mem::take(&mut cluster.machine(C).outputs);
+        let id = |it: &Output| if let Output::Write { id, .. } = it { Some(*id) } else { None };
+        let (last, has_skip) = (outputs.iter().filter_map(id).next_back(), skips(&outputs) > 0);
+        match has_skip {
+            true => grow(&mut cluster, 4, &[A, B, C]),
+            false => (0..8).for_each(|_| one_commit(&mut cluster, &[A, B, C])),
+        }
+        last.into_iter().for_each(|last| cluster.step(C, |core, now| core.handle_synced(now, last)));
+        cluster.settle(&[A, B, C]);
+        rounds.push(has_skip);
+    }
+    assert!(rounds.contains(&true) && !rounds[5..].contains(&true), "{rounds:?}");
 }
