@@ -30,7 +30,7 @@ ID to the result would read `aborted` for a change that its primary keeps after 
 lists that stores give with their status. A change that has failed still reads `committed`.
 
 The fix made `mariadb::schema::a_crash_of_every_server_during_a_migration_costs_no_rows` fail once. A replica outlived the primary by 64 ms, and voided a change that the primary had finished.
-A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays: two took 1.2 and 1.3 s, which is over the lease. Servers that die further apart can still cost the primary its rows.
+A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays: two took 1.2 and 1.3 s, which is over the lease. [The time in which the lease ran out now counts](void-change-delays-a-failover.md). Servers that die further apart can still cost the primary its rows.
 No test holds that moment, so only that one shows it, and seldom.
 
 ## The rebuild of the former primary

@@ -129,6 +129,21 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
+    /// The epoch of the last primary to be replaced, and for how long it had surely been silent by then, if the local log node
+    /// tells within `wait`. This too is only a hint.
+    pub async fn last_silence(&self, wait: Duration) -> Option<(Epoch, Duration)> {
+        match &self.log {
+            Log::Node(client) => {
+                let status = timeout(wait, client.status()).await.ok()?.ok()?;
+                let last = status.failovers.last()?;
+                // It may have lived on until its next renewal was due, and the heartbeat that passes that on.
+                Some((last.from.1, last.gap.saturating_sub(status.view.lease / 5)))
+            }
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => None,
+        }
+    }
+
     /// How far another member's rows must be for the log to go on from them, in case this member loses its own. Gives `None` if
     /// there is no other member, or if the log alone can make the rows again. Without an answer within `wait`, no rows will do.
     pub async fn oldest_useful_copy(&self, founded_at: Option<Position>, wait: Duration) -> Option<Position> {
