@@ -36,3 +36,32 @@ In each failure an election took milliseconds, and the wait was for a throttled 
 - *Saturation.* The store had the lease after 0.3 s and 0.07 s, and needed 0.7 s and 0.9 s more to take over. The row store, with 0.135 of a core, renewed nothing in that time, lost the lease, and paid 0.3 s for another. What it spent the time on is not known.
 - *64 MB.* With 0.24 of a core, the gap is about 3 s of the processor's time. No pacing shortens a transaction that is chosen.
 - *The pause.* No store was ready for 11.7 s. By reading, the primary is not paced for stores that are silent, so it builds the backlog at its full rate. Pacing for the first seconds of their silence would shorten that, at a cost to every cluster whose replicas' stores are both down.
+# Runs of the scenarios
+
+Every run is here, also those that failed or gave no verdict.
+
+## `slow-follower`, `sick-primary` and `no-better-primary`
+
+Three members, on 2027-01-05. Each run had six cores to itself, where [about eight](../docs/fault-runs.md#scenarios-at-full-size) are asked for. The machine's other 26 were overloaded, and its disk was shared.
+The load average is the whole machine's, at the start and the end. Limits, timing and workloads are unchanged.
+
+The rates are those of [earlier runs](sick-primaries.md#on-mariadb): 15,000 payments a second on the row store, and 1,000 on MariaDB. None ran at the default of 30,000.
+"Mended" is c933f687 with the fixes for [slow followers](bugs/slow-follower-stalls-a-failover.md), [rebooting leaders](bugs/rebooting-member-wins-every-election.md) and
+[void changes](bugs/void-change-delays-a-failover.md), except the last one, which times what waits behind a skip.
+
+| scenario | engine, rate | build | load | result |
+|---|---|---|---|---|
+| `slow-follower` | row store, 15,000 | c933f687 | 55-145 | held: 0.43 and 0.39 s of 1, then 2.70 and 2.71 s of 3.4. A compiler shared the cores for the first 20 s |
+| `slow-follower` | MariaDB, 1,000 | c933f687 | 209-188 | held: 0.39, 0.48, 2.68 and 2.66 s |
+| `sick-primary` | row store, 15,000 | c933f687 | 145-209 | **failed** in 1 case of 16, `Delay400`: 13,370 commits in the fourth period, where 13,500 are needed |
+| `sick-primary` | MariaDB, 1,000 | c933f687 | 188-312 | held in all 16 cases |
+| `no-better-primary` | row store, 15,000 | c933f687 | about 320 | **no verdict:** the first case, `Delay200`, never reached the rate |
+| `no-better-primary` | MariaDB, 1,000 | c933f687 | 330-116 | held in all 12 cases |
+| `no-better-primary` | row store, 10,000 | mended | 146-178 | held in all 12 cases. The rate is lower because the run at 15,000 could not begin, so this says nothing of that rate |
+| `slow-follower` | row store, 15,000 | mended | 178-180 | held: 0.46, 0.40, 3.10 and 2.81 s |
+| `slow-follower` | MariaDB, 1,000 | mended | 180-179 | held: 0.54, 0.57, 2.69 and 3.12 s |
+| `sick-primary` | row store, 15,000 | mended | 179-170 | **no verdict:** the first case, `Delay200`, never reached the rate |
+
+In the failed case the successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
+Before any fault they made about 12,500 commits a second, and took 24 and 27 s to touch the rate. Cases without the relay took about 4 s, and made up to 29,000 after a stall.
+So we think that these cores cannot carry 15,000 through the relay, and changed nothing. That was not shown by a run on more cores. **`sick-primary` has not passed on the row store.**

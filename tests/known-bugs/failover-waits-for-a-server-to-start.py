@@ -1,6 +1,8 @@
 """On MariaDB, if each new primary is killed before the last has started again, writes stop for longer than a lease period.
 
 Here the third is killed before the first is started, and the lease is 0.5 s. In the control only the first is killed.
+
+It depends on timing.
 """
 
 from lib import CONTROL, Cluster, need, verdict
