@@ -47,7 +47,7 @@ The load average is the whole machine's, at the start and the end. Limits, timin
 
 The rates are those of [earlier runs](sick-primaries.md#on-mariadb): 15,000 payments a second on the row store, and 1,000 on MariaDB. None ran at the default of 30,000.
 "Mended" is c933f687 with the fixes for [slow followers](bugs/slow-follower-stalls-a-failover.md), [rebooting leaders](bugs/rebooting-member-wins-every-election.md) and
-[void changes](bugs/void-change-delays-a-failover.md), except the last one, which times what waits behind a skip.
+[void changes](bugs/void-change-delays-a-failover.md), except the last one, which times what waits behind a skip. "Final" has that too.
 
 | scenario | engine, rate | build | load | result |
 |---|---|---|---|---|
@@ -61,7 +61,19 @@ The rates are those of [earlier runs](sick-primaries.md#on-mariadb): 15,000 paym
 | `slow-follower` | row store, 15,000 | mended | 178-180 | held: 0.46, 0.40, 3.10 and 2.81 s |
 | `slow-follower` | MariaDB, 1,000 | mended | 180-179 | held: 0.54, 0.57, 2.69 and 3.12 s |
 | `sick-primary` | row store, 15,000 | mended | 179-170 | **no verdict:** the first case, `Delay200`, never reached the rate |
+| `slow-follower` | row store, 15,000 | final | 86-92 | **failed:** 0.43, 0.39, 2.71 and **4.18 s** |
+| `sick-primary` | MariaDB, 1,000 | final | 92-115 | **failed** in `DeafToOne`, after four cases had held. It was stopped in the sixth, to free the cores for the next four runs |
+| `slow-follower` | row store, 15,000 | c933f687 | 115-109 | held: 0.34, 0.42, 3.10 and 2.70 s |
+| `slow-follower` | row store, 15,000 | final | 109-110 | held: 0.36, 0.39, 2.69 and 2.71 s |
+| `slow-follower` | row store, 15,000 | c933f687 | 110-101 | held: 0.36, 0.36, 2.70 and 3.11 s |
+| `slow-follower` | row store, 15,000 | final | 101-105 | held: 0.34, 0.34, 2.71 and 3.09 s |
 
-In the failed case the successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
+**`slow-follower`.** The last four runs compare the two builds, and do not undo the failure. In it the promise took 2.6 s, which is about three syncs more than usual. That fits
+[a save of the chosen point](lasting-faults.md#a-slow-follower-is-still-too-slow-at-times), which is a known cause, but those syncs were not traced. It is not fixed.
+
+**`DeafToOne`.** Member 1 handed over to 3 in time. Member 2, which could not hear 1, stood 2 ms after 3 with a higher epoch, and won. It then named nobody as sick, and handed over to 3 two seconds later.
+By reading, a successor that is still preparing grants a rival's probe, in code that the fixes did not touch. Commits kept their rate. It is not fixed, and has no test.
+
+**`Delay400`.** The successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
 Before any fault they made about 12,500 commits a second, and took 24 and 27 s to touch the rate. Cases without the relay took about 4 s, and made up to 29,000 after a stall.
 So we think that these cores cannot carry 15,000 through the relay, and changed nothing. That was not shown by a run on more cores. **`sick-primary` has not passed on the row store.**
