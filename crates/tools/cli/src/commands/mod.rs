@@ -83,7 +83,7 @@ enum Command {
     ///
     /// It listens on loopback, unless it is given a login.
     Dashboard(dashboard::Args),
-    /// Print the outcome of a transaction: committed, aborted, void, pending or forgotten
+    /// Print the outcome of a transaction: committed, aborted, void, unclear, pending or forgotten
     ///
     /// The first three are final, and exit with 0. Asking about a transaction that has not begun to commit
     /// aborts it.
