@@ -10,6 +10,9 @@ five kinds of statement and two isolation levels, only those two kinds of key sh
 **Fix.** If the server begins to search a table whose row it has just written, below `REPEATABLE READ`, a statement with `ROWS EXAMINED` gets 1235 and is undone (`examined.rs`). The check of the write set stays
 behind that, for a spelling that hides the words.
 
+**Attack.** The fuzzer's seed 60041 met the same symptom at `READ COMMITTED`, after such an `INSERT` into a table whose primary key is `WITHOUT OVERLAPS`. That statement on such a table now gets 1235. The seed was not replayed.
+Versioned comments, procedures, prepared statements, views, triggers, functions, `KILL QUERY` and `max_statement_time` left no row unlogged.
+
 **Test.** `mariadb::write_sets::a_limit_on_examined_rows_leaves_no_row_unlogged`.
 
 **Cost.** Such a statement is refused even if its limit is never reached. Each search by an index reads one more thread-local value. Speed was not measured.

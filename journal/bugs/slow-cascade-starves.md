@@ -13,4 +13,7 @@ A longer wait would let those through, but would hold payments up for as long as
 **Tests.** In `mariadb::cascades`: `a_slow_cascade_gets_past_steady_loose_writes`, and `a_retry_does_not_commit_after_a_child_that_it_has_missed` for what must still fail.
 `a_slow_cascade_by_a_key_of_text_gets_past_steady_loose_writes` is expected to fail.
 
+**Attack.** Some 2,000 random pairs of a parent's change and a child's write ran on three members, at two isolation levels. They had integers of four widths at their limits, keys of two columns, keys that are not unique,
+`SET NULL`, `REPLACE`, savepoints, triggers, system versioning, a parent that refers to itself, and grandchildren. The members ended with the same rows, and none raised an alarm. Reading the code found no miss either.
+
 **Cost.** While a key is watched, each loose write to its child is read under the commit lock, and up to a million values are kept for each of its columns. Speed was not measured.
