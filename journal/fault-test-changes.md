@@ -1538,7 +1538,8 @@ Nothing else in those tests has changed.
 It has every case that it had, and twelve more. Those that expected 1235, `aborted` and no row now expect no error, `unclear` and the rows. Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` changed likewise.
 `a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/promises` no longer excuses 1235 for a call, and its doctor checks that.
 
-*Check: pending*
+*Check,* by reading and running: as strict. Every earlier case is there, and none that declines may read `committed`. The check then narrowed second tries, so four cases that had come to expect `committed` after a bare `ROLLBACK`
+now expect `unclear`. The two with `add_up` got a further write, so that they still tell equal values from others. That last change was not checked by another.
 
 ### The script on hidden rows of a `FULLTEXT` index has new cases
 

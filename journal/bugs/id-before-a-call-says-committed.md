@@ -9,8 +9,12 @@ After a failed `EXECUTE IMMEDIATE` in a procedure it read `aborted` instead, tho
 it has run every write of the failed transactions again, with the same text and values, and nothing in it has failed (`tries.rs`). Any other commit goes into the log under the ID's *sequel*, which is its number with
 bit 62 set. A log node that finds the sequel calls the ID `unclear`, and it calls no ID `aborted` before it has ruled that out. So the answer lasts and travels as every outcome does.
 
-**What `committed` cannot say.** A handler that makes all of the rolled-back writes again, and then declines, reads `committed`. It does just what a second try does that had failed after its first write, and
-differs only in the meaning of its further rows. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` for the same reason.
+**Attack, on second tries.** Ten of eleven handlers that declined read `committed`. Most wrote an audit row again after a `SIGNAL`, or after a lock wait at a read. One repeated a failed `UPDATE` with another amount in a temporary table.
+Repeating the writes is now enough only after an error that asks for another try, at a write or a `COMMIT`. A write that failed in another way has no second try. After a `SIGNAL`, a `ROLLBACK` or a failed read,
+the second try must go further, in a call that only updates one table. The test is `a_handler_that_writes_its_audit_row_again_has_not_paid`.
+
+**Still open.** A handler that does just that, and then declines, reads `committed`. It differs from a second try only in the meaning of its rows. Calling all of those `unclear` would break the promises' check, whose
+procedure updates a row, signals, and then pays. `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is expected to fail. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` too.
 
 **Attempts that failed.** The first fix refused every later commit of the call, with 1235, or 1213 after a deadlock. That broke procedures that try again in a handler, which had worked. It remains only
 below format level 3, where an older log node would call the ID `aborted`, and there it spares second tries. An earlier form also counted nested statements, and the server reports their beginnings unevenly.
@@ -18,7 +22,7 @@ below format level 3, where an older log node would call the ID `aborted`, and t
 **Tests.** In `mariadb::id_owners`: `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`, `a_procedure_may_try_again_under_its_callers_id` and
 `a_try_after_a_deadlock_and_a_note_keep_their_outcomes_on_every_member_and_through_a_crash`. In the storage's tests: `a_sequel_expires_with_its_original_and_takes_no_later_id_with_it`.
 
-**Cost.** A new outcome, at format level 3, which a `synod txn` of da5c29de cannot read. A second try reads `unclear` if its values have changed, if a write has an `@` or a `?`, or if the first try failed before any write.
+**Cost.** A new outcome, at format level 3, which a `synod txn` of da5c29de cannot read. A second try reads `unclear` if its values have changed, if a write has an `@` or a `?`, if the first try failed before any write, and mostly if it failed at a read or was given up.
 A sequel's ID shows in `synod tail`, with 19 digits. A lookup of an ID that is not committed looks twice. Speed was not measured.
 
 **Attack, on the first fix.** It also hit procedures in which nothing had failed: those that began with an `INSERT IGNORE` of a key that was there, a `DELETE` of nothing, or a row of a temporary table.

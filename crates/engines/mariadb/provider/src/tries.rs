@@ -2,9 +2,15 @@
 //!
 //! A transaction is a second try if it has run every write of the failed ones again, and nothing in it has failed. Writes are
 //! compared by their text, into which the server has put the values of the program's variables. Any doubt counts as "no".
+//!
+//! That is enough if the failed ones were *stopped*: at a write or at their commit, by an error that asks for another try. If the
+//! program gave one up, at a `SIGNAL` or a read for instance, its writes may have been no more than an audit trail, which a
+//! handler writes again. The second try must then go further, and the program must have done nothing but update one table.
 
 use std::collections::HashMap;
 
+use synod_mariadb_server::tokens;
+use wsrep::Thread;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A transaction with more different writes is not followed.
@@ -16,6 +22,14 @@ pub struct Tries {
     /// Whether the current transaction has met an error, or undone some work.
     has_lost_work: bool,
     failed: Writes,
+    /// Whether the program has met an error that asks for another try.
+    was_stopped: bool,
+    /// Whether a transaction with writes has failed in any other way, or at another kind of statement.
+    has_given_up: bool,
+    /// The hash of the word after `UPDATE` in the first write.
+    updated: Option<u64>,
+    /// Whether a write was no `UPDATE`, or had another word there.
+    is_mixed: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +47,22 @@ impl Tries {
         if counts.len() <= MAX_WRITES {
             *counts.entry(xxh3_64(text)).or_default() += 1;
         }
+        let table = tokens(text).nth(1).filter(|_| begins_with(text, b"update")).map(xxh3_64);
+        self.updated = self.updated.or(table);
+        self.is_mixed |= table.is_none() || table != self.updated;
+    }
+
+    /// The thread's statement has failed. A denial is an error that asks for another try.
+    pub fn note_failure(&mut self, thread: &Thread, is_denial: bool) {
+        let is_write = thread.is_writing();
+        // The same write can pass after any other error only if something that its text does not show has changed.
+        self.current.is_vague |= is_write && !is_denial;
+        // An abort from outside may find the program pausing in a `DO`.
+        let is_stop = is_denial
+            && (is_write || thread.is_ending_transaction() || thread.with_query(|it| begins_with(it, b"do")));
+        self.was_stopped |= is_stop;
+        // A `CALL` only passes an error on.
+        self.has_given_up |= !is_stop && !thread.is_calling() && !self.current.counts.is_empty();
     }
 
     pub fn note_lost_work(&mut self) {
@@ -57,9 +87,16 @@ impl Tries {
         let runs =
             |write: u64| self.current.counts.get(&write).unwrap_or(&0) + u64::from(last == Some(write));
         let Writes { counts, is_vague } = &self.failed;
+        let goes_further = self.current.counts.values().sum::<u64>() > counts.values().sum();
         !self.has_lost_work
+            && ((self.was_stopped && !self.has_given_up)
+                || (goes_further && !self.is_mixed && last.is_none()))
             && !is_vague
             && !counts.is_empty()
             && counts.iter().all(|(&write, &count)| runs(write) >= count)
     }
+}
+
+fn begins_with(text: &[u8], word: &[u8]) -> bool {
+    tokens(text).next().is_some_and(|first| first.eq_ignore_ascii_case(word))
 }

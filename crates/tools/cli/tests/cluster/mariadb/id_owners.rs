@@ -154,10 +154,12 @@ async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() 
         ("ID | CALL p()", "START TRANSACTION; FAIL; DECLINE; PAY; COMMIT; NOTE", "0 committed 2"),
         ("ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
         // A second try runs every write of the first again, with the same values, and keeps them all.
-        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; PAY", "0 committed 1"),
-        ("ID | CALL p()", "START TRANSACTION; CALL add_up(2); ROLLBACK; CALL add_up(2)", "0 committed 2"),
-        ("ID | CALL p()", "START TRANSACTION; CALL add_up(2); ROLLBACK; CALL add_up(1)", "0 unclear 1"),
-        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; NOTE", "0 committed 2"),
+        // If the program itself gave the first up, it also goes further, and both only update one table.
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; PAY", "0 committed 2"),
+        ("MANUAL | ID | CALL p()", "CALL add_up(2); ROLLBACK; CALL add_up(2); PAY; COMMIT", "0 committed 3"),
+        ("MANUAL | ID | CALL p()", "CALL add_up(2); ROLLBACK; CALL add_up(1); PAY; COMMIT", "0 unclear 2"),
+        ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; PAY", "0 unclear 1"),
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; NOTE", "0 unclear 2"),
         ("MANUAL | ID | CALL p() | COMMIT", "PAY; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
         ("MANUAL | ID | CALL p() | COMMIT", "NOTE; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
         ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; NOTE; ROLLBACK; NOTE", "0 unclear 1"),
@@ -319,7 +321,84 @@ async fn a_procedure_may_try_again_under_its_callers_id() {
     let mut session = cluster.connect_primary().await;
     let id = ask(&mut session, "SELECT synod_txn_id()").await;
     session.query("CALL p()").await.expect("the second try is refused");
-    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
+    // The row may as well be an entry in an audit trail, which a declined payment writes again.
+    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "unclear");
+}
+
+/// What the ID of each call reads, whose transaction runs `first`, and whose handler rolls back and commits `second`.
+async fn outcomes_of(calls: &[[&str; 2]]) -> Vec<String> {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE account (id INT PRIMARY KEY, n INT CHECK (n >= 0)); INSERT account VALUES (1, 0), (2, 0);
+        CREATE TABLE orders (id INT PRIMARY KEY, tries INT, state TEXT); INSERT orders VALUES (1, 0, 'new');
+        CREATE TABLE audit (id SERIAL PRIMARY KEY, what TEXT);
+        CREATE PROCEDURE log(what TEXT) INSERT audit (what) VALUES (what);
+        CREATE PROCEDURE look() BEGIN DECLARE x INT DEFAULT (SELECT n FROM account WHERE id = 2 FOR UPDATE); END;
+        CREATE PROCEDURE pay() BEGIN
+            DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END;
+            START TRANSACTION; CALL log('asked'); UPDATE account SET n = 1 WHERE id = 2;
+        END";
+    cluster.write(schema).await;
+    let (mut holder, mut session) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    play(&mut session, "SET innodb_lock_wait_timeout = 0").await;
+    let mut outcomes = Vec::new();
+    for [first, second] in calls {
+        let procedure = format!(
+            "CREATE OR REPLACE PROCEDURE p() BEGIN
+                DECLARE x INT;
+                DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; START TRANSACTION; {second}; COMMIT; END;
+                CREATE OR REPLACE TEMPORARY TABLE due SELECT 5 AS amount;
+                START TRANSACTION; {first}; COMMIT;
+            END"
+        );
+        // The holder keeps its row until the call ends, or says `UNLOCK`.
+        let unlock = "DO RELEASE_LOCK('failed'), GET_LOCK('held', 999)";
+        play(&mut holder, &procedure.replace("UNLOCK", unlock)).await;
+        play(&mut session, "DO RELEASE_ALL_LOCKS(), GET_LOCK('failed', 999)").await;
+        play(&mut holder, "DO GET_LOCK('held', 999) | BEGIN | SELECT n FROM account WHERE id = 2 FOR UPDATE")
+            .await;
+        let id = ask(&mut session, "SELECT synod_txn_id()").await;
+        tokio::join!(
+            play(&mut session, "CALL p() | DO RELEASE_ALL_LOCKS()"),
+            play(&mut holder, "DO GET_LOCK('failed', 999) | ROLLBACK | DO RELEASE_ALL_LOCKS()")
+        );
+        outcomes.push(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await);
+    }
+    outcomes
+}
+
+#[tokio::test]
+async fn a_handler_that_writes_its_audit_row_again_has_not_paid() {
+    let (log, count) = ("CALL log('asked')", "UPDATE orders SET tries = tries + 1");
+    let (signal, locked) = ("SIGNAL SQLSTATE '45000'", "SELECT n FROM account WHERE id = 2 FOR UPDATE");
+    let debit = "UPDATE account SET n = n - (SELECT amount FROM due) WHERE id = 1";
+    let declines: [[&str; 2]; _] = [
+        [&format!("{log}; {signal}"), log],
+        [&format!("{log}; {signal}"), &format!("{log}; CALL log('declined')")],
+        [&format!("{log}; {locked}"), log],
+        [&format!("{log}; SET x = ({locked})"), log],
+        [&format!("{log}; IF ({locked}) THEN DO 0; END IF"), log],
+        [&format!("{log}; FOR it IN ({locked}) DO DO 0; END FOR"), log],
+        [&format!("{count}; {signal}"), count],
+        [&format!("{count}; {signal}"), &format!("{count}; UPDATE account SET n = 0 WHERE id = 1")],
+        [debit, &format!("UPDATE due SET amount = 0; {debit}; {log}")],
+        ["CALL pay()", log],
+        [&format!("{log}; CALL look()"), log],
+    ];
+    let credit = format!("{log}; UPDATE account SET n = n + 1 WHERE id = 2");
+    let retries: [[&str; 2]; _] =
+        [[&credit, &format!("UNLOCK; {credit}")], ["CALL pay()", "UNLOCK; CALL pay()"]];
+    let expected = [&declines.map(|_| "unclear")[..], &retries.map(|_| "committed")].concat();
+    assert_eq!(outcomes_of(&[&declines[..], &retries].concat()).await, expected);
+}
+
+/// A known issue: this is just what a second try does, apart from the meaning of its rows.
+#[tokio::test]
+#[should_panic(expected = "a declined payment reads committed")]
+async fn a_handler_that_repeats_its_update_and_then_declines_has_not_paid() {
+    let count = "UPDATE orders SET tries = tries + 1";
+    let first = format!("{count}; SIGNAL SQLSTATE '45000'");
+    let second = format!("{count}; UPDATE orders SET state = 'declined'");
+    assert_ne!(outcomes_of(&[[&first, &second]]).await, ["committed"], "a declined payment reads committed");
 }
 
 #[tokio::test]

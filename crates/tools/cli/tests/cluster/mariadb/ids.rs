@@ -48,7 +48,7 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
         ("INSERT payment (txn, id) VALUES (@id := synod_txn_id(), swallow())", "committed"),
         ("ID | CALL go_on()", "unclear"),
         ("ID | EXECUTE IMMEDIATE 'CALL go_on()'", "unclear"),
-        ("ID | CALL try_again(TRUE)", "committed"),
+        ("ID | CALL try_again(TRUE)", "unclear"),
         ("ID | CALL try_again(FALSE); INSERT other VALUES ()", "aborted"),
         ("CALL give_up()", "aborted"),
         ("ID | 1062 EXECUTE IMMEDIATE 'INSERT other VALUES (1)'", "aborted"),
