@@ -1591,3 +1591,17 @@ Two scripts of known bugs keep what is left of them, with the same limit of 10 s
 `failover-waits-for-a-schema-change.py` lifts its time limit. Their former cases are now refused, as that test and `a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it` show.
 
 *Check: pending.*
+
+### The outside check takes an I/O error in its own power cut
+
+A write or a schema change that got MariaDB's I/O error, just as the check shut that disk down, broke D28 in four runs. That was the check's mistake. D28 forbids undocumented errors, and at da5c29de
+`docs/lost-answers.md` says of "any other error" that the statement did nothing, while `docs/mariadb.md` leaves the SQL to MariaDB. The check's first README already excused errors while a disk fails,
+and its code asked writes and schema changes for a mark that they never got.
+
+The excuse now holds only on MariaDB, for an error that says "Input/output error", from the member whose power is being cut, before it boots. Such a request must have committed nothing, which
+was not demanded before. The row store documents 1040 for a failed disk, and gets no excuse. Nor does `failed-sync`. Workload, faults and timing are the same.
+Seed 1021 has one such error, 44 ms into a cut, and no longer breaks D28. On that record `doctor.py`'s five new cases were caught: another member, time or error, and a write or a change that took effect.
+
+One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/promises/RESULTS.md#at-c933f687) weigh the others.
+
+*Check: pending*

@@ -102,6 +102,11 @@ def load(folder):
     history["skipped"] = [
         int(pos) for pos in re.findall(r"position (\d+) is partly trimmed", Path(folder, "tail.out").read_text())
     ]
+    for path in Path(folder).glob("store?.out"):
+        marks = re.findall(r"^### (\S+) (.*)$", path.read_text(errors="replace"), flags=re.MULTILINE)
+        for (t0, first), (t1, second) in itertools.pairwise(marks):
+            if (first, second) == ("failed disk", "booted"):
+                history["power cut"].append(dict(at=int(path.stem[-1]), t0=float(t0), t1=float(t1)))
     return history
 
 
@@ -181,7 +186,7 @@ class Check(ServiceCheck):
         self.noted = set(first["failures"])
         for w in self.h["write"]:
             committed = w["op"] in self.places or w["op"] in self.noted
-            if w["result"] == "not sent" or w["result"] == "error" and w["code"] in denials(w):
+            if w["result"] == "not sent" or w["result"] == "error" and (w["code"] in denials(w) or self.is_cut(w)):
                 self.hold(
                     "B4 D20"
                     + " D30" * (w.get("code") in (1317, 1927))
@@ -425,7 +430,7 @@ class Check(ServiceCheck):
             )
             self.hold(
                 "D12 D20",
-                not (change["took"] and change.get("code") in DENIALS),
+                not (change["took"] and (change.get("code") in DENIALS or self.is_cut(change))),
                 "a refused schema change took effect",
                 change,
             )

@@ -108,6 +108,18 @@ def beside(cause, about, kind, **event):
     return spoil
 
 
+def cut(kind, wanted, member=0, later=0, text="Input/output error"):
+    """A request gets an error beside a power cut. Only its own disk's, at that time, may be passed on."""
+
+    def spoil(h):
+        request = middle(h[kind], lambda it: it["txn"] and it["at"] and wanted(it))
+        request.update(result="error", code=1030, text=text)
+        t = request["t1"] + later
+        h["power cut"] = [dict(at=request["at"] + member, t0=t - 0.1, t1=t + 0.1)]
+
+    return spoil
+
+
 def spoil_a_look(promise):
     def spoil(h):
         look = middle(h["look"], lambda it: promise in it["promises"])
@@ -207,6 +219,12 @@ CASES = [
         ),
     ),
     ("D28", "an undocumented error", add("error", code=1105)),
+    ("D28", "an I/O error at another member's power cut", cut("write", bool, member=1)),
+    ("D28", "an I/O error before a power cut", cut("write", bool, later=1)),
+    ("D28", "another error at a power cut", cut("write", bool, text="Out of memory")),
+    ("B4 D20", "a write applied after an I/O error", cut("write", lambda w: w["pos"])),
+    ("D12 D20", "a schema change applied after an I/O error", cut("schema", lambda it: it["took"])),
+    ("D15", "a second try is refused", lambda h: commit(h, "one by one").update(shape="call retries", code=1235)),
     ("B2 D29", "a commit without a majority", lambda h: around(h, commit(h))),
     ("D33", "a commit time falls", lambda h: middle(h["log"]).update(time="1999")),
     ("D36", "an exit", add("exit", harmed=False)),

@@ -32,6 +32,7 @@ class ServiceCheck:
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
         self.void = self.void_changes()
+        self.primaries = {epoch(w["txn"]): w["at"] for w in history["write"] if w["txn"] and w["at"]}
         self.availability(), self.answers(), self.log(), self.looks()
 
     def hold(self, promises, holds, otherwise, *evidence):
@@ -64,6 +65,13 @@ class ServiceCheck:
         holds = any(self.is_beside(event, it) and (not members or it.get("at") in members) for it in self.void)
         self.hold("D37", not holds, f"{what} after a void change", event)
         return holds
+
+    def is_cut(self, request):
+        """Whether MariaDB passed on the I/O error of its own disk in a power cut. Nothing may then be committed."""
+        if not (self.mariadb and request.get("txn") and "Input/output error" in request.get("text", "")):
+            return False
+        at = request["at"] or self.primaries.get(epoch(request["txn"]))
+        return any(it["at"] == at and it["t0"] < request["t1"] < it["t1"] for it in self.h["power cut"])
 
     def looks(self):
         """What the members showed after a hostile request."""
@@ -176,7 +184,8 @@ class ServiceCheck:
         h = self.h
         for event in h["error"] + h["write"] + h["schema"]:
             if event.get("code", 2000) < 2000 and not event.get("harmed"):
-                self.hold("D28", event["code"] in DOCUMENTED | OURS | denials(event), f"error {event['code']}", event)
+                is_due = event["code"] in DOCUMENTED | OURS | denials(event) or self.is_cut(event)
+                self.hold("D28", is_due, f"error {event['code']}", event)
         for event in h["binary"]:
             self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
         for session in h["session"]:
@@ -197,6 +206,8 @@ class ServiceCheck:
             if w["shape"] == "ignores errors":
                 self.hold("D2", "ignored" not in w, "COMMIT said OK after a rollback", w)
         for w in h["write"]:
+            if w["shape"] == "call retries":
+                self.hold("D15", w.get("code") != 1235, "a procedure that tries again is refused", w)
             if w.get("code") == 1180 and w["txn"] and w["shape"] != "sequence" and not w["shape"].startswith("call"):
                 self.hold("D21", w["txn"] in w["text"], "1180 lacks the ID", w)
         values = collections.Counter(
