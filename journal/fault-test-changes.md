@@ -1605,3 +1605,50 @@ Seed 1021 has one such error, 44 ms into a cut, and no longer breaks D28. On tha
 One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/promises/RESULTS.md#at-c933f687) weigh the others.
 
 *Check: pending*
+
+### Scripts of known bugs that made way for tests
+
+From da5c29de to c933f687, 96 scripts were deleted from `tests/known-bugs`. Each bug's file in `bugs/` names the tests that took over. Five scripts have theirs under another name: `renamed-reader-makes-triggers`,
+`replay-revives-an-old-password` and `restore-keeps-a-revoked-right` in `mariadb::configured_users`, and `routine-grants-only-on-the-primary` and half of `routine-differs-on-primary` in `mariadb::rights`.
+
+*Check:* **Weaker in part.** Every script was read beside the bodies of its tests. Most of their helpers were not read, no Rust test was run, and no fix was taken out to see its test fail.
+Other tests were searched for only a few of the missing cases. Every named test exists. Sixty scripts keep their cases, often on fewer members, with `synod verify` for the members' own comparison,
+or as the refusal that is the fix. These 22 have lost some:
+
+| script | what its tests lack |
+|---|---|
+| `status-healthy-while-writes-stop` | The global read lock |
+| `appliers-wait-for-each-other-for-ever` | `ON DELETE CASCADE`, which is the deadlock. Only `RESTRICT` is left |
+| `crash-in-rename-false-alarm`, `crash-leaves-half-a-rename` | A kill of both replicas. In the first, also of the primary in a renaming that fails |
+| `reader-stops-a-replica` | Both replicas held, and then a failover |
+| `truncate-is-checked-before-its-turn` | The race |
+| `broken-view-stops-the-comparison` | The members' own comparison, after a failover |
+| `routine-grants-only-on-the-primary` | The restore |
+| `replay-with-todays-users` | Two members that replay at once |
+| `recovering-member-gives-wrong-answers` | A lookup, a count and `SHOW DATABASES` during the rebuild |
+| `show-under-lock-tables-crashes` | The function that writes, and the replica |
+| `expression-is-printed-from-cache` | `MONTHNAME` |
+| `constant-in-a-virtual-key-takes-a-time-zone` | The read on a replica |
+| `binlog-position-skips-a-running-alter` | The file and offset of `SHOW MASTER STATUS` |
+| `tail-calls-a-held-position-trimmed` | That all held payments are printed, and not just the last |
+| `tail-hangs-once-its-members-are-replaced` | A replacement in which no log node restarts |
+| `strangers-keep-logins-out` | The crowd that only begins handshakes |
+| `strangers-take-all-connections` | The way through the router |
+| `slow-follower-stalls-a-failover`, `failover-waits-for-a-large-transaction` | The failover |
+| `rulings-run-out` | The second dispute, and the commands |
+| `verify-false-alarm-during-an-upgrade` | That the command itself sees an older build |
+
+Fourteen more have another fault or limit:
+
+- The simulator stands for processes in `failed-force-costs-two-logs`, `failover-waits-for-a-slow-link`, `rebooted-member-never-says-that-its-log-differs`, `second-machine-deposes-the-primary`
+  and `waits-for-a-removed-member`. A unit test does in `copy-of-a-live-place-is-refused`.
+- Nothing is killed in `killed-restore-does-not-start-over` and `interrupted-replace-skips-the-revocation`. Both stopped stores go down in `restarted-primary-forgets-a-deadlock`, and not one.
+- The cause is staged otherwise in `adopted-table-unreadable-with-status-healthy`, `prune-cannot-free-a-full-place`, `stopped-archiver-leaves-commits-out` and `start-sleeps-on-a-full-disk`.
+- `failover-waits-for-a-checkpoint` has no limit on its time.
+
+These 36 scripts were played on c933f687, at a load average of about 200. Of `status-healthy-while-writes-stop` and `strangers-keep-logins-out` only the lost case was.
+31 found their bug gone. The LZ4 table and the crowd of handshakes could not be set up. Three said that it is there:
+
+- `slow-follower-stalls-a-failover`: 7.8 s, against its limit of 4 s. It was not played on a quiet machine.
+- `second-machine-deposes-the-primary`: two changes of primary. A second play and the control had none. The second showed two more handovers than needed while it set the scene, which may be the cause.
+- `verify-false-alarm-during-an-upgrade`: it only imitates the older build, and the fix acts only beside a real one. So it proves nothing now.
