@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use synod_cluster::Engine;
+use synod_faults::fuzz::alarms::Causes;
 use synod_faults::fuzz::contents::Contents;
 use synod_faults::fuzz::model::Outcome::{Committed, Undone, Unknown};
 use synod_faults::fuzz::model::{Claim, Model, Outcome};
@@ -92,7 +93,9 @@ fn a_table_that_fails_its_check_is_found() {
 
 #[test]
 fn a_warning_is_found_unless_something_explains_it() {
-    let judge = |line: &str, had_crash| alarms::judge("store1", &format!("00:00:00Z {line}\n"), had_crash);
+    let judge = |line: &str, had_crash| {
+        alarms::judge("store1", &format!("00:00:00Z {line}\n"), &Causes { had_crash, ..Causes::default() })
+    };
     assert!(judge(" WARN lost the log node: closed", false).is_none());
     assert!(judge(" WARN something that nobody has thought of", true).is_some());
     assert!(judge("[ERROR] mariadbd got signal 11 ;", true).is_some());
@@ -105,12 +108,39 @@ fn a_warning_is_found_unless_something_explains_it() {
 
 #[test]
 fn an_error_of_the_server_is_found_unless_something_explains_it() {
-    let is_found = |line: &str, had_crash| alarms::judge("store1", line, had_crash).is_some();
+    let is_found = |line: &str, lost_power| {
+        alarms::judge("store1", line, &Causes { had_crash: true, lost_power, ..Causes::default() }).is_some()
+    };
     assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", true));
     assert!(!is_found("7 [ERROR] mariadbd: Lock wait timeout exceeded; try restarting transaction", false));
     let lost_disk = "0 [ERROR] mariadbd: Got error '5 \"Input/output error\"' for 'a.MAI'";
     assert!(is_found(lost_disk, false));
     assert!(!is_found(lost_disk, true));
+    assert!(is_found(&format!("0 [Note] Starting MariaDB 10.11\n{lost_disk}"), true));
+}
+
+#[test]
+fn only_a_session_that_cannot_be_aborted_may_be_closed_for_its_row_lock() {
+    let line = "18:55:10Z  WARN closing session 75 of faults: a row lock holds up the log";
+    let is_found =
+        |setters| alarms::judge("store1", line, &Causes { setters, ..Causes::default() }).is_some();
+    assert!(!is_found(&[75]));
+    assert!(is_found(&[7]));
+}
+
+#[test]
+fn a_line_is_an_echo_only_of_what_its_own_session_was_told() {
+    let is_found = |line: &str, told| {
+        alarms::judge("store1", line, &Causes { told: &[told], ..Causes::default() }).is_some()
+    };
+    let echo = "18:40:33 327 [ERROR] WSREP: Foreign key check fail: Operation interrupted on table a";
+    assert!(!is_found(echo, (327, 1317)));
+    assert!(is_found(echo, (328, 1317)));
+    assert!(is_found(echo, (327, 1062)));
+    assert!(is_found("18:40:33 327 [ERROR] InnoDB: Flagged corruption of `i1`", (327, 1317)));
+    let opening = "18:37:33 0 [ERROR] mariadbd: Incorrect information in file: './faults/t2.frm'";
+    assert!(!is_found(opening, (327, 1969)));
+    assert!(is_found(opening, (327, 1033)));
 }
 
 #[test]

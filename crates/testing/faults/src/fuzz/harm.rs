@@ -55,8 +55,8 @@ impl Harm {
         matches!(self.kind, Kind::KillStore | Kind::Kill | Kind::PowerCut | Kind::PowerCutToAll)
     }
 
-    /// Waits for its time, does it and heals it.
-    pub fn inflict(&self, cluster: &Cluster) -> Result<()> {
+    /// Waits for its time, does it and heals it. Returns the members that lost power.
+    pub fn inflict(&self, cluster: &Cluster) -> Result<Vec<Member>> {
         let primary = cluster.target.primary(PATIENCE);
         let members = cluster.target.member_list();
         let is_victim = |member: &Member| (Some(*member) == primary) == self.hits_primary;
@@ -71,7 +71,7 @@ impl Harm {
             Kind::Switchover => {
                 // It may rightly be refused, as while replicas are behind.
                 let _ = cluster.target.run(&["switchover"], PATIENCE);
-                return Ok(());
+                return Ok(Vec::new());
             }
             Kind::Restart => cluster.stop(&processes, libc::SIGTERM),
             Kind::Freeze => cluster.freeze(&processes),
@@ -84,6 +84,10 @@ impl Harm {
             Kind::PowerCutToAll => cut_power(&members)?,
         };
         sleep(OUTAGE);
-        Ok(())
+        Ok(match self.kind {
+            Kind::PowerCut => vec![victim],
+            Kind::PowerCutToAll => members,
+            _ => Vec::new(),
+        })
     }
 }
