@@ -1,6 +1,9 @@
 //! Status, `fleet status` and the health checks, when the members are well and yet no write completes.
 
+use std::process::Stdio;
+
 use synod_mysql_protocol::client::Connection;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::mariadb::{as_owner, mariadb};
 use crate::runbook::disputes::{ACCOUNTS, OPENING, commit, plant, wait_for_dispute};
@@ -55,10 +58,20 @@ async fn status_names_what_keeps_writes_from_their_commits() {
         written.unwrap();
         wait_until_healthy(&cluster).await;
     }
+    let socket = format!("--socket={}/mariadb.sock", cluster.data(store(1)).display());
+    let mut owner = tokio::process::Command::new("mariadb");
+    owner.args(["--no-defaults", "--unbuffered", "-N", &socket]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut owner = owner.kill_on_drop(true).spawn().unwrap();
+    owner.stdin.as_mut().unwrap().write_all(b"FLUSH TABLES WITH READ LOCK; SELECT 1;\n").await.unwrap();
+    owner.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    tokio::join!(cluster.write("UPDATE account SET balance = balance + 1"), async {
+        wait_for_holdup(&cluster, "another session's lock").await;
+        drop(owner);
+    });
+    wait_until_healthy(&cluster).await;
     for (name, on, off) in [("read_only", "1", "0"), ("wsrep_reject_queries", "ALL", "NONE")] {
         as_owner(&cluster, 1, &format!("SET GLOBAL {name} = {on}")).await.ok();
         wait_for_holdup(&cluster, name).await;
-        let socket = format!("--socket={}/mariadb.sock", cluster.data(store(1)).display());
         run("mariadb", &["--no-defaults", &socket, "-e", &format!("SET GLOBAL {name} = {off}")]).await.ok();
         wait_until_healthy(&cluster).await;
     }

@@ -132,15 +132,20 @@ async fn preparing_an_update_of_a_join_beside_a_rebuild_crashes_nothing() {
 
 #[tokio::test]
 async fn a_function_uses_no_table_in_a_listing_under_lock_tables() {
-    let cluster = mariadb(1).start().await;
+    let cluster = mariadb(2).start().await;
     let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
         | CREATE FUNCTION f() RETURNS INT BEGIN SELECT COUNT(*) INTO @n FROM t; SELECT id INTO @n FROM t LOCK IN SHARE MODE; RETURN 1; END
         | SHOW TABLES WHERE f() | LOCK TABLES t WRITE | 1235 SHOW TABLES WHERE f()
         | 1235 SELECT 1 FROM information_schema.tables WHERE f() | SELECT f() | SHOW TABLES
         | EXECUTE IMMEDIATE 'UPDATE t SET id = 2' | EXECUTE IMMEDIATE 'ALTER TABLE t FORCE' | EXECUTE IMMEDIATE 'CHECK TABLE t'
         | EXECUTE IMMEDIATE 'LOCK TABLES t READ' | EXECUTE IMMEDIATE 'SELECT f() FROM information_schema.columns LIMIT 1'
-        | UNLOCK TABLES | DELETE FROM t";
-    play(&mut cluster.connect(1).await, script).await;
+        | UNLOCK TABLES | DELETE FROM t | INSERT t VALUES (1)
+        | CREATE FUNCTION w() RETURNS INT BEGIN SELECT COUNT(*) INTO @n FROM t; UPDATE t SET id = id + 1; RETURN 1; END
+        | LOCK TABLES t WRITE | 1235 SHOW TABLES WHERE w() | UNLOCK TABLES";
+    play(&mut cluster.connect_primary().await, script).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let script = "LOCK TABLES t READ | 1235 SHOW TABLES WHERE f() | UNLOCK TABLES";
+    play(&mut cluster.connect(cluster.others(primary)[0]).await, script).await;
 }
 
 #[tokio::test]

@@ -99,6 +99,34 @@ async fn a_kill_inside_a_renaming_that_ends_where_it_began_costs_nothing() {
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
 
+#[tokio::test]
+async fn a_kill_of_the_primary_in_a_renaming_that_fails_or_of_both_replicas_costs_nothing() {
+    let cluster = mariadb(3).start().await;
+    cluster
+        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1")
+        .await;
+    for (trapped, last_step) in [("v", "missing TO other"), ("w", "w TO t")] {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let victims = if trapped == "v" { vec![primary] } else { cluster.others(primary) };
+        let mut traps = Vec::new();
+        for &victim in &victims {
+            traps.push(kill_at_writing(&cluster, victim, &format!("{trapped}.TRG~")).await);
+        }
+        let mut session = cluster.connect(primary).await;
+        session.send(format!("RENAME TABLE t TO u, u TO {trapped}, {last_step}"));
+        session.flush().await.unwrap();
+        for (trap, &victim) in traps.into_iter().zip(&victims) {
+            trap.await.unwrap();
+            assert!(folder(&cluster, victim).join("u.TRG").exists());
+            cluster.kill(store(victim));
+        }
+        victims.iter().for_each(|&victim| cluster.spawn(store(victim)));
+        cluster.write("REPLACE t VALUES (1)").await;
+        assert_alike(&cluster, last_step).await;
+        assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    }
+}
+
 /// A digest's lowest bit tells the way of summing, and an earlier build compares none of the newer way.
 #[tokio::test]
 async fn a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_finished() {

@@ -167,11 +167,20 @@ async fn a_broken_trigger_on_a_child_stops_no_replica() {
 #[tokio::test]
 async fn a_replica_removes_no_parent_before_an_earlier_orphan_of_its_key_is_gone() {
     let cluster = mariadb(3).start().await;
-    let schema =
-        "CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB); CREATE TABLE p (id INT PRIMARY KEY);
-        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id));
-        SET STATEMENT foreign_key_checks = 0 FOR INSERT c SELECT seq, seq FROM seq_1_to_16";
-    cluster.write(schema).await;
+    // An applier that overtook would deadlock with the order of commits at the first, and fail at the second.
+    for action in ["CASCADE", "RESTRICT"] {
+        remove_orphans_and_their_parents(&cluster, action).await;
+    }
+}
+
+async fn remove_orphans_and_their_parents(cluster: &Cluster, action: &str) {
+    let schema = format!(
+        "DROP TABLE IF EXISTS ballast, c, p;
+        CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB); CREATE TABLE p (id INT PRIMARY KEY);
+        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE {action} ON UPDATE {action});
+        SET STATEMENT foreign_key_checks = 0 FOR INSERT c SELECT seq, seq FROM seq_1_to_16"
+    );
+    cluster.write(&schema).await;
     cluster.wait_until_settled().await;
     // The pauses give the primary time to read its catalog.
     let removals = "FOR i IN 1..16 DO
@@ -188,7 +197,7 @@ async fn a_replica_removes_no_parent_before_an_earlier_orphan_of_its_key_is_gone
     cluster.wait_until_settled().await;
     let output = cluster.output(store(replica));
     assert!(!output.contains("cannot apply"), "{output}");
-    assert_agreement(&cluster, 0).await;
+    assert_agreement(cluster, 0).await;
 }
 
 /// An applier opens no child, and after a restart nobody else has.

@@ -58,7 +58,10 @@ async fn a_replica_that_is_behind_denies_no_database_and_no_function() {
 async fn a_member_that_is_being_rebuilt_denies_no_database_and_gives_text() {
     const BINARY: u16 = 63;
     let cluster = mariadb(3).start().await;
-    cluster.write("CREATE DATABASE shop").await;
+    cluster.write("CREATE DATABASE shop; CREATE TABLE shop.t (id INT PRIMARY KEY)").await;
+    let mut writer = cluster.connect_primary().await;
+    let id = ask(&mut writer, "BEGIN; INSERT shop.t VALUES (1); SELECT synod_txn_id()").await;
+    writer.query("COMMIT").await.unwrap();
     let member = cluster.others(cluster.primary().await)[0];
     cluster.kill_member(member);
     std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
@@ -75,6 +78,16 @@ async fn a_member_that_is_being_rebuilt_denies_no_database_and_gives_text() {
     let kind = session.query("SELECT synod_role()").await.unwrap().columns[0].collation;
     assert_eq!(log_in(&cluster, member, "shop").await, Err(Some(1040)));
     assert_ne!(kind, BINARY);
+    for question in [
+        "SHOW DATABASES LIKE 'shop'",
+        "SET STATEMENT wsrep_sync_wait = 0 FOR SELECT COUNT(*) FROM shop.t",
+        &format!("SELECT synod_txn_status('{id}')"),
+    ] {
+        match session.query(question).await {
+            Ok(answer) => assert_eq!(answer.text(), [["pending"]], "{question}"),
+            Err(error) => assert!(matches!(error.code(), Some(1040 | 1205)), "{question}: {error}"),
+        }
+    }
 }
 
 /// Such a request asks the majority only at its end, and must not have taken a snapshot by then.

@@ -57,6 +57,24 @@ async fn a_session_whose_row_lock_holds_up_a_replica_is_closed_and_no_other() {
 }
 
 #[tokio::test]
+async fn a_failover_ends_though_a_reader_holds_up_each_replica() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(TABLE).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut holders = Vec::new();
+    for replica in cluster.others(primary) {
+        let script = "BEGIN | SELECT * FROM t LOCK IN SHARE MODE";
+        holders.push(holder(&cluster, replica, script, FLOOD, "Writing to net").await);
+    }
+    cluster.write("UPDATE t SET v = 1").await;
+    cluster.kill(store(primary));
+    cluster.write("UPDATE t SET v = 2 WHERE v = 1").await;
+    for replica in cluster.others(primary) {
+        wait_for_value(&cluster, replica, "2").await;
+    }
+}
+
+#[tokio::test]
 async fn a_session_that_holds_up_a_schema_change_is_closed_and_no_other() {
     let cluster = mariadb(1).start().await;
     cluster.write(&format!("{TABLE}; CREATE TABLE u LIKE t; CREATE PROCEDURE p() IF EXISTS (SELECT 1 FROM t) THEN DO 0; END IF")).await;

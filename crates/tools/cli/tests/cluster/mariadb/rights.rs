@@ -5,6 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, mariadb};
+use crate::backup::Place;
 use crate::support::{Cluster, DATABASE};
 
 const HARMLESS: &str = "CREATE DATABASE IF NOT EXISTS synod";
@@ -248,11 +249,21 @@ async fn the_maker_of_a_routine_has_the_same_rights_on_every_member() {
     let primary = cluster.primary().await;
     let account = "CREATE USER app IDENTIFIED BY 'secret'; GRANT CREATE ROUTINE ON synod.* TO app";
     as_owner(&cluster, primary, account).await.ok();
+    let place = Place::folder();
+    place.back_up(&cluster).await;
     let routines =
         "CREATE PROCEDURE p() DO 1; CREATE FUNCTION f() RETURNS INT RETURN 1; SET sql_mode = ORACLE;
         CREATE PACKAGE k AS PROCEDURE q; END; CREATE PACKAGE BODY k AS PROCEDURE q AS BEGIN NULL; END; END";
     Connection::open(&login(&cluster, "app")).await.unwrap().query(routines).await.unwrap();
     assert_members_agree(&cluster).await;
+
+    place.follow(&cluster).await.stop().await;
+    let call = async |cluster: &Cluster| {
+        cluster.write("SHOW CREATE PROCEDURE p").await;
+        let mut session = Connection::open(&login(cluster, "app")).await.unwrap();
+        session.query("CALL p()").await.map(drop).map_err(|error| error.code())
+    };
+    assert_eq!(call(&place.restore(1, "").await).await, call(&cluster).await);
 
     // A grant still goes with its routine, so that it is not one on the next of that name.
     as_owner(&cluster, primary, "GRANT EXECUTE ON PROCEDURE p TO app; DROP PROCEDURE p").await.ok();

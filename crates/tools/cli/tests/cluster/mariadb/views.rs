@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::schema::assert_no_rows_were_replaced;
 use super::{ask, behind_the_logs_back, mariadb};
 use crate::audit::{first_rows, snapshot};
+use crate::runbook::disputes::kept;
 use crate::support::*;
 
 /// A function that leaves a trace if it runs with every privilege, and `condition` holds.
@@ -151,4 +152,19 @@ async fn views_that_cannot_be_opened_are_compared_like_any_other() {
     }
     behind_the_logs_back(&cluster, replica, &create(definer, 1)).await;
     cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn members_compare_their_rows_beside_a_broken_view_after_a_change_of_primary() {
+    let cluster = mariadb(3).set("store.compare_interval=1s").expecting_differences().start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY k (a)); INSERT t VALUES (1, 1);
+        CREATE VIEW v AS SELECT * FROM t FORCE INDEX (k); ALTER TABLE t DROP KEY k";
+    cluster.write(schema).await;
+    let former = cluster.wait_until_settled().await.primary.unwrap().get();
+    cluster.stop(store(former)).await;
+    cluster.primary_other_than(former).await;
+    cluster.restart(store(former)).await;
+    let wrong = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    behind_the_logs_back(&cluster, wrong, "UPDATE t SET a = 900").await;
+    wait_until("its rows to be set aside", async || !kept(&cluster, wrong).is_empty()).await;
 }
