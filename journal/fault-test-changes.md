@@ -21,7 +21,6 @@ Many changes were weaker as first made, and their entries say how that was put r
 - The simulator no longer overwrites a majority's files in place and then reboots, which the system cannot notice.
 - On MariaDB an abort is excused after InnoDB reports a failed write, and a binlog reader is believed when it is told
   that the log has been trimmed.
-- The SQL fuzzer sends no function whose handler swallows a failed statement (5e427d5).
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
 - The test of upgrades no longer lengthens the header of a schema change's result (bb8825f). Only a unit test reads such a header.
 - Only the scenario `outrun`, which no `make` target runs, shows that pacing keeps a backlog short (41ef790).
@@ -632,6 +631,27 @@ A run of `synod-faults run` or `scenario` now fails if a store has said that its
 `record` cannot read the stores' output, and is as it was.
 
 *Check,* by reading: stricter. Each excuse is of a line that was never heard before, and no older check is gone.
+
+### The SQL fuzzer excuses a line by its cause
+
+[Seven of 80 seeds](sql-fuzzer.md#at-c933f687) failed on one line each, with a system that did as documented. Each such line is now excused only beside its cause, and is a finding otherwise:
+
+| line | only if |
+|---|---|
+| `Cannot add field` | the session that logged it got 1118 in that round |
+| `Foreign key check fail: Operation interrupted` | that session got 1213, 1317, 1927 or 1969 |
+| `closing session N`, for a row lock | session N had sent `SET @variable`, for which [no applier can abort it](bugs/reader-stops-a-replica.md) |
+| `fdatasync() returned 5`, and a restart for a failed commit | that member's power was cut, and its server had not started again |
+
+Sessions are matched by number, and not by member. One rule for any line of a session whose statement failed was not taken. It is weaker: a statement that damages an index as it is interrupted fails too.
+
+Two older excuses are narrower. `Input/output error` was excused on every member in a round with any crash, and now follows the last row. `Incorrect information in file` was excused always.
+It is now a finding if any client got 1033 in that round, unless it names a refused definition's trial. The rest of it was tried on a stock 10.11 server, with reads under a tiny `max_statement_time`, each after `FLUSH TABLES`.
+A table with an expression for a default gave the line 139 times in 6,476 reads. No read got another error than 1969, and the table then passed `CHECK TABLE`. A plain table and a partitioned one never gave it.
+
+A function whose handler swallows a failed insert of marks is back, which 5e427d5 had removed. Nothing is claimed of the row that it may leave, but members must agree on it. So MariaDB's seeds draw other SQL. The row store's are as they were.
+
+*Check: pending*
 
 ## Storage and the simulated disk
 
@@ -1604,7 +1624,9 @@ Seed 1021 has one such error, 44 ms into a cut, and no longer breaks D28. On tha
 
 One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/promises/RESULTS.md#at-c933f687) weigh the others.
 
-*Check: pending*
+*Check,* by reading, and by judging seed 1021's record again with nine changes: as strict as it says. D28 breaks if that error comes from another member, before the cut, without a cut, in other words, or without an ID.
+A committed write with that error breaks B4 and D20. A `failed-sync` opens no window, since no boot follows its mark. The nine windows lasted 1.3 to 2.9 s. Two things are not said above. The error's number is not looked at,
+so 1105 in those words passes. And a 1180 in those words must have committed nothing too, which is more than is promised and could raise a false alarm. Schema changes were checked only by reading.
 
 ### Scripts of known bugs that made way for tests
 
@@ -1613,20 +1635,20 @@ From da5c29de to c933f687, 96 scripts were deleted from `tests/known-bugs`. Each
 
 *Check:* **Weaker in part.** Every script was read beside the bodies of its tests. Most of their helpers were not read, no Rust test was run, and no fix was taken out to see its test fail.
 Other tests were searched for only a few of the missing cases. Every named test exists. Sixty scripts keep their cases, often on fewer members, with `synod verify` for the members' own comparison,
-or as the refusal that is the fix. These 22 have lost some:
+or as the refusal that is the fix. These 22 lost some. What is in bold has been put back since:
 
 | script | what its tests lack |
 |---|---|
-| `status-healthy-while-writes-stop` | The global read lock |
-| `appliers-wait-for-each-other-for-ever` | `ON DELETE CASCADE`, which is the deadlock. Only `RESTRICT` is left |
-| `crash-in-rename-false-alarm`, `crash-leaves-half-a-rename` | A kill of both replicas. In the first, also of the primary in a renaming that fails |
-| `reader-stops-a-replica` | Both replicas held, and then a failover |
+| `status-healthy-while-writes-stop` | **The global read lock** |
+| `appliers-wait-for-each-other-for-ever` | **`ON DELETE CASCADE`, which is the deadlock** |
+| `crash-in-rename-false-alarm`, `crash-leaves-half-a-rename` | **In the first, a kill of both replicas, and of the primary in a renaming that fails.** In the second, a kill of both replicas |
+| `reader-stops-a-replica` | **Both replicas held, and then a failover** |
 | `truncate-is-checked-before-its-turn` | The race |
-| `broken-view-stops-the-comparison` | The members' own comparison, after a failover |
-| `routine-grants-only-on-the-primary` | The restore |
+| `broken-view-stops-the-comparison` | **The members' own comparison, after a failover** |
+| `routine-grants-only-on-the-primary` | **The restore** |
 | `replay-with-todays-users` | Two members that replay at once |
-| `recovering-member-gives-wrong-answers` | A lookup, a count and `SHOW DATABASES` during the rebuild |
-| `show-under-lock-tables-crashes` | The function that writes, and the replica |
+| `recovering-member-gives-wrong-answers` | **A lookup, a count and `SHOW DATABASES` during the rebuild**, though only while the store has no rows |
+| `show-under-lock-tables-crashes` | **The function that writes, and the replica** |
 | `expression-is-printed-from-cache` | `MONTHNAME` |
 | `constant-in-a-virtual-key-takes-a-time-zone` | The read on a replica |
 | `binlog-position-skips-a-running-alter` | The file and offset of `SHOW MASTER STATUS` |
@@ -1652,3 +1674,13 @@ These 36 scripts were played on c933f687, at a load average of about 200. Of `st
 - `slow-follower-stalls-a-failover`: 7.8 s, against its limit of 4 s. It was not played on a quiet machine.
 - `second-machine-deposes-the-primary`: two changes of primary. A second play and the control had none. The second showed two more handovers than needed while it set the scene, which may be the cause.
 - `verify-false-alarm-during-an-upgrade`: it only imitates the older build, and the fix acts only beside a real one. So it proves nothing now.
+
+The cases in bold are in their bugs' tests, which have lost nothing, and in three new ones. With the binary and the library of da5c29de, these three fail, and so does the cascade:
+
+- `mariadb::false_alarms::a_kill_of_the_primary_in_a_renaming_that_fails_or_of_both_replicas_costs_nothing`, at the primary's case
+- `mariadb::holdups::a_failover_ends_though_a_reader_holds_up_each_replica`
+- `mariadb::views::members_compare_their_rows_beside_a_broken_view_after_a_change_of_primary`
+
+The other cases were not seen to fail by themselves, since each follows one that the same bug breaks.
+
+*Check of what was put back: pending*

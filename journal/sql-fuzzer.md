@@ -81,6 +81,22 @@ repeat it, of which 491 sent that session's statements. It needs an isolation le
 With both fixes, 25 more ran. Only 50333 failed, on one more such line, of an error 1020 that its client had got too. They were
 50201, 50203, 50204, 50206, 50207, 50300, 50302, 50304, 50305, 50306, 50308, 50309, 50310, 50312, 50314, 50316, 50317, 50318, 50320, 50321, 50324, 50329, 50333, 50341, 50345.
 
+## At c933f687
+
+Seeds 60000 to 60079 ran on MariaDB with power cuts, four at a time on a busy machine, for 40 minutes. They sent 647,494 requests, and 65 rounds had a power cut. No mark was lost and no members differed. Eight failed:
+
+| seeds | | |
+|---|---|---|
+| 60041 | The server was about to commit without the log, after `ROWS EXAMINED` | The bug of seed 50047. Members agreed |
+| 60017, 60053 | `Cannot add field`, for a `CREATE TABLE` that got 1118 | A false alarm |
+| 60024, 60065 | `Foreign key check fail: Operation interrupted` | A false alarm. InnoDB returns that error, and the statements failed with 1317 and 1969. So no row was kept without its key |
+| 60055 | A replica closed a session that held rows by `SET @variable = f2(2)` | As documented |
+| 60066, 60074 | A primary noticed its dead disk in a power cut, before it was killed | A false alarm |
+
+The last seven are [excused by their causes](fault-test-changes.md#the-sql-fuzzer-excuses-a-line-by-its-cause) since. They were not replayed, as the grammar has changed too.
+
+FRESH
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
