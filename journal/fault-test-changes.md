@@ -641,11 +641,11 @@ A run of `synod-faults run` or `scenario` now fails if a store has said that its
 | `Cannot add field` | the session that logged it got 1118 in that round |
 | `Foreign key check fail: Operation interrupted` | that session got 1213, 1317, 1927 or 1969 |
 | `closing session N`, for a row lock | session N had sent `SET @variable`, for which [no applier can abort it](bugs/reader-stops-a-replica.md) |
-| `fdatasync() returned 5`, and a restart for a failed commit | that member's power was cut, and its server had not started again |
+| Any error of the server but a crash, and a restart for a failed commit | it comes between the cut of that member's power and its next start |
 
 Sessions are matched by number, and not by member. One rule for any line of a session whose statement failed was not taken. It is weaker: a statement that damages an index as it is interrupted fails too.
 
-Two older excuses are narrower. `Input/output error` was excused on every member in a round with any crash, and now follows the last row. `Incorrect information in file` was excused always.
+Two older excuses are narrower. `Input/output error` was excused on every member in a round with any crash, and now follows the last row, which is wider in words and narrower in time. `Incorrect information in file` was excused always.
 It is now a finding if any client got 1033 in that round, unless it names a refused definition's trial. The rest of it was tried on a stock 10.11 server, with reads under a tiny `max_statement_time`, each after `FLUSH TABLES`.
 A table with an expression for a default gave the line 139 times in 6,476 reads. No read got another error than 1969, and the table then passed `CHECK TABLE`. A plain table and a partitioned one never gave it.
 

@@ -108,15 +108,26 @@ fn a_warning_is_found_unless_something_explains_it() {
 
 #[test]
 fn an_error_of_the_server_is_found_unless_something_explains_it() {
-    let is_found = |line: &str, lost_power| {
-        alarms::judge("store1", line, &Causes { had_crash: true, lost_power, ..Causes::default() }).is_some()
+    let is_found = |line: &str, is_cut: bool| {
+        alarms::judge(
+            "store1",
+            line,
+            &Causes { had_crash: true, lost_power: is_cut.then_some(0), ..Causes::default() },
+        )
+        .is_some()
     };
-    assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", true));
+    assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", false));
     assert!(!is_found("7 [ERROR] mariadbd: Lock wait timeout exceeded; try restarting transaction", false));
     let lost_disk = "0 [ERROR] mariadbd: Got error '5 \"Input/output error\"' for 'a.MAI'";
     assert!(is_found(lost_disk, false));
     assert!(!is_found(lost_disk, true));
     assert!(is_found(&format!("0 [Note] Starting MariaDB 10.11\n{lost_disk}"), true));
+    assert!(is_found("[ERROR] mariadbd got signal 11 ;", true));
+    let later = Causes { lost_power: Some(lost_disk.len() + 1), ..Causes::default() };
+    assert!(alarms::judge("store1", &format!("{lost_disk}\n"), &later).is_some());
+    assert!(
+        alarms::judge("store1", &format!("{}\n{lost_disk}", " ".repeat(lost_disk.len())), &later).is_none()
+    );
 }
 
 #[test]

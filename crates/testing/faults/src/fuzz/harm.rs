@@ -1,5 +1,6 @@
 //! The faults that a round may have. None harms what is stored, so none gives a member a reason to differ.
 
+use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ enum Kind {
     PowerCut,
     PowerCutToAll,
 }
+
+/// How much each store had said when it lost power.
+pub type Cuts = BTreeMap<Process, usize>;
 
 /// One fault.
 #[derive(Clone, Copy, Debug)]
@@ -55,15 +59,18 @@ impl Harm {
         matches!(self.kind, Kind::KillStore | Kind::Kill | Kind::PowerCut | Kind::PowerCutToAll)
     }
 
-    /// Waits for its time, does it and heals it. Returns the members that lost power.
-    pub fn inflict(&self, cluster: &Cluster) -> Result<Vec<Member>> {
+    /// Waits for its time, does it and heals it.
+    pub fn inflict(&self, cluster: &Cluster) -> Result<Cuts> {
         let primary = cluster.target.primary(PATIENCE);
         let members = cluster.target.member_list();
         let is_victim = |member: &Member| (Some(*member) == primary) == self.hits_primary;
         let victim = members.iter().copied().find(is_victim).unwrap_or(members[0]);
         let processes = Process::of(&[victim]);
         sleep(self.after);
-        let cut_power = |members: &[Member]| {
+        let mut cuts = Cuts::new();
+        let mut cut_power = |members: &[Member]| {
+            let stores = members.iter().copied().map(Process::Store);
+            cuts.extend(stores.map(|store| (store, cluster.supervisor.output(store).len())));
             let _excused = cluster.excuse(&Process::of(members));
             cluster.cut_power(members)
         };
@@ -71,7 +78,7 @@ impl Harm {
             Kind::Switchover => {
                 // It may rightly be refused, as while replicas are behind.
                 let _ = cluster.target.run(&["switchover"], PATIENCE);
-                return Ok(Vec::new());
+                return Ok(Cuts::new());
             }
             Kind::Restart => cluster.stop(&processes, libc::SIGTERM),
             Kind::Freeze => cluster.freeze(&processes),
@@ -84,10 +91,6 @@ impl Harm {
             Kind::PowerCutToAll => cut_power(&members)?,
         };
         sleep(OUTAGE);
-        Ok(match self.kind {
-            Kind::PowerCut => vec![victim],
-            Kind::PowerCutToAll => members,
-            _ => Vec::new(),
-        })
+        Ok(cuts)
     }
 }

@@ -30,13 +30,13 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait_until};
+use synod_cluster::{Cluster, Engine, Process, Rig, Setup, Verdicts, wait_until};
 
 use self::alarms::Causes;
 use self::check::Finding;
 use self::client::{Client, Delivery, PATIENCE, Transcript};
 use self::grammar::Grammar;
-use self::harm::Harm;
+use self::harm::{Cuts, Harm};
 use self::model::Claim;
 use crate::trial::prepare_folder;
 
@@ -146,8 +146,8 @@ impl<'a> Run<'a> {
             let harm = Some(Harm::draw(WORK, fuzz.images, rng)).filter(|_| rng.random_bool(chance_of_harm));
             println!("{:6.1} s: round {round}, {harm:?}", self.start.elapsed().as_secs_f64());
             let first_new = self.transcripts.len();
-            let lost_power = self.work(round, clients, harm, rng)?;
-            let findings = self.judge(first_new, harm.is_some_and(|harm| harm.is_crash()), &lost_power);
+            let cuts = self.work(round, clients, harm, rng)?;
+            let findings = self.judge(first_new, harm.is_some_and(|harm| harm.is_crash()), &cuts);
             if !findings.is_empty() {
                 let time = self.start.elapsed().as_secs_f64();
                 let primary = self.cluster.target.primary(Duration::ZERO);
@@ -158,14 +158,8 @@ impl<'a> Run<'a> {
         Ok(Vec::new())
     }
 
-    /// Puts back what the last round dropped, and then lets the clients loose. Returns the members that lost power.
-    fn work(
-        &mut self,
-        round: usize,
-        clients: usize,
-        harm: Option<Harm>,
-        rng: &mut StdRng,
-    ) -> Result<Vec<Member>> {
+    /// Puts back what the last round dropped, and then lets the clients loose.
+    fn work(&mut self, round: usize, clients: usize, harm: Option<Harm>, rng: &mut StdRng) -> Result<Cuts> {
         let script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
         if let Ok(client) = Client::connect(&self.cluster.target, None, &self.victim) {
             self.transcripts.push(client.run(
@@ -185,7 +179,7 @@ impl<'a> Run<'a> {
                 scope.spawn(move || run.connect_again_and_again(&name, is_over, rng))
             };
             let clients: Vec<_> = (1..=clients).map(start).collect();
-            let inflicted = harm.map_or(Ok(Vec::new()), |harm| harm.inflict(self.cluster));
+            let inflicted = harm.map_or(Ok(Cuts::new()), |harm| harm.inflict(self.cluster));
             sleep(WORK);
             is_over.store(true, Ordering::Relaxed);
             // A client that gives up may free what the others wait for, so the servers are asked before any does.
@@ -229,7 +223,7 @@ impl<'a> Run<'a> {
     }
 
     /// Judges the round whose transcripts start at `first_new`.
-    fn judge(&mut self, first_new: usize, had_crash: bool, lost_power: &[Member]) -> Vec<Finding> {
+    fn judge(&mut self, first_new: usize, had_crash: bool, cuts: &Cuts) -> Vec<Finding> {
         let (old, new) = self.transcripts.split_at(first_new);
         let mut findings = Vec::new();
         // The first request to hang tends to hold up the others.
@@ -261,12 +255,12 @@ impl<'a> Run<'a> {
             setters.extend(exchanges.iter().any(|it| it.sql.contains("SET @variable")).then_some(*session));
         }
         let mut alarms = Vec::new();
-        for member in self.cluster.target.member_list() {
-            let (store, lost_power) = (Process::Store(member), lost_power.contains(&member));
-            let causes = Causes { had_crash, lost_power, told: &told, setters: &setters };
+        for store in self.cluster.target.member_list().into_iter().map(Process::Store) {
             let output = self.cluster.supervisor.output(store);
             let whole_lines = output.rfind('\n').map_or(0, |at| at + 1);
             let heard = self.heard.insert(store, whole_lines).unwrap_or(0);
+            let lost_power = cuts.get(&store).map(|at| at - heard);
+            let causes = Causes { had_crash, lost_power, told: &told, setters: &setters };
             alarms.extend(alarms::judge(&format!("{store:?}"), &output[heard..whole_lines], &causes));
         }
         for alarm in &mut alarms {
