@@ -95,7 +95,9 @@ Seeds 60000 to 60079 ran on MariaDB with power cuts, four at a time on a busy ma
 
 The last seven are [excused by their causes](fault-test-changes.md#the-sql-fuzzer-excuses-a-line-by-its-cause) since. They were not replayed, as the grammar has changed too.
 
-FRESH
+Seeds 61000 to 61039 then ran for 20 minutes with those excuses. Only 61033 failed, on `DDL_LOG: Failed to write entry`, from a primary whose power was being cut. That excuse now goes by time and not by words.
+With it, 61033 was replayed once and found nothing, though the line need not have come again. 61000 to 61003 ran last, with it too. A first start of those four was stopped within two minutes, without a verdict.
+So there is still no clean hour.
 
 ## What I got wrong
 
