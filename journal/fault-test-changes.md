@@ -1566,20 +1566,20 @@ now expect `unclear`. The two with `add_up` got a further write, so that they st
 Its tables `later`, `con` and `ignored` are in `mariadb::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`, which kills all stores and asks each member. `mended` is
 `a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`. The script now shows two siblings that are open.
 
-*Check: pending*
+*Check,* by reading: each table is there, with the same 20 rows, and every member is asked where the script asked one.
 
 ### A position through a view
 
 `position-through-a-view-is-below-its-rows.py` is deleted. Its case is the first of `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`,
 which has the same writer and demands the exact position, for 2,000 reads in place of 15 s.
 
-*Check: pending*
+*Check:* it demands more of each read, and makes fewer. It fails on c933f687.
 
 ### The script on the row store's collations has new cases
 
 Its two tables are now refused, which it counted as right, and are the first two cases of `like_mariadb::no_new_table_keeps_apart_keys_that_its_collation_takes_for_one`. It now shows what is left.
 
-*Check: pending*
+*Check,* by reading: both tables are there, and the test demands the refusal.
 
 ### A replica follows `SET STATEMENT innodb_strict_mode`
 

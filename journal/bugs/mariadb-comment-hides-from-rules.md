@@ -11,3 +11,5 @@ and from the checks for a dump's `DISABLE KEYS` and for `SHOW`.
 **Test.** `mariadb::parsing::no_spelling_hides_a_parameter_or_a_variable`. The other three checks have no such case. Deep expressions that were hidden so did no harm in 36 tries.
 
 **Cost.** What is refused outside such a comment is now refused inside it. [These rules](../judging-schema-changes.md#what-is-still-read-from-the-text) still read text.
+
+**Attack.** Six more spellings of a hidden parameter, with nested comments, `/*m!` and quotes in a skipped version, were all refused, and writes went on.

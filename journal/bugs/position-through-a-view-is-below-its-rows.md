@@ -11,3 +11,6 @@ Without a snapshot, the call waits for the commit that is under way. If that is 
 **Test.** `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`.
 
 **Cost.** Every lone read now waits for the commit that is under way, for a second at most, and the next commit waits for that read's snapshot. That was not measured. The same wait is thought to have made short transactions beside updates 30% slower.
+
+**Attack.** Beside a commit of 60,000 rows with a `FULLTEXT` index, the slowest lone read took 1.0 s on each member, and none failed. Without a majority and with a write pending, local reads did not wait,
+until the primary closed its sessions as it stepped down.

@@ -10,3 +10,5 @@ And under `ALLOW_INVALID_DATES`, a new default or stored column with `'2020-02-3
 **Tests.** `mariadb::unrepeatable::no_index_is_filled_from_a_time_that_has_the_statements_date` and `an_alter_table_fills_a_column_in_its_sessions_modes`.
 
 **Cost.** That refusal, also where the list and the key have nothing to do with each other. A change that computes an existing stored column anew still takes the server's modes, unlike da5c29de.
+
+**Attack.** Lists of texts, numbers, truth values and dates pass. One that has a column, a row or `x'62'` is refused, though it cannot vary. That was left, since it also takes a virtual or hashed key.
