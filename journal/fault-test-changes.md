@@ -1684,3 +1684,10 @@ The cases in bold are in their bugs' tests, which have lost nothing, and in thre
 The other cases were not seen to fail by themselves, since each follows one that the same bug breaks.
 
 *Check of what was put back: pending*
+
+### A time limit must give 1969
+
+Both `one_blow_never_finds_every_member_...` took 1317 or 1969 for a statement that ran out of time, and now take only 1969. `a_sessions_time_limit_does_not_stop_a_logged_change` tried again after 1317,
+which was [the wrong error](bugs/time-limit-gives-1317.md), and now does after 1969 alone.
+
+*Check: pending*

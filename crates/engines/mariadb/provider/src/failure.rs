@@ -60,6 +60,16 @@ impl Failure {
         Self::new(INTERRUPTED, "the statement was interrupted")
     }
 
+    /// Why the thread's statement must stop waiting, if it must.
+    pub fn of_interruption(thread: &wsrep::Thread) -> Option<Self> {
+        thread.is_interrupted().then(|| match thread.interruption() {
+            STATEMENT_TIMEOUT => {
+                Self::new(STATEMENT_TIMEOUT, "the statement was interrupted (max_statement_time exceeded)")
+            }
+            _ => Self::interrupted(),
+        })
+    }
+
     pub fn aborted() -> Self {
         Self::new(
             ABORTED,

@@ -104,7 +104,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
         let late =
             || Failure::new(failure::TIMED_OUT, "a schema change or a large commit is under way; try again");
         block_on_unless(member.order.reached(hold.position), || {
-            thread.is_interrupted().then(Failure::interrupted).or_else(|| (began.elapsed() > WAIT).then(late))
+            Failure::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
         thread.begin_snapshot();
         Ok(hold.position.0)
@@ -138,7 +138,7 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
         let lookup = member
             .tasks
             .spawn(async move { crate::lookup::outcome(member, runtime, id, user.as_deref()).await });
-        let outcome = block_on_unless(lookup, || thread.is_interrupted().then(Failure::interrupted))?;
+        let outcome = block_on_unless(lookup, || Failure::of_interruption(thread))?;
         Ok(outcome.expect("a lookup does not panic").to_string())
     })
 }
@@ -155,7 +155,7 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
             || Failure::new(failure::TIMED_OUT, format!("this member has not reached position {position}"));
         block_on_unless(member.order.reached(Position(position as u64)), || {
             (admission.is_over().then(|| member.role_changed(&admission)))
-                .or_else(|| thread.is_interrupted().then(Failure::interrupted))
+                .or_else(|| Failure::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
         })?;
         Ok(member.order.position().0)

@@ -66,7 +66,7 @@ pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Resu
     let position = block_on_unless(ticket.answered(|position| member.order.position() >= position), || {
         let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
         role_changed()
-            .or_else(|| thread.is_interrupted().then(Failure::interrupted))
+            .or_else(|| Failure::of_interruption(thread))
             .or_else(|| (began.elapsed() > limit).then(|| Failure::new(failure::TIMED_OUT, why)))
     })?;
     role_changed().map_or(Ok(position), Err)

@@ -82,7 +82,7 @@ impl Spacing {
         let give_up = || {
             (member.sequencer_for(thread).err())
                 .or_else(|| session::with(thread, |local| local.session.is_evicted()).then(Failure::aborted))
-                .or_else(|| thread.is_interrupted().then(Failure::interrupted))
+                .or_else(|| Failure::of_interruption(thread))
                 .or_else(|| has_waited_too_long().then(timed_out))
         };
         let mut pace = loop {

@@ -255,7 +255,7 @@ async fn a_sessions_time_limit_does_not_stop_a_logged_change() {
     session.query("SET max_statement_time = 0.5").await.unwrap();
     // A busy machine may need that long to log it.
     while let Err(error) = session.query("CREATE OR REPLACE DATABASE synod").await {
-        assert_eq!(error.code(), Some(1317), "{error}");
+        assert_eq!(error.code(), Some(1969), "{error}");
     }
     assert_members_are_unharmed(&cluster).await;
 }
