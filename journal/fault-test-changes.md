@@ -1691,3 +1691,10 @@ Both `one_blow_never_finds_every_member_...` took 1317 or 1969 for a statement t
 which was [the wrong error](bugs/time-limit-gives-1317.md), and now does after 1969 alone.
 
 *Check: pending*
+
+### A look at the objects waits for a member that changes its role
+
+`a_denied_statement_takes_effect_nowhere...` failed once on a busy machine. A strong read had succeeded, and the owner's look at the same member then got 1040. A member gives that between two roles, as when
+a primary loses its lease or hands over. Which it was is not known. The look now goes again after 1040 or 1290, and after nothing else. What it must show is unchanged.
+
+*Check: pending*

@@ -86,7 +86,12 @@ async fn state(cluster: &Cluster, member: u8) -> String {
         cluster.connect(member).await.query("SELECT id FROM gate").await.is_ok()
     })
     .await;
-    as_owner(cluster, member, all).await.ok()
+    // The member may change its role meanwhile, and lets no session in while it does.
+    let look = async || {
+        Some(as_owner(cluster, member, all).await)
+            .filter(|it| !["ERROR 1040", "ERROR 1290"].iter().any(|code| it.stderr.contains(code)))
+    };
+    eventually("the member to serve", look).await.ok()
 }
 
 async fn position(session: &mut Connection) -> u64 {
