@@ -9,7 +9,9 @@
 //!   list is emptied instead, which takes long.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
+use synod_mariadb_server::Definition;
 use wsrep::{Server, Sql, SqlError};
 
 /// Each table's number in InnoDB, its name there and in SQL, and which partition it is if any. InnoDB's name for a partition ends
@@ -19,6 +21,16 @@ const TABLES: &str = "SELECT TABLE_ID, NAME,
         IF(LOCATE('#', NAME), CONCAT('PARTITION (', $(SUBSTRING_INDEX(NAME, '#', -1)$), ')'), '')
     FROM (SELECT DISTINCT TABLE_ID FROM information_schema.INNODB_SYS_INDEXES WHERE TYPE & 32) i
     JOIN information_schema.INNODB_SYS_TABLES USING (TABLE_ID) WHERE NAME NOT LIKE '%/#sql%'";
+
+/// A table that has lost its last index keeps its list, which no start can read. So its next index comes with a new table,
+/// as its first did.
+pub fn before_change(original: &Path, definition: &[u8]) {
+    let has_index = |file: &[u8]| Definition::parse(file).is_some_and(|it| it.has_fulltext_key);
+    if has_index(definition) && !std::fs::read(original.with_extension("frm")).is_ok_and(|it| has_index(&it))
+    {
+        wsrep::rebuild_in_place();
+    }
+}
 
 pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
     sql.query("SET NAMES utf8mb4, sql_mode = ''")?;

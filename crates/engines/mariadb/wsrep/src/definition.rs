@@ -29,6 +29,7 @@ const CREATE_FIELD_ORIGINAL: usize = 224;
 const DROP_TYPE: usize = 8;
 const FIELD_NAME: usize = 48;
 pub(crate) const FIELD_FLAGS: usize = 136;
+const INPLACE_INFO_OPERATIONS: usize = 64;
 const KEY_TYPE: usize = 12;
 const FOREIGN_KEY_ACTIONS: usize = 224;
 
@@ -41,8 +42,12 @@ const CASCADE: u32 = 3;
 
 const PARTITION_ENGINE: c_int = 20;
 const GENERIC_ERROR: c_int = 168;
-// Two of the answers of `check_if_supported_inplace_alter`.
+/// The operation that `FORCE` asks for.
+const RECREATE: u64 = 1 << 10;
+// Some of the answers of `check_if_supported_inplace_alter`.
 const ALTER_ERROR: c_int = 0;
+const ALTER_REBUILD_WITH_LOCK: c_int = 2;
+const ALTER_NO_REBUILD_WITH_LOCK: c_int = 3;
 const ALTER_INSTANT: c_int = 5;
 
 /// Something that a statement is about to do.
@@ -120,6 +125,10 @@ thread_local! {
     static REHEARSED: RefCell<Option<Option<NewTable>>> = const { RefCell::new(None) };
     /// Whether the thread has come through [`drop_table`].
     static HAS_DROPPED: Cell<bool> = const { Cell::new(false) };
+    /// Whether the provider has called [`rebuild_in_place`] for the table that it is being shown.
+    static WANTS_REBUILD: Cell<bool> = const { Cell::new(false) };
+    /// The last statement to which that has added [`RECREATE`].
+    static REBUILDER: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 pub(crate) fn listen(judge: Judge) {
@@ -230,14 +239,42 @@ pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl FnOnce
     if unsafe { may_define(table, create_info, None) } { own() } else { GENERIC_ERROR }
 }
 
-/// Passes on InnoDB's `answer` to `check_if_supported_inplace_alter`, unless the provider refuses.
+/// Has InnoDB make the table of the current [`Step::Defining`] anew, if it would add a `FULLTEXT` index to the present one.
+/// The server is not told, so no `ALGORITHM` fails for that.
+pub fn rebuild_in_place() {
+    WANTS_REBUILD.set(true);
+}
+
+/// Passes on InnoDB's answer to `check_if_supported_inplace_alter`, which `own` calls, unless the provider refuses.
 ///
 /// # Safety
 /// The arguments must be that method's `TABLE` and `Alter_inplace_info`, which begins with its `HA_CREATE_INFO`.
-pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, answer: c_int) -> c_int {
-    // SAFETY: the caller vouches for them.
-    let is_allowed = unsafe { may_define(table, field(inplace_info, 0), Some(answer)) };
-    if is_allowed { answer } else { ALTER_ERROR }
+pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl Fn() -> c_int) -> c_int {
+    let statement = Some(Thread::current().statement());
+    // SAFETY: the caller vouches for them. The operations stay changed only if InnoDB's answer shows that it has understood.
+    unsafe {
+        let operations = inplace_info.byte_add(INPLACE_INFO_OPERATIONS).cast::<u64>();
+        // All partitions share the operations, and each answers for what the statement has asked.
+        let is_rebuilding = REBUILDER.get() == statement && *operations & RECREATE != 0;
+        if is_rebuilding {
+            *operations &= !RECREATE;
+        }
+        let (asked, answer) = (*operations, own());
+        WANTS_REBUILD.set(false);
+        if !may_define(table, field(inplace_info, 0), Some(answer)) {
+            return ALTER_ERROR;
+        }
+        if is_rebuilding || (WANTS_REBUILD.get() && answer == ALTER_NO_REBUILD_WITH_LOCK) {
+            *operations |= RECREATE;
+            if own() == ALTER_REBUILD_WITH_LOCK {
+                REBUILDER.set(statement);
+            } else {
+                *operations = asked;
+                return own();
+            }
+        }
+        answer
+    }
 }
 
 /// Stands in for InnoDB's `rename_table`, which `own` calls.

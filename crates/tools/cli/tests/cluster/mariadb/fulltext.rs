@@ -187,3 +187,51 @@ async fn no_table_gives_a_new_row_the_number_of_a_deleted_one() {
         assert!(!output.contains("FULLTEXT indexes of"), "{output}");
     }
 }
+
+/// Nothing can read the list of deleted documents of a table that has no such index.
+#[tokio::test]
+async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let cases = [
+        ("plain", "", "ALTER TABLE $ ADD FULLTEXT k (t)"),
+        ("created", "", "CREATE FULLTEXT INDEX k ON $ (t)"),
+        ("uncopied", "", "ALTER TABLE $ ADD FULLTEXT k (t), ALGORITHM = NOCOPY"),
+        (
+            "parts",
+            "PARTITION BY HASH (id) PARTITIONS 2",
+            "ALTER TABLE $ ADD FULLTEXT k (t), ALGORITHM = NOCOPY",
+        ),
+    ];
+    for (table, parts, _) in cases {
+        let history = format!(
+            "CREATE TABLE $ (id INT KEY, t TEXT, FULLTEXT k (t)) {parts}; INSERT $ (id) SELECT seq FROM seq_1_to_20;
+            DELETE FROM $ WHERE id > 5; ALTER TABLE $ DROP KEY k"
+        );
+        cluster.write(&history.replace('$', table)).await;
+    }
+    // This waits for InnoDB's purge, until which the deleted rows keep their numbers.
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        as_owner(&cluster, member, "SET GLOBAL innodb_max_purge_lag_wait = 0; FLUSH LOCAL ENGINE LOGS")
+            .await
+            .ok();
+    }
+    for member in cluster.members() {
+        cluster.restart(store(member)).await;
+    }
+    cluster.wait_until_settled().await;
+    for (table, _, change) in cases {
+        let sql = format!(
+            "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40; {change}; INSERT $ VALUES (41, 'fresh')"
+        );
+        cluster.write(&sql.replace('$', table)).await;
+    }
+    for member in cluster.members() {
+        let (mut session, mut found) = (cluster.connect(member).await, Vec::new());
+        for (table, ..) in cases {
+            found.push(ask(&mut session, &FRESH.replace("FROM a", &format!("FROM {table}"))).await);
+        }
+        assert_eq!(found, ["21"; 4], "member {member}");
+    }
+    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
