@@ -1698,3 +1698,10 @@ which was [the wrong error](bugs/time-limit-gives-1317.md), and now does after 1
 a primary loses its lease or hands over. Which it was is not known. The look now goes again after 1040 or 1290, and after nothing else. What it must show is unchanged.
 
 *Check: pending*
+
+### The script on hidden rows of a `FULLTEXT` index has one case
+
+Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. Its table `slow` had 20 short rows, of which the saving may now miss some.
+`a_row_that_commits_after_later_ones_were_saved_is_saved_too` has one row, and the script has 20 long ones, which are still lost.
+
+*Check: pending*

@@ -13,7 +13,7 @@ and the number holds even if the table cannot be opened then. The name of a devi
 **Cost.** Each commit that changes such a table walks its documents once more, and each lock of any table takes a shared lock of ours. Neither was measured. The counter's place is now known by the words around it alone,
 and no longer checked against the saved number. In a build of the server where it is not found, a start purges the list as before, but later deletions are not guarded, and the store says so.
 
-**Still open.** Two siblings were found. `tests/known-bugs/fulltext-hides-rows-after-a-crash.py` shows both, and no fix was built for either.
+**Attack.** No search hid a row through a rolling upgrade from da5c29de with a kill of each member, a restore, an adoption and a kill of all three, with six tables of different widths. No store failed to find the counter.
+By reading, a wrong word can be taken only if the right way is not there, since two finds count as none.
 
-- A row gets its number when it is written, and its words are added when it commits. If InnoDB saves a higher number in between, a crash before its next saving loses those words. Nothing that we can call saves them with the commit.
-- A table that has lost its last such index keeps its list of deleted documents, and no statement reads that.
+Two siblings have files of their own: [an index that is added again](fulltext-index-added-again-hides-rows.md), and [rows that commit late](fulltext-loses-late-rows.md).

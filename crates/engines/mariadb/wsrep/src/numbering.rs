@@ -5,6 +5,8 @@
 //!
 //! No function or statement sets the counter. So the first table that needs it is searched for the way there, and each statement
 //! that locks such a table raises the counter. Once would not do, since an `ALTER TABLE` can have InnoDB load the table anew.
+//!
+//! The same way leads to the highest number that InnoDB has saved, which a document that commits late [can be below](note_addition).
 
 use std::collections::BTreeMap;
 use std::io::{PipeReader, PipeWriter, Read};
@@ -30,6 +32,8 @@ struct Places {
     fulltext: usize,
     cache: usize,
     next: usize,
+    /// That of `total_size_at_sync`, if the words before `sync` are three lists and two sizes.
+    size_at_saving: Option<usize>,
 }
 
 static PLACES: OnceLock<Places> = OnceLock::new();
@@ -87,6 +91,27 @@ pub(crate) unsafe fn note_deletion(table: Opaque, highest: u64) {
     }
 }
 
+/// A transaction is about to commit new documents from `lowest` on. A start reads only the rows above the saved number, so the
+/// words of any other are lost unless they are saved too. InnoDB begins that at a document which finds its cache much grown.
+///
+/// # Safety
+/// `table` must be a `dict_table_t` that the transaction has changed.
+pub(crate) unsafe fn note_addition(table: Opaque, lowest: u64) {
+    /// InnoDB subtracts this from the present size, without a sign.
+    const FAR_OFF: u64 = 1 << 62;
+    // SAFETY: the caller vouches for the table, and the search has shown the way. InnoDB uses that size for nothing else.
+    unsafe {
+        let Some(places) = find(&PLACES, |memory| search(memory, table.addr())) else { return };
+        let Some(cache) = follow(table, places.fulltext).and_then(|it| follow(it, places.cache)) else {
+            return;
+        };
+        let word = |place| AtomicU64::from_ptr(cache.cast::<u64>().add(place));
+        if let Some(size) = places.size_at_saving.filter(|_| lowest <= word(places.next + 1).load(SeqCst)) {
+            word(size).store(FAR_OFF, SeqCst);
+        }
+    }
+}
+
 unsafe fn raise_table(table: Opaque) {
     // SAFETY: the caller vouches for the table, and the search has shown the way. A counter from which InnoDB has taken a number
     // is above every row's, so none is changed while it is in use.
@@ -133,7 +158,9 @@ fn search(memory: &Memory, table: usize) -> Option<Places> {
                 let next = sync + NEXT_AFTER_SYNC;
                 let is_heap = |at| memory.word(object, at).and_then(|it| memory.word(it, 0)).is_some();
                 if (sync + 1..next).all(is_heap) && !(next..next + 3).any(is_heap) {
-                    found.push(Places { fulltext, cache, next });
+                    let has_sizes =
+                        sync >= 5 && (sync - 5..sync - 3).all(is_heap) && !(sync - 2..sync).any(is_heap);
+                    found.push(Places { fulltext, cache, next, size_at_saving: has_sizes.then(|| sync - 1) });
                 }
             }
         }

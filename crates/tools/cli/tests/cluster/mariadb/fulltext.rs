@@ -235,3 +235,30 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
     }
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
+
+/// A start reads only the rows that are numbered above all whose words InnoDB has saved.
+#[tokio::test]
+async fn a_row_that_commits_after_later_ones_were_saved_is_saved_too() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE a (id INT AUTO_INCREMENT KEY, t MEDIUMTEXT, FULLTEXT (t))").await;
+    let mut late = cluster.connect_primary().await;
+    play(&mut late, "BEGIN | INSERT a (t) VALUES ('fresh')").await;
+    cluster.write("INSERT a (t) SELECT GROUP_CONCAT(MD5(seq)) FROM seq_1_to_10000").await;
+    let is_true = async |question: &str| {
+        let sql = format!("SET GLOBAL innodb_ft_aux_table = 'synod/a'; SELECT {question}");
+        as_owner(&cluster, 1, &sql).await.ok().trim() == "1"
+    };
+    let has_saved = "VALUE > 0 FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'";
+    wait_until("InnoDB to save", async || is_true(has_saved).await).await;
+    play(&mut late, "COMMIT").await;
+    wait_until("it to save the late row", async || {
+        // If it was still ending the first saving, it begins the next at another row.
+        cluster.write("INSERT a (t) VALUES ('')").await;
+        is_true("COUNT(*) FROM information_schema.INNODB_FT_INDEX_TABLE WHERE WORD = 'fresh'").await
+    })
+    .await;
+    as_owner(&cluster, 1, "FLUSH LOCAL ENGINE LOGS").await.ok();
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect_primary().await, FRESH).await, "1");
+}

@@ -1,0 +1,20 @@
+# A crash lost the words of rows that had committed late
+
+**How it showed.** Eight clients wrote ten rows at a time, in transactions of up to 80 ms. After six kills of the store, `MATCH` lacked 220 of 30,750 rows for good.
+
+**Cause.** A row gets its number when it is written, and its words are cached when it commits. InnoDB saves the cache now and then, with the highest number. A start reads only the rows above that.
+
+**Fix, of a part.** A commit that adds a document at or below the saved number has InnoDB begin to save. No function does that, so it changes the size with which InnoDB compares its cache.
+The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
+
+**Test.** `mariadb::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too`.
+
+**Cost.** InnoDB saves more often while transactions overlap. That load committed as much as before, but it pauses. [A search can miss rows during a saving](../../tests/known-bugs/fulltext-misses-rows-for-a-moment.py),
+as it can at da5c29de. That now hit 13 of 26,099 searches, and 6 of 28,031 before. It is kept all the same, since those rows come back at once. No fix was built for that miss.
+
+**Still open,** with `tests/known-bugs/fulltext-hides-rows-after-a-crash.py`. The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
+These ways to close that were thought through, and not built:
+
+- A start could read from a lower number. InnoDB would then save some words twice, under one key.
+- A start could add only the missing documents. To know which, it must read the whole index into a temporary table.
+- A commit could add the earlier documents of open transactions. It would read rows that are being written or rolled back.
