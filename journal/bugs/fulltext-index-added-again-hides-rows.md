@@ -4,9 +4,12 @@
 
 **Cause.** InnoDB keeps the rows' numbers and the list of deleted ones. Without an index no statement reads that list, so [the counter](fulltext-hides-rows-after-a-crash.md) was not raised above it.
 
-**Fix.** A table's only such index now always comes with a new table, whose list is empty. Each member adds `FORCE` to what InnoDB is asked, and keeps it only if InnoDB answers that it will rebuild in place.
+**Fix.** A table's only such index now comes with a new table, whose list is empty. Each member adds `FORCE` to what InnoDB is asked, and keeps it only if InnoDB answers that it will rebuild in place.
 The server gets InnoDB's first answer, so a statement with `ALGORITHM=NOCOPY` succeeds on members of both builds.
 
 **Test.** `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. By hand, twelve kinds of table and statement ended alike on this build and on da5c29de, with either as the primary.
 
-**Cost.** That statement now copies the rows, as the first did, even with `NOCOPY`. It was not measured. Where InnoDB would not rebuild in place, nothing changes. No such case was found.
+**Cost.** That statement now copies the rows, as the first did, even with `NOCOPY`. It was not measured.
+
+**Still open.** InnoDB does not rebuild in place if the statement also adds or drops a virtual column, as two of fifteen kinds showed. `tests/known-bugs/fulltext-added-beside-a-virtual-column-hides-rows.py` has that.
+A copy would do, but it fails under `ALGORITHM=INPLACE`, and so would stop a replica whose primary has an earlier build.

@@ -1,7 +1,7 @@
 """On MariaDB, a member that has crashed can lack rows in its FULLTEXT index. This is InnoDB's own fault.
 
-A start reads only the rows whose numbers are above the saved one. Here a transaction is open while InnoDB saves a later row.
-Its commit has InnoDB save again, but that is over before the last of its long rows has been read.
+A start reads only the rows whose numbers are above the saved one. Here a transaction is open while InnoDB saves a later
+row. Its commit has InnoDB save again, but that is over before the last of its long rows has been read.
 
 In the control that transaction commits first.
 
