@@ -1705,3 +1705,9 @@ Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index
 `a_row_that_commits_after_later_ones_were_saved_is_saved_too` has one row, and the script has 20 long ones, which are still lost.
 
 *Check: pending*
+
+### A dump waits for its primary
+
+`a_dump_loads_though_an_options_file_turns_explicit_defaults_off` got 1290 once. Its restarted store had served as a replica for 10 ms, and the router already led there. It now waits until the cluster is settled.
+
+*Check: pending*

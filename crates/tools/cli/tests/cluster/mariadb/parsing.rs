@@ -165,6 +165,7 @@ async fn a_dump_loads_though_an_options_file_turns_explicit_defaults_off() {
         std::fs::write(&file, options).unwrap();
         cluster.stop(store(1)).await;
         cluster.restart(store(1)).await;
+        cluster.wait_until_settled().await;
         let answer = cluster.connect_primary().await.query(dump).await.map_err(|it| it.code());
         assert_eq!(answer.map(|it| it.text()[0][1].contains("`d` timestamp NOT NULL,")), expected);
     }
