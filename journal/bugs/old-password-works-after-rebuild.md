@@ -23,3 +23,8 @@ A binlog server of da5c29de that was left running at level 3 sent its readers `D
 that it does not read, so it stops there. The test is `the_users_beside_a_statement_are_in_no_record_that_an_earlier_build_reads`.
 
 A primary that could not read the rows within a second logged the statement without them. It now voids it, with 1213. The test is `no_statement_about_accounts_is_run_while_the_users_cannot_be_read`.
+
+A later attack found two ways in which the password outlasted `finish-upgrade`. A primary on whose rows no earlier build had run never logged its users. Now every member notes that the log has a change from below level 3.
+And a member took the logged rows only if they were older than its start, so one that was rebuilt before the end of the upgrade passed over them. It now takes them if it has replayed such a change.
+The test is `finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_replayed_them`. Each such change costs one more statement; not measured.
+If the rebuilt member is itself the primary then, it logs the wrong rows. That is open, with a test.

@@ -1,4 +1,4 @@
-"""A statement that the cluster accepts, and that stops a replica which has only the seed and its default settings."""
+"""Two statements that the cluster accepts, and that stop a replica which has only the seed and its default settings."""
 
 from lib import CONTROL, Cluster, Stock, need, run, verdict, wait
 
@@ -6,6 +6,9 @@ CASES = {
     "a view of a view, whose definer the seed lacks": [
         "CREATE VIEW inner_view AS SELECT * FROM t",
         "CREATE VIEW outer_view AS SELECT * FROM inner_view",
+    ],
+    "SET STATEMENT, which a replica passes over": [
+        "SET STATEMENT innodb_strict_mode = 0 FOR ALTER TABLE t KEY_BLOCK_SIZE = 3"
     ],
 }
 

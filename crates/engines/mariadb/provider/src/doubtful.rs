@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use synod_mariadb_server::tokens;
+use synod_mariadb_server::{DOUBTFUL_USERS, tokens};
 use wsrep::{Sql, SqlError};
 
 use crate::configured::{entries, hex, run, unhex};
@@ -22,10 +22,33 @@ const LIST: &str = "accounts";
 /// Users' names, in hexadecimal.
 type Names = BTreeSet<String>;
 
+/// A member also has them in a table, which outlasts a restart and goes with a copy of its rows. A restore doubts only those
+/// that it has made itself.
 #[derive(Default)]
-pub struct Doubtful(Mutex<Names>);
+pub struct Doubtful(Mutex<Option<Names>>);
 
 impl Doubtful {
+    fn get(&self, member: &Member) -> Names {
+        let load = || match member.is_replaying {
+            true => Vec::new(),
+            false => run(member, |sql| sql.cells(&format!("SELECT name FROM {DOUBTFUL_USERS}"))),
+        };
+        self.0.lock().get_or_insert_with(|| Names::from_iter(load())).clone()
+    }
+
+    fn set(&self, member: &Member, names: Names) {
+        let before = self.get(member);
+        let (gone, new) = (&before - &names, &names - &before);
+        let statements = Vec::from_iter(
+            (gone.iter().map(|name| format!("DELETE FROM {DOUBTFUL_USERS} WHERE name = '{name}'")))
+                .chain(new.iter().map(|name| format!("INSERT INTO {DOUBTFUL_USERS} VALUES ('{name}')"))),
+        );
+        if !member.is_replaying && !statements.is_empty() {
+            run(member, move |sql| statements.iter().try_for_each(|it| sql.query(it).map(drop)));
+        }
+        *self.0.lock() = Some(names);
+    }
+
     /// Has `apply` run `statement`, and notes the accounts that it makes.
     pub fn watch<T>(
         &self,
@@ -37,17 +60,14 @@ impl Doubtful {
     ) -> T {
         let Some(needs_absence) = making_of(statement) else { return apply() };
         let is_sure = has_users || (needs_absence && has_succeeded);
-        if is_sure && self.0.lock().is_empty() {
+        let names = self.get(member);
+        if is_sure && names.is_empty() {
             return apply();
         }
         let before = run(member, unconfigured);
         let outcome = apply();
-        for name in run(member, unconfigured).difference(&before) {
-            match is_sure {
-                true => self.0.lock().remove(name),
-                false => self.0.lock().insert(name.clone()),
-            };
-        }
+        let made = &run(member, unconfigured) - &before;
+        self.set(member, if is_sure { &names - &made } else { &names | &made });
         outcome
     }
 
@@ -56,15 +76,16 @@ impl Doubtful {
         let logged = String::from_utf8_lossy(logged);
         let Some(list) = logged.lines().find_map(|line| line.strip_prefix(LIST)) else { return };
         let theirs = Names::from_iter(list.split(' ').skip(1).map(String::from));
-        let names = &std::mem::take(&mut *self.0.lock()) - &theirs;
+        let names = &self.get(member) - &theirs;
         for account in for_each(member, names, |account| format!("DROP USER {account}")) {
             tracing::info!("dropping {account}, which was a configured user when a statement named it");
         }
+        self.set(member, Names::new());
     }
 
     /// Ends a replay.
     pub fn lock_out(&self, member: &Member) {
-        let names = std::mem::take(&mut *self.0.lock());
+        let names = self.get(member);
         for account in for_each(member, names, |account| format!("ALTER USER {account} ACCOUNT LOCK")) {
             tracing::warn!(
                 "{account} is locked in these rows: the log does not tell whether it was a configured user of the old \

@@ -16,6 +16,9 @@ use crate::schema;
 use crate::sequencer::Sequencer;
 use crate::table_rules::look;
 
+/// Stands in place of the sum on a member that has applied a change from below level 3 under later entries, for all it knows.
+const REPLAYED: &str = "replayed";
+
 /// The term that has yet to see whether the log has its entries.
 #[derive(Default)]
 pub struct Roster(Mutex<Weak<Sequencer>>);
@@ -53,10 +56,28 @@ impl Roster {
     }
 }
 
-/// Every member notes which entries the log has last had, since it may become the primary.
-pub fn note(member: &Member, users: &[u8]) {
-    let statement =
-        format!("REPLACE INTO {LOGGED_USERS} (id, entries) VALUES (1, '{}')", sum_of_entries(users));
+/// Notes that the log has a change from below level 3, which may be about accounts. A blank sum matches no entries.
+pub fn note_old_change(member: &Member, is_replayed: bool) {
+    let (verb, sum) = if is_replayed { ("REPLACE", REPLAYED) } else { ("INSERT IGNORE", "") };
+    look(member, move |sql| {
+        sql.query(&format!("{verb} INTO {LOGGED_USERS} (id, entries) VALUES (1, '{sum}')"))
+    });
+}
+
+/// Whether such a change may have undone here what an entry has done, so that the primary's rows are needed.
+pub fn has_replayed(member: &Member) -> bool {
+    look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+        .is_some_and(|it| it == [REPLAYED])
+}
+
+/// Every member notes which entries the log has last had, since it may become the primary. What an old change has noted stays
+/// until the users are logged `by_themselves`, since only that record mends all of them and lists [the others](crate::doubtful).
+pub fn note(member: &Member, users: &[u8], by_themselves: bool) {
+    let statement = format!(
+        "INSERT INTO {LOGGED_USERS} (id, entries) VALUES (1, '{}') ON DUPLICATE KEY UPDATE \
+         entries = IF({by_themselves} OR entries NOT IN ('', '{REPLAYED}'), VALUES(entries), entries)",
+        sum_of_entries(users)
+    );
     look(member, move |sql| sql.query(&statement));
 }
 

@@ -17,6 +17,9 @@ const APPLIED: &str = "mysql.synod_users";
 /// Its one row sums up the entries that the log has last had, if it has had any.
 pub const LOGGED_USERS: &str = "mysql.synod_logged_users";
 
+/// The accounts that an old statement has made here, and that may have been configured users on its primary. In hexadecimal.
+pub const DOUBTFUL_USERS: &str = "mysql.synod_doubtful_users";
+
 /// The users that were dropped here for want of an entry. The log does not have that, so a backup must show it.
 const FORMER: &str = "mysql.synod_former_users";
 
@@ -49,6 +52,7 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
             "CREATE TABLE IF NOT EXISTS {FORMER} (name VARCHAR(128) PRIMARY KEY) ENGINE = Aria TRANSACTIONAL = 1 \
              COLLATE utf8mb3_bin"
         ),
+        format!("CREATE TABLE IF NOT EXISTS {DOUBTFUL_USERS} (name TEXT) ENGINE = Aria TRANSACTIONAL = 1"),
         // If an earlier build has run on these rows, nobody knows what its log has.
         format!(
             "CREATE TABLE IF NOT EXISTS {LOGGED_USERS} (id INT PRIMARY KEY, entries TEXT) ENGINE = Aria TRANSACTIONAL = 1 \

@@ -260,7 +260,10 @@ async fn users_that_an_older_build_has_made_anew_get_their_rights_again() {
 
 /// A cluster whose upgrade is not finished, and so logs statements about accounts as an earlier build does.
 pub async fn at_level_two(members: u8) -> Cluster {
-    let cluster = mariadb(members).create();
+    start_at_level_two(mariadb(members).create()).await
+}
+
+async fn start_at_level_two(cluster: Cluster) -> Cluster {
     for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
         std::fs::remove_dir_all(&config.log.dir).unwrap();
         synod_node::create_at(&config, synod_types::Level(2)).unwrap();
@@ -321,6 +324,96 @@ async fn a_log_without_the_users_rows_brings_no_old_user_into_a_restore() {
         assert_shut_out(cluster).await;
         assert!(log_in(cluster, 1, "app", "second").await.is_some());
     }
+}
+
+/// Below level 3, `ann` has had a password that her entry has since replaced, and `gone` one before its entry was removed.
+async fn with_old_passwords(members: u8) -> (Cluster, u8) {
+    let cluster = start_at_level_two(mariadb(members).not_comparing().create()).await;
+    let add = |users: &mut Vec<User>| users.extend(["ann", "gone"].map(|name| User::new(name, "first")));
+    let statements = "SET PASSWORD FOR ann = PASSWORD('leaked');
+        GRANT SELECT ON synod.* TO gone IDENTIFIED BY 'leaked', app IDENTIFIED BY 'own'";
+    as_owner(&cluster, configure(&cluster, add).await, statements).await.ok();
+    cluster.wait_until_settled().await;
+    let primary = configure(&cluster, |users| {
+        users.truncate(users.len() - 2);
+        users.push(User::new("ann", "last"));
+    })
+    .await;
+    (cluster, primary)
+}
+
+async fn assert_only_present_passwords_work(cluster: &Cluster, member: u8) {
+    for user in ["ann", "gone"] {
+        assert!(log_in(cluster, member, user, "leaked").await.is_none(), "the old password is back: {user}");
+    }
+    for (user, password) in [("ann", "last"), ("app", "own")] {
+        assert!(log_in(cluster, member, user, password).await.is_some(), "{user}");
+    }
+}
+
+/// No earlier build has run on the primary's rows. The other member has replayed the old statements, and restarted since.
+#[tokio::test]
+async fn finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_replayed_them() {
+    let (cluster, primary) = with_old_passwords(3).await;
+    let member = cluster.others(primary)[0];
+    rebuild_from_the_log(&cluster, member).await;
+    configure_one(&cluster, member, |_| ()).await;
+    cluster.synod(&format!("switchover --to {primary}")).await.ok();
+    wait_until_users_are_logged(&cluster, async { cluster.synod("finish-upgrade").await.ok() }).await;
+    for member in cluster.members() {
+        assert_only_present_passwords_work(&cluster, member).await;
+    }
+}
+
+#[tokio::test]
+async fn a_statement_about_accounts_does_not_stand_in_for_the_list_that_ends_an_upgrade() {
+    let (cluster, _) = with_old_passwords(1).await;
+    as_owner(
+        &cluster,
+        1,
+        "CREATE USER keeper IDENTIFIED BY 'first'; GRANT ALL ON *.* TO keeper WITH GRANT OPTION",
+    )
+    .await
+    .ok();
+    // So it is in the rows of an earlier build.
+    behind_the_logs_back(&cluster, 1, "REPLACE mysql.synod_logged_users VALUES (1, '')").await;
+    let mut keeper = log_in(&cluster, 1, "keeper", "first").await.unwrap();
+    let is_finished = std::cell::Cell::new(false);
+    let statements = async {
+        let mut is_last = false;
+        while !is_last {
+            is_last = is_finished.get();
+            keeper.query("GRANT RELOAD ON *.* TO app").await.unwrap();
+        }
+    };
+    tokio::join!(statements, async {
+        cluster.synod("finish-upgrade").await.ok();
+        is_finished.set(true);
+    });
+    let is_logged = async || cluster.output(store(1)).contains("logging the configured users");
+    wait_until("the users to be logged", is_logged).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    rebuild_from_the_log(&cluster, 1).await;
+    assert_only_present_passwords_work(&cluster, 1).await;
+}
+
+/// A known issue. Until the upgrade is finished, nothing in the log tells this account from `app`.
+#[tokio::test]
+#[should_panic(expected = "the removed user is back")]
+async fn a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished() {
+    let (cluster, _) = with_old_passwords(1).await;
+    rebuild_from_the_log(&cluster, 1).await;
+    assert!(log_in(&cluster, 1, "gone", "leaked").await.is_none(), "the removed user is back");
+}
+
+/// A known issue. The rows that it logs are its own.
+#[tokio::test]
+#[should_panic(expected = "the old password is back")]
+async fn finishing_the_upgrade_takes_old_passwords_from_a_primary_that_has_replayed_them() {
+    let (cluster, _) = with_old_passwords(1).await;
+    rebuild_from_the_log(&cluster, 1).await;
+    wait_until_users_are_logged(&cluster, async { cluster.synod("finish-upgrade").await.ok() }).await;
+    assert_only_present_passwords_work(&cluster, 1).await;
 }
 
 /// The replay of the older backup has none of what the configurations have done since.
