@@ -1585,7 +1585,8 @@ Its two tables are now refused, which it counted as right, and are the first two
 
 `tests/known-bugs/binlog-statements-that-stop-a-replica.py` has lost that case, which is fixed. `mariadb::binlog::statements` has it.
 
-*Check: pending.*
+*Check:* the test had the case, but the fix made a stopped replica run an `ALTER TABLE` twice. It is now only for `CREATE TABLE`. So the script has its case back, as it was, and the test has lost its
+new `ALTER TABLE` and `CREATE INDEX` of such a table.
 
 ### A reader by offset names the offset that it was given
 

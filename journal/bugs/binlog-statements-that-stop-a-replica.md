@@ -4,7 +4,7 @@
 
 **Cause.** The first was cut before the comment's end when its columns were spelled out. The others are a stock replica's ways: it needs a view's definer, and no event carries that setting.
 
-**Fix.** The start of a copy is put together from its words, without comments. For the last, a replica gets one group of `SET innodb_strict_mode = 0`, the statement, a `SET` back and `COMMIT`. Its filters still hold there. The view of a view is open.
+**Fix.** The start of a copy is put together from its words, without comments. For a `CREATE TABLE` with that setting, a replica gets one group of `SET innodb_strict_mode = 0`, the statement, a `SET` back and `COMMIT`. Its filters still hold there. Other statements with that setting are open, and so is the view of a view.
 
 **Test.** `mariadb::binlog::statements`.
 
@@ -14,5 +14,11 @@
 But a replica does not apply `replicate_wild_do_table` inside a block. One with the filter that [the guide](../../docs/binlog.md) asks for ran a statement about a database that it leaves out, and stopped with 1049.
 Where it has such a table, it would change it in silence. That is worse, so the change was undone.
 
+**An attack** found that the group did harm to other statements, for which it was sent at first. After `STOP SLAVE` or a shutdown amid an `ALTER TABLE`, a replica with one applier finished the statement, left the group
+unfinished, and ran it again at its start: it stopped with 1060 at a new column. That also hit statements which it had followed before. A kill while the statement waited did no harm, nor did a stop with four appliers.
+So only `CREATE TABLE` has the group now, which a replica runs as `CREATE OR REPLACE`. The same test stops a replica amid an `ALTER TABLE`.
+
 **The view of a view.** The replica opens the inner view as its definer. The stream would have to make an account with rights on the replica, or change the view's definer or security.
-The first gives out rights on another's server, and the second gives it another view than the cluster has. Neither was tried.
+The first gives out rights on another's server, and the second gives it another view than the cluster has. The first was tried by hand, with a stock source that sent
+such statements before the outer view. With a locked account alone, the replica stopped with 1356. With `SELECT` granted too it went on, and kept that account. But with the guide's filter it passed over both statements, and stopped with 1449 as before.
+So that was not built. The second was not tried.

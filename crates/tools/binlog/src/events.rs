@@ -16,7 +16,7 @@ use synod_types::{Position, Timestamp, Txn, Voids};
 
 use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
-use crate::statement::{sets_strictness, with_columns_of, with_definer};
+use crate::statement::{creates_table_with_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
 
 const QUERY: u8 = 2;
@@ -286,10 +286,11 @@ impl Encoder {
             body.extend(reworded);
         }
         let statement = Event { body: &body, ..statement };
-        if !(self.options.counts_bytes && error == 0 && sets_strictness(&text)) {
+        if !(self.options.counts_bytes && error == 0 && creates_table_with_strictness(&text)) {
             return self.statement(point, time, statement, out);
         }
-        // It has succeeded on the primary, and that setting only decides whether a warning is an error.
+        // It has succeeded on the primary, and that setting only decides whether a warning is an error. A replica that is
+        // stopped within this group runs all of it again, which does no harm only to a table that is new.
         let gtid = self.gtid(point, OF_STATEMENT & !STANDS_ALONE);
         let bodies = ["SET innodb_strict_mode = 0", "SET innodb_strict_mode = DEFAULT", "COMMIT"]
             .map(|text| [PLAIN, text.as_bytes()].concat());

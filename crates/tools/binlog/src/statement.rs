@@ -40,14 +40,15 @@ fn end_of_name(statement: &[u8]) -> Option<usize> {
     Some(next.as_ptr().addr() - statement.as_ptr().addr())
 }
 
-/// Whether `SET STATEMENT` sets `innodb_strict_mode` for it. A replica passes over such settings.
-pub fn sets_strictness(statement: &[u8]) -> bool {
+/// Whether it creates a table, and `SET STATEMENT` sets `innodb_strict_mode` for that. A replica passes over such settings.
+pub fn creates_table_with_strictness(statement: &[u8]) -> bool {
     let is = |word: &[u8], keyword: &str| word.eq_ignore_ascii_case(keyword.as_bytes());
-    let mut words = tokens(statement);
-    while words.next().is_some_and(|word| is(word, "set")) {
-        if words.by_ref().take_while(|word| !is(word, "for")).any(|word| is(word, "innodb_strict_mode")) {
-            return true;
+    let (mut words, mut is_set) = (tokens(statement).peekable(), false);
+    while words.next_if(|word| is(word, "set")).is_some() {
+        for word in words.by_ref().take_while(|word| !is(word, "for")) {
+            is_set |= is(word, "innodb_strict_mode");
         }
     }
-    false
+    let mut words = words.filter(|word| !is(word, "or") && !is(word, "replace"));
+    is_set && ["create", "table"].iter().all(|keyword| words.next().is_some_and(|word| is(word, keyword)))
 }

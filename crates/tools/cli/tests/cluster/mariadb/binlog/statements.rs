@@ -13,6 +13,7 @@ use crate::support::*;
 const SEEDED: &str = "
     CREATE TABLE parent (id INT PRIMARY KEY); INSERT INTO parent VALUES (1), (2);
     CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id)); INSERT INTO child VALUES (1);
+    CREATE TABLE stopped (id INT PRIMARY KEY, a INT);
     CREATE VIEW seeded_view AS SELECT id FROM parent;
     CREATE PROCEDURE seeded_procedure() SELECT 1;
     CREATE FUNCTION seeded_function() RETURNS INT DETERMINISTIC RETURN 1;
@@ -120,6 +121,22 @@ async fn a_replica_has_the_clusters_definitions_and_rows_after_every_kind_of_sta
         }
     }
 
+    // A replica that is stopped amid a statement with a setting does not run it twice.
+    let (mut holder, mut stopper) = (replica.server.connect().await, replica.server.connect().await);
+    holder.query(format!("BEGIN; SELECT * FROM {DATABASE}.stopped")).await.unwrap();
+    session.query("SET STATEMENT innodb_strict_mode = 0 FOR ALTER TABLE stopped ADD KEY (a)").await.unwrap();
+    let mut wait_for = async |state: &str| {
+        let query = format!("SELECT 1 FROM information_schema.processlist WHERE state LIKE '{state}%'");
+        wait_until(state, async || !replica.session.query(&query).await.unwrap().text().is_empty()).await;
+    };
+    wait_for("Waiting for table metadata lock").await;
+    let release = async {
+        wait_for("Killing slave").await;
+        holder.query("COMMIT").await.unwrap();
+    };
+    tokio::join!(stopper.query("STOP SLAVE; START SLAVE"), release).0.unwrap();
+    assert_alike(&cluster, &mut replica, "a stop").await;
+
     // The replica lacks the configured accounts.
     let filter = format!("STOP SLAVE; SET GLOBAL replicate_wild_do_table = '{DATABASE}.%'; START SLAVE");
     replica.session.query(filter).await.unwrap();
@@ -141,8 +158,7 @@ async fn a_replica_has_the_clusters_definitions_and_rows_after_every_kind_of_sta
     for table in ["unseen.lax", "lax"] {
         let lax = "SET STATEMENT innodb_strict_mode = 0 FOR";
         let sql = format!(
-            "{lax} CREATE TABLE {table} (id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3; INSERT INTO {table} VALUES (1);
-             {lax} ALTER TABLE {table} ADD a INT, ALGORITHM = COPY; INSERT INTO {table} VALUES (2, 2)"
+            "{lax} CREATE TABLE {table} (id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3; INSERT INTO {table} VALUES (1)"
         );
         session.query(sql).await.unwrap();
         assert_alike(&cluster, &mut replica, table).await;
