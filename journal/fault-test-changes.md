@@ -1593,14 +1593,15 @@ new `ALTER TABLE` and `CREATE INDEX` of such a table.
 `tests/known-bugs/reader-by-offset-is-stopped-wrongly.py` is deleted. It worked out the slot's end by itself, which a reader that has applied the record names too, and which must be refused.
 `mariadb::binlog::voids::on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped` has its case with a stock replica, which connects three times from the offset that it was sent.
 
-*Check: pending.*
+*Check:* the script's request is rightly refused. With the offset that `mariadb-binlog` was sent, it passes. But that reader is still stopped at the start of the next file, so the script is back with that case, and has
+the other as its control.
 
 ### A stopped binlog server is looked for in words again
 
 `fleet::the_machine_that_is_to_serve_a_binlog_runs_its_server` has its assertion back, beside the one on JSON.
 `alarms::a_binlog_server_that_does_not_run_is_no_trouble` demanded that status says nothing of it. It now demands those words, and still that status is healthy and exits with 0.
 
-*Check: pending.*
+*Check,* by reading: the first is stricter. The second demands the opposite wording, as the change means it to, and is as strict on the exit status. It now checks the word `healthy` too.
 
 ### Rows with many indexes are judged by their time
 

@@ -13,3 +13,6 @@
 **By file and offset.** A reader that names the slot's end cannot be served: one that applied the record before the ruling sends the same bytes. So for a reader by offset such a transaction now ends 10 short of its slot for each
 of those rulings, and a reader that names that offset goes on. The same test has such a replica. The cost is that its `MASTER_POS_WAIT` for the slot's end returns only with the next commit.
 By reading, a reader is still stopped if it resumes at the start of a file or inside a transaction just after such a position, or if that position's transaction has filled its slot.
+
+**An attack** with `mariadb-binlog` found the slot's end refused, the short offset served, and an offset that claims a second ruling refused. It confirmed that the start of the next file is refused, and a ruling may bring a new file.
+That case is now the one in `tests/known-bugs/reader-by-offset-is-stopped-wrongly.py`.

@@ -19,3 +19,4 @@ Status asks the `/health` of a router that was started from its folder, so a fro
 **A router elsewhere.** Each log node now says how many routers are connected, once it has had one. If all have left, status says so, and `degraded`: clients may reach the members by themselves.
 The test is `outages::status_on_a_members_machine_sees_that_the_router_is_down`. It costs a field in a log node's status. After the last router is retired, status says that until the log nodes have restarted.
 A router that is frozen, or whose machine has vanished, counts until its connections close.
+An attack polled status through a failover, restarts of the log nodes, and `synod down` and `up`, and saw no false word of a lost router.

@@ -23,6 +23,7 @@ membership lacks one of the file's. The test is `a_removed_member_does_not_speak
 
 Status still took a removed member's word if its folder lacked the revocation and no member that knew of it answered. It now names no primary then, and says why, as do `fleet status` and the dashboard.
 So after a real recovery to one member they say `unavailable` until they have `forced-epoch` or a second member is back. The test is `status_does_not_take_a_removed_members_word_while_the_others_are_away`.
+An attack forced a cluster in one folder to one member: status named the primary at once, by each of the folder's files, and `member wait` saw the second member back.
 
 **A second attack** found that a restored cluster, whose epochs look forced, was no longer believed once it was shrunk to one voter: `member remove` ended in an error, and so did
 `txn`, `tail` and backups. A cluster that is founded in a new era now has `forced-epoch` from the start: `backup::restoring::a_restored_cluster_is_still_believed_when_one_voter_is_left`.
