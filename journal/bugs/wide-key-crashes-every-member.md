@@ -13,5 +13,4 @@ Cost: rows that agree in the first 15 columns of their key are scanned, and not 
 A client could still write such a condition itself, and so crash the server that it asked. An index of 31 columns on a table with a primary key did it too, since InnoDB appends that key.
 So an index of 32 parts is now refused, by `CREATE`, `ALTER` and adoption. A table from an earlier build keeps it. Test: `mariadb::sums::a_clients_range_over_the_most_parts_of_a_key_crashes_no_server`.
 
-A reader found that a temporary table, of InnoDB's or Aria's, can still have such an index, and crash its member. That is open: we see no other engine's tables being made.
-`mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server` shows it, and is expected to fail.
+A reader found that a temporary table could still have such an index. [The range itself is now made safe](range-over-32-parts-crashes.md).

@@ -5,6 +5,7 @@
 //!
 //! A program runs only through the virtual `execute` of its instructions, and all of those lead here.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
@@ -25,6 +26,11 @@ type Execute = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int;
 
 /// Each class's own `execute`, by the address at which its objects' first word points.
 static OWN: OnceLock<Vec<(usize, usize)>> = OnceLock::new();
+
+thread_local! {
+    /// Whether the current statement is a stored program's, or has run one.
+    pub(crate) static HAS_RUN: Cell<bool> = const { Cell::new(false) };
+}
 
 /// # Safety
 /// No thread may be running a stored program yet.
@@ -63,7 +69,10 @@ unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: Opaque) 
             return -1;
         }
         begin_instruction(&lent);
+        HAS_RUN.set(true);
         // The number of the next instruction is a local variable of the program's run.
-        parsing::run_instruction(&lent, next.addr(), || own(instruction, thread, next))
+        let error = parsing::run_instruction(&lent, next.addr(), || own(instruction, thread, next));
+        HAS_RUN.set(true);
+        error
     })
 }

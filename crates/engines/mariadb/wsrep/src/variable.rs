@@ -30,6 +30,7 @@ impl Variable {
     const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
     const CHARACTER_SET: Self = Self { name: "character_set_client", storage: Storage::Text };
     const ALGORITHM: Self = Self { name: "alter_algorithm", storage: Storage::Text };
+    const TRACE: Self = Self { name: "optimizer_trace", storage: Storage::Text };
     const LOCK_WAIT: Self = Self { name: "lock_wait_timeout", storage: Storage::Bytes(8) };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
 
@@ -101,6 +102,11 @@ impl Thread {
     /// Whether its `alter_algorithm` lets an `ALTER TABLE` do without a copy.
     pub fn may_alter_in_place(&self) -> bool {
         Variable::ALGORITHM.read(self, SESSION) != b"COPY"
+    }
+
+    /// Whether its `optimizer_trace` is on.
+    pub(crate) fn traces_optimizer(&self) -> bool {
+        Variable::TRACE.read(self, SESSION) != b"enabled=off"
     }
 
     /// The current statement's `lock_wait_timeout`.

@@ -3,6 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 
 use rustix::process::{Pid, Signal, kill_process};
+use synod_mysql_protocol::client::Connection;
 
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
@@ -202,19 +203,47 @@ async fn a_stored_program_changes_no_portion_of_a_period() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM u").await, "2");
 }
 
-/// A known issue: the rules for tables see no temporary one.
+/// The first 31 columns of a table `wide`, each followed by `suffix`.
+pub fn list(suffix: &str, between: &str) -> String {
+    Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between)
+}
+
+/// That table is empty, and has an index on those columns and on `n`.
+pub async fn assert_ranges_work(session: &mut Connection) {
+    let (zeros, key) = (list(" = 0", " AND "), list("", ", "));
+    play(session, "INSERT wide (n) SELECT seq FROM seq_1_to_200").await;
+    for (query, answer) in [
+        (format!("SELECT COUNT(*) FROM wide WHERE {zeros} AND n > 5"), "195"),
+        (format!("SELECT SUM(n) FROM wide WHERE {zeros} AND n IN (3, 4, 900) OR {zeros} AND n > 199"), "207"),
+        (format!("SELECT MIN(n) FROM wide WHERE {zeros} AND n > 5 GROUP BY {key}"), "6"),
+        (format!("SELECT COUNT(*) FROM wide WHERE {} AND n < 3", zeros.replacen("= 0", "IN (0, 1)", 5)), "2"),
+    ] {
+        assert_eq!(ask(session, &query).await, answer, "{query}");
+    }
+    let delete = format!("DELETE FROM wide WHERE {zeros} AND n");
+    let script = format!(
+        "{delete} = 7 | SET optimizer_trace = 'enabled=on' | 1235 {delete} > 5
+        | 1235 SELECT MIN(n) FROM wide WHERE {zeros} AND n > 5 GROUP BY {key} | SET optimizer_trace = DEFAULT"
+    );
+    play(session, &script).await;
+    assert_eq!(ask(session, "SELECT COUNT(*) FROM wide").await, "199");
+}
+
 #[tokio::test]
-#[should_panic(expected = "the server has gone")]
 async fn a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server() {
     let cluster = mariadb(1).not_comparing().start().await;
-    let list =
-        |suffix: &str, between: &str| Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between);
     let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
     let mut session = cluster.connect_primary().await;
+    for engine in ["InnoDB", "Aria", "MyISAM", "MEMORY"] {
+        let table = format!("wide ({columns}, n INT, PRIMARY KEY USING BTREE ({key}, n)) ENGINE = {engine}");
+        play(&mut session, &format!("CREATE OR REPLACE TEMPORARY TABLE {table}")).await;
+        assert_ranges_work(&mut session).await;
+    }
     let script = format!(
-        "CREATE TEMPORARY TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n)) | INSERT wide (n) SELECT seq FROM seq_1_to_200"
+        "CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN SET optimizer_trace = 'enabled=off'; RETURN 5; END
+        | SET optimizer_trace = 'enabled=on' | 1235 SELECT COUNT(*) FROM wide WHERE {0} AND n > f()
+        | SELECT COUNT(*) FROM wide WHERE {0} AND n > 5",
+        list(" = 0", " AND ")
     );
     play(&mut session, &script).await;
-    let range = format!("SELECT COUNT(*) FROM wide WHERE {} AND n > 5", list(" = 0", " AND "));
-    session.query(range).await.expect("the server has gone");
 }

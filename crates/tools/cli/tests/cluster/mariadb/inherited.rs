@@ -18,14 +18,15 @@ async fn a_cascade_into_a_virtual_index_crashes_no_server() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the server has gone")]
 async fn a_range_over_a_key_of_32_parts_crashes_no_server() {
     let cluster = mariadb(1).not_comparing().start().await;
-    let list =
-        |suffix: &str, between: &str| Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between);
-    let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
-    inherit(&cluster, &format!("CREATE TABLE wide ({columns}, n INT, PRIMARY KEY ({key}, n))")).await;
-    cluster.write("INSERT INTO wide (n) SELECT seq FROM seq_1_to_200").await;
-    let range = format!("SELECT COUNT(*) FROM wide WHERE {} AND n > 5", list(" = 0", " AND "));
-    cluster.connect(1).await.query(range).await.expect("the server has gone");
+    let (columns, key) = (super::crashes::list(" INT DEFAULT 0", ", "), super::crashes::list("", ", "));
+    for options in [
+        format!("PRIMARY KEY ({key}, n))"),
+        format!("PRIMARY KEY ({key}, n)) PARTITION BY HASH (n) PARTITIONS 2"),
+        format!("PRIMARY KEY (n), KEY ({key}))"),
+    ] {
+        inherit(&cluster, &format!("CREATE OR REPLACE TABLE wide ({columns}, n INT, {options}")).await;
+        super::crashes::assert_ranges_work(&mut cluster.connect(1).await).await;
+    }
 }

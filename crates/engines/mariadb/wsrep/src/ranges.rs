@@ -1,0 +1,152 @@
+//! Keeps a range over 32 parts of an index from crashing the server, whatever the table's engine.
+//!
+//! To estimate a range, the optimizer walks its intervals with a stack that is one entry short. It has the table's engine do that.
+//! So that method leads here, and the intervals of the last part are hidden meanwhile. The search itself has them all.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_uint, c_ulong};
+use std::mem::transmute;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use crate::abi::Opaque;
+use crate::definition::field;
+use crate::snapshot::{HEADER, place_in, replace_method, words_of};
+use crate::symbols::symbols;
+use crate::{Sql, Thread, guarded};
+
+// The places of fields in `RANGE_SEQ_IF`, `SEL_ARG_RANGE_SEQ` and `SEL_ARG`. `prove_ranges` tries them out.
+const WALKER_STEP: usize = 16;
+const WALK_START: usize = 24;
+const PART: usize = 3;
+const NEIGHBOURS: [usize; 2] = [64, 72];
+const NEXT_PART: usize = 88;
+const KIND: usize = 100;
+
+const KEY_RANGE: c_int = 3;
+/// The walk has room for this many.
+const MOST_PARTS: u8 = 31;
+const NOT_SUPPORTED: u32 = 1235;
+
+/// The server's `multi_range_read_info_const`.
+type Estimate = unsafe extern "C" fn(Opaque, c_uint, Opaque, Opaque, c_uint, Opaque, Opaque, Opaque) -> u64;
+
+/// The numbers of `MEMORY`, MyISAM, `MERGE`, InnoDB, partitions and Aria, each with what stands in for its method.
+const ENGINES: [(c_int, Estimate); 6] = [
+    (6, estimate::<0>),
+    (9, estimate::<1>),
+    (10, estimate::<2>),
+    (12, estimate::<3>),
+    (20, estimate::<4>),
+    (42, estimate::<5>),
+];
+
+static OWN: [OnceLock<Estimate>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
+
+thread_local! {
+    /// Is `Some` during [`prove_ranges`], and then counts the intervals that lead to the second part.
+    static PROOF: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// # Safety
+/// The server must have started its engines, and have no thread that opens tables yet. Nothing may stand in for an engine yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let base = words_of("_ZTV7handler")?;
+    let name = "_ZN7handler27multi_range_read_info_constEjP15st_range_seq_ifPvjPjS3_P13Cost_estimate";
+    let place = place_in(base, name)?;
+    // This is more than a `MEM_ROOT` takes. It keeps one handler of each engine, which is made only to show its methods.
+    let memory: Opaque = vec![0usize; 64].leak().as_mut_ptr().cast();
+    // SAFETY: the server makes a handler without a table in the same way. Its first word points past the header of its method
+    // table, which begins as that of all engines does. The mangled name vouches for the method's arguments.
+    unsafe {
+        (symbols().init_alloc_root)(0, memory, 4096, 0, 0 as c_ulong);
+        for ((number, ours), own) in ENGINES.into_iter().zip(&OWN) {
+            let engine = (symbols().find_engine)(null_mut(), number);
+            let Some(make) = engine.as_ref().and_then(|it| it.open_table) else { continue };
+            let handler = make(engine, null_mut(), memory).cast::<*const usize>();
+            let methods = handler.as_ref().ok_or("one of its engines cannot open tables")?.sub(HEADER);
+            let table = std::slice::from_raw_parts(methods, base.len());
+            own.set(transmute::<usize, Estimate>(table[place])).map_err(|_| "it is loaded already")?;
+            replace_method(table, place, ours as usize)?;
+        }
+    }
+    Ok(())
+}
+
+/// Tries out that the intervals of a range are found.
+pub fn prove_ranges(sql: &mut Sql) -> Result<(), String> {
+    let mut run = |statement: &str| {
+        sql.query(&statement.replace("$t", "mysql.synod_ranges")).map_err(|error| error.to_string())
+    };
+    run("CREATE TEMPORARY TABLE $t (a INT, b INT, PRIMARY KEY (a, b)) ENGINE = InnoDB")?;
+    PROOF.set(Some(0));
+    let result = run("SELECT 1 FROM $t WHERE a IN (1, 3, 5) AND b > 7");
+    let found = PROOF.take();
+    result.and_then(|_| run("DROP TEMPORARY TABLE $t"))?;
+    if found != Some(3) {
+        return Err("it describes a range otherwise than the releases that Synod knows".into());
+    }
+    Ok(())
+}
+
+/// The intervals that lead on to one beyond the first `parts`, each with that one.
+///
+/// # Safety
+/// `start` must be a `SEL_ARG` of this thread's.
+unsafe fn links_beyond(start: Opaque, parts: u8) -> Vec<[Opaque; 2]> {
+    // SAFETY: the caller vouches for the first. The links of an interval are null, or lead to another `SEL_ARG`.
+    unsafe {
+        let is_interval = |it: &Opaque| !it.is_null() && field::<c_int>(*it, KIND) == KEY_RANGE;
+        let (mut found, mut trees) = (Vec::new(), Vec::from_iter(Some(start).filter(is_interval)));
+        while !trees.is_empty() {
+            for root in std::mem::take(&mut trees) {
+                let [after, before] = NEIGHBOURS.map(|way| {
+                    std::iter::successors(Some(root), move |&it| Some(field(it, way)).filter(is_interval))
+                });
+                for interval in after.chain(before.skip(1)) {
+                    match Some(field(interval, NEXT_PART)).filter(is_interval) {
+                        Some(next) if field::<u8>(next, PART) >= parts => found.push([interval, next]),
+                        next => trees.extend(next),
+                    }
+                }
+            }
+            // Many intervals share what follows them.
+            trees.sort_unstable();
+            trees.dedup();
+        }
+        found
+    }
+}
+
+unsafe extern "C" fn estimate<const ENGINE: usize>(
+    handler: Opaque,
+    index: c_uint,
+    walker: Opaque,
+    walk: Opaque,
+    ranges: c_uint,
+    buffer_size: Opaque,
+    flags: Opaque,
+    cost: Opaque,
+) -> u64 {
+    // SAFETY: the engine's own method gets the server's arguments. The walker's function shows what it walks.
+    guarded(|| unsafe {
+        let mut links = Vec::new();
+        if field::<*mut u8>(walker, WALKER_STEP) == symbols().next_range.as_ptr() {
+            let start = field(walk, WALK_START);
+            PROOF.set(PROOF.get().map(|_| links_beyond(start, 1).len()));
+            links = links_beyond(start, MOST_PARTS);
+        }
+        let link = |from: Opaque, to: Opaque| from.byte_add(NEXT_PART).cast::<Opaque>().write(to);
+        links.iter().for_each(|&[from, _]| link(from, null_mut()));
+        let own = OWN[ENGINE].get().expect("it was set first");
+        let rows = own(handler, index, walker, walk, ranges, buffer_size, flags, cost);
+        // The optimizer's trace would walk them again by itself. It goes on even if a stored program has turned it off.
+        if !links.is_empty() && (crate::programs::HAS_RUN.get() || Thread::current().traces_optimizer()) {
+            let why = "a range over 32 columns can crash the server under optimizer_trace, or beside a stored program; do without those";
+            Thread::current().raise(NOT_SUPPORTED, why);
+        } else {
+            links.iter().for_each(|&[from, to]| link(from, to));
+        }
+        rows
+    })
+}
