@@ -135,6 +135,13 @@ pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
     Ok(())
 }
 
+/// Whether an earlier build has given the table at `path` a default from a user variable. A temporary table's path is absolute.
+pub fn reads_user_variable(path: &Path) -> bool {
+    let file = path.is_relative().then(|| std::fs::read(path.with_extension("frm")).ok()).flatten();
+    let definition = file.and_then(|it| Definition::parse(&it));
+    definition.is_some_and(|it| it.defaults.iter().any(|(_, default)| names_user_variable(default)))
+}
+
 /// The server's own variables have two `@`.
 fn names_user_variable(printed: &[u8]) -> bool {
     Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)

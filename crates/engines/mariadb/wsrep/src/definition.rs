@@ -70,6 +70,13 @@ pub enum Step<'a> {
     LockingRows,
     /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
     CheckingLate,
+    /// Open a table in which some default is an expression. This cannot be refused.
+    PreparingDefaults {
+        /// That of its files, without an extension.
+        path: &'a Path,
+        /// Set this to have the table closed when the statement has done with it.
+        is_tied: &'a Cell<bool>,
+    },
 }
 
 /// A table as a statement would leave it.
@@ -381,7 +388,7 @@ unsafe fn list(object: Opaque, place: usize) -> Vec<Opaque> {
     items
 }
 
-unsafe fn path_of(table: Opaque) -> PathBuf {
+pub(crate) unsafe fn path_of(table: Opaque) -> PathBuf {
     // SAFETY: see above.
     unsafe { OsStr::from_bytes(field::<Buffer>(field(table, TABLE_SHARE), SHARE_PATH).bytes()).into() }
 }

@@ -1,13 +1,16 @@
-//! Keeps a table out of the server's cache if an interrupted statement may have opened it.
+//! Keeps a table out of the server's cache if an interrupted statement may have opened it, or if it is tied to the session that did.
 //!
 //! The server parses a table's triggers as it opens the table, and its parser takes an interruption for the end of the text.
 //! It then caches the table with triggers that are broken or cut short. Whoever gets that next fails with 1064, be it a
 //! payment or an applier's schema change, and a `DROP TRIGGER` writes the table's triggers back without them.
+//!
+//! A default from a user variable keeps a pointer to the variable of the session that has opened the table.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
+use std::sync::{OnceLock, RwLock};
 
 use crate::abi::{Opaque, OpenTable, StorageEngine};
+use crate::definition::{Step, allows, field, path_of};
 use crate::fields::Fields;
 use crate::snapshot::{HEADER, place_in, words_of};
 use crate::symbols::symbols;
@@ -25,6 +28,12 @@ struct Partitions {
 
 static PARTITIONS: OnceLock<Partitions> = OnceLock::new();
 
+/// Where a `TABLE` lists the columns whose defaults are expressions, just after the generated ones.
+const TABLE_DEFAULTS: usize = crate::generated::TABLE_GENERATED_COLUMNS + 8;
+
+/// The addresses of the open tables that no other statement may get.
+static TIED: RwLock<Vec<usize>> = RwLock::new(Vec::new());
+
 thread_local! {
     /// The last statement that has failed while it was interrupted. The server forgets that before it releases the tables.
     static INTERRUPTED: Cell<Option<u64>> = const { Cell::new(None) };
@@ -35,6 +44,32 @@ pub(crate) fn note_error(thread: &Thread) {
     if thread.is_interrupted() {
         INTERRUPTED.set(Some(thread.statement()));
     }
+}
+
+/// The server has prepared the expressions of `table`, and opens it.
+///
+/// # Safety
+/// That must be a `TABLE` of this thread's.
+pub(crate) unsafe fn note_opening(table: Opaque) {
+    // SAFETY: the caller vouches for the table.
+    if unsafe { field::<Opaque>(table, TABLE_DEFAULTS) }.is_null() || Thread::current_if_any().is_none() {
+        return;
+    }
+    let is_tied = Cell::new(false);
+    // SAFETY: as above.
+    allows(Step::PreparingDefaults { path: &unsafe { path_of(table) }, is_tied: &is_tied });
+    let mut tied = TIED.write().expect("a panic ends the process");
+    tied.retain(|&it| it != table.addr());
+    tied.extend(is_tied.get().then_some(table.addr()));
+}
+
+/// Whether `table` is tied to its session. It is forgotten then.
+fn untie(table: Opaque) -> bool {
+    let is_tied = TIED.read().expect("a panic ends the process").contains(&table.addr());
+    if is_tied {
+        TIED.write().expect("a panic ends the process").retain(|&it| it != table.addr());
+    }
+    is_tied
 }
 
 /// Stands in for `handler::unbind_psi`, which the server calls just before it gives a table back to the cache.
@@ -48,7 +83,7 @@ pub(crate) unsafe extern "C" fn release(handler: Opaque) {
         });
         // SAFETY: the server passes an open table, which this thread is still using.
         unsafe {
-            if must_close {
+            if untie(Fields::table_of(handler)) || must_close {
                 (symbols().close_after_use)(Fields::table_of(handler));
             }
             (symbols().release_table)(handler)

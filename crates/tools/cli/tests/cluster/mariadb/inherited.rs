@@ -1,8 +1,8 @@
 //! Known issues: tables that an earlier build has allowed keep their faults until an operator mends them.
 
 use super::foreign_keys::inherit;
-use super::mariadb;
 use super::write_sets::play;
+use super::{ask, mariadb};
 
 #[tokio::test]
 #[should_panic(expected = "the server has gone")]
@@ -28,5 +28,31 @@ async fn a_range_over_a_key_of_32_parts_crashes_no_server() {
     ] {
         inherit(&cluster, &format!("CREATE OR REPLACE TABLE wide ({columns}, n INT, {options}")).await;
         super::crashes::assert_ranges_work(&mut cluster.connect(1).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_default_from_a_user_variable_reads_that_of_the_session_that_inserts() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    for options in ["", "PARTITION BY HASH (id) PARTITIONS 2"] {
+        inherit(
+            &cluster,
+            &format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT @v) {options}"),
+        )
+        .await;
+        for id in 0..20 {
+            let insert = format!("INSERT t (id) VALUES ({id})");
+            let script = match id % 4 {
+                0 => insert,
+                1 => format!("LOCK TABLES t WRITE | {insert} | UNLOCK TABLES"),
+                2 => format!(
+                    "PREPARE s FROM '{insert}' | EXECUTE s | DELETE FROM t WHERE id = {id} | EXECUTE s"
+                ),
+                _ => format!("{insert} | SELECT * FROM t"),
+            };
+            play(&mut cluster.connect(1).await, &format!("SET @v = 'v{id}' | {script}")).await;
+        }
+        let right = "SELECT COUNT(*) FROM t WHERE a = CONCAT('v', id)";
+        assert_eq!(ask(&mut cluster.connect(1).await, right).await, "20");
     }
 }
