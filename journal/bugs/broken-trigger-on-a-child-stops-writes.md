@@ -6,5 +6,5 @@ InnoDB needs a child to be open only for an index on a virtual column, and [no c
 
 Test: `mariadb::foreign_keys::a_broken_trigger_on_a_child_stops_no_replica`.
 
-Cost: after each schema change a replica reads the definitions of the children that cascades change, which was not measured. If an earlier build has left such an index, appliers open children as before,
-since they would crash otherwise. That cluster keeps this bug until the table is mended.
+Cost: after each schema change a replica reads the definitions of the children that cascades change, which was not measured. If an earlier build has left such an index,
+appliers open [only children that the primary has opened](inherited-virtual-index-crashes-the-primary.md).

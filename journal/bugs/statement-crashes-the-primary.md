@@ -8,7 +8,7 @@ Test: `mariadb::foreign_keys::no_cascade_leads_to_an_index_on_a_virtual_column`.
 A reader got both past the rule with a copy that seemed to drop the key, and kept it: in an executable comment, or by `DROP CONSTRAINT` beside another `DROP FOREIGN KEY`.
 For a copy, a key now counts as dropped only if a plain `DROP FOREIGN KEY` names it.
 
-Cost: that refusal, at adoption too. A table that has both from an earlier build keeps them, and can still crash the primary. `synod check` names it.
+Cost: that refusal, at adoption too. A table that has both from an earlier build keeps them, and [has a fix of its own](inherited-virtual-index-crashes-the-primary.md).
 
 The fourth was a function that made a temporary table with a default from a sequence, and inserted into it. The rule against such defaults saw no temporary table. The server's own check
 of an expression now leads to us, so engine and spelling make no difference. Test: `mariadb::crashes::a_temporary_table_takes_no_default_from_a_sequence`.

@@ -8,12 +8,11 @@
 
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
 use synod_mariadb_record::without_foreign_key_checks;
 use synod_mariadb_server::{Indexes, tokens};
-use synod_types::Position;
 use wsrep::{NewTable, Sql, Thread};
 
+use crate::children::Ways;
 use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::links::LISTED_LENGTH;
@@ -29,17 +28,17 @@ const INDEX_IS_NEEDED: u32 = 1553;
 const CANNOT_RENAME: u32 = 1025;
 
 // The bits of a key's `TYPE` that stand for `CASCADE` or `SET NULL`, and for the latter.
-const CASCADES: u8 = 15;
+pub const CASCADES: u8 = 15;
 const SETS_NULL: u8 = 10;
 
 /// A foreign key in InnoDB's dictionary.
-struct Key {
-    name: String,
+pub struct Key {
+    pub name: String,
     /// The child and the parent, as InnoDB names them.
-    tables: [String; 2],
+    pub tables: [String; 2],
     /// The columns in each, in lower case.
-    columns: [Vec<String>; 2],
-    actions: u8,
+    pub columns: [Vec<String>; 2],
+    pub actions: u8,
 }
 
 /// Why a key does not fit.
@@ -60,8 +59,7 @@ struct Planned<'a> {
 
 impl Key {
     fn is_of(&self, side: usize, table: &str) -> bool {
-        let listed = &self.tables[side];
-        listed == table || (listed.len() >= LISTED_LENGTH && table.starts_with(listed))
+        is_listed_as(table, &self.tables[side])
     }
 
     fn flaw(&self, planned: Option<&Planned>) -> Option<Flaw> {
@@ -90,8 +88,13 @@ impl Key {
     }
 }
 
+/// Whether InnoDB's list may have `table` under the name `listed`.
+pub fn is_listed_as(table: &str, listed: &str) -> bool {
+    listed == table || (listed.len() >= LISTED_LENGTH && table.starts_with(listed))
+}
+
 /// The definition of the table that InnoDB lists under `name`, if there is one.
-fn stored(name: &str) -> Option<Indexes> {
+pub fn stored(name: &str) -> Option<Indexes> {
     let path =
         if name.len() < LISTED_LENGTH { format!("{name}.frm").into() } else { listed_as(name).next()? };
     Indexes::parse(&std::fs::read::<PathBuf>(path).ok()?)
@@ -107,7 +110,7 @@ fn listed_as(name: &str) -> impl Iterator<Item = PathBuf> {
 }
 
 /// The keys that meet `condition`. This opens no table.
-fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
+pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
     let list = move |sql: &mut Sql| {
         let source = format!("FROM information_schema.INNODB_SYS_FOREIGN WHERE {condition}");
         let keys = sql.cells(&format!("SELECT ID, FOR_NAME, REF_NAME, TYPE {source}"))?;
@@ -176,14 +179,20 @@ pub fn check_table(member: &Member, table: &NewTable) -> Result<(), Failure> {
         "a cascade into an index on a virtual column, or a hashed UNIQUE key, can crash the server; \
          make the column STORED, use an ordinary key, or do without the cascade",
     );
-    let Some(name) = table.original.as_deref().map(innodb_name) else {
-        if table.gains_cascade && indexes.has_virtual_key() {
-            return Err(virtual_key);
-        }
-        return check_new_parent(member, &innodb_name(&table.path), &table.definition);
-    };
-    let keys = keys_of(member, &name)?;
+    let name = innodb_name(table.original.as_ref().unwrap_or(&table.path));
+    let keys = if table.original.is_some() { keys_of(member, &name)? } else { Vec::new() };
     let cascades = |key: &Key| key.is_of(0, &name) && key.actions & CASCADES != 0;
+    let is_kept =
+        |key: &&Key| !table.dropped_keys.iter().any(|it| it.to_lowercase() == key.name.to_lowercase());
+    // A statement that has run once would not open the tables of a new way to one that an earlier build has left.
+    if table.cascades > keys.iter().filter(is_kept).filter(|key| cascades(key)).count()
+        && (indexes.has_virtual_key() || Ways::read(member)?.lead_from(&name))
+    {
+        return Err(virtual_key);
+    }
+    if table.original.is_none() {
+        return check_new_parent(member, &name, &table.definition);
+    }
     // A table that has both from an earlier build may still be altered.
     let had_both = keys.iter().any(cascades) && stored(&name).is_some_and(|it| it.has_virtual_key());
     let gains_virtual_key = indexes.has_virtual_key() && !had_both;
@@ -251,18 +260,6 @@ pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) ->
         }
     }
     Ok(())
-}
-
-/// Call this before a write set is applied. It finds out whether an earlier build has left a cascade into a virtual column's index.
-pub fn prepare_cascades(member: &Member) {
-    static KNOWN_AT: Mutex<Option<Position>> = Mutex::new(None);
-    let (mut known_at, change) = (KNOWN_AT.lock(), member.schema.last_begun());
-    if *known_at != Some(change) {
-        let keys = read(member, format!("TYPE & {CASCADES}")).ok();
-        *known_at = keys.is_some().then_some(change);
-        let is_virtual = |key: &Key| stored(&key.tables[0]).is_none_or(|it| it.has_virtual_key());
-        wsrep::set_opens_children(keys.is_none_or(|keys| keys.iter().any(is_virtual)));
-    }
 }
 
 /// Has `run` run a change's `events`, and returns the errors. If a key stops what the primary has done, as an unfit one in an

@@ -70,6 +70,8 @@ pub enum Step<'a> {
     LockingRows,
     /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
     CheckingLate,
+    /// Open the tables that a change of a parent may cascade into.
+    OpeningChildren,
     /// Open a table in which some default is an expression. This cannot be refused.
     PreparingDefaults {
         /// That of its files, without an extension.
@@ -102,6 +104,8 @@ pub struct NewTable {
     pub has_data_directory: bool,
     /// Whether it gains a foreign key that changes or deletes its rows.
     pub gains_cascade: bool,
+    /// How many such keys it will have. An `ALTER TABLE` lists those that it keeps too, which also sets `gains_cascade`.
+    pub cascades: usize,
     /// The variables that the statement [overrides](Thread::overridden_variables). Only a rehearsal lists them.
     overrides: Vec<String>,
     /// Whether InnoDB can make the change without reading the rows.
@@ -355,6 +359,7 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) ->
             path,
             has_data_directory: !field::<Opaque>(create_info, CREATE_INFO_DATA_DIRECTORY).is_null(),
             gains_cascade: list(alter_info, ALTER_INFO_KEYS).into_iter().any(|key| is_cascade(key)),
+            cascades: list(alter_info, ALTER_INFO_KEYS).into_iter().filter(|&key| is_cascade(key)).count(),
             overrides: Vec::new(),
             is_instant: plan == Some(ALTER_INSTANT),
             is_made_anew: plan.is_none(),

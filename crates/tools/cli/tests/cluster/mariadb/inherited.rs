@@ -1,20 +1,57 @@
 //! Known issues: tables that an earlier build has allowed keep their faults until an operator mends them.
 
 use super::foreign_keys::inherit;
-use super::write_sets::play;
+use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
 
 #[tokio::test]
-#[should_panic(expected = "the server has gone")]
 async fn a_cascade_into_a_virtual_index_crashes_no_server() {
-    let cluster = mariadb(1).not_comparing().start().await;
-    let tables = "CREATE TABLE p (id INT PRIMARY KEY); INSERT p VALUES (1);
-        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE SET NULL); INSERT c VALUES (1, 1);
-        CREATE TABLE g (id INT PRIMARY KEY, a INT REFERENCES c (a) ON UPDATE CASCADE, b INT, v INT AS (b + 1), KEY (v, a))";
+    let cluster = mariadb(3).not_comparing().start().await;
+    let tables = "CREATE TABLE p (id INT PRIMARY KEY); INSERT p VALUES (1), (2), (3), (4), (5);
+        CREATE TABLE `c-1` (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE SET NULL); INSERT `c-1` SELECT id, id FROM p;
+        CREATE TABLE g (id INT PRIMARY KEY, a INT REFERENCES `c-1` (a) ON UPDATE CASCADE, b INT, v INT AS (b + 1), KEY (v, a));
+        CREATE TABLE q (id INT PRIMARY KEY); INSERT q VALUES (1);
+        SET foreign_key_checks = 0;
+        CREATE TABLE h (id INT PRIMARY KEY, n INT, UNIQUE (n) USING HASH, FOREIGN KEY (id) REFERENCES d (a) ON UPDATE CASCADE);
+        CREATE TABLE d (id INT PRIMARY KEY, a INT UNIQUE, FOREIGN KEY (a) REFERENCES q (id) ON UPDATE SET NULL); INSERT d VALUES (1, 1)";
     inherit(&cluster, tables).await;
-    let mut session = cluster.connect(1).await;
-    play(&mut session, "INSERT g (id, a, b) VALUES (1, 1, 1)").await;
-    session.query("DELETE FROM p").await.expect("the server has gone");
+    let script = "INSERT g (id, a, b) SELECT id, id, 1 FROM p | DELETE FROM p WHERE id = 1
+        | PREPARE s FROM 'DELETE FROM p WHERE id = ?' | EXECUTE s USING 0 | EXECUTE s USING 2
+        | LOCK TABLES p WRITE | DELETE FROM p WHERE id = 3 | UNLOCK TABLES | REPLACE p VALUES (4)
+        | INSERT h VALUES (1, 4)
+        | CREATE TABLE top (id INT PRIMARY KEY) | INSERT top SELECT id FROM p
+        | 1235 ALTER TABLE p ADD FOREIGN KEY (id) REFERENCES top (id) ON DELETE CASCADE
+        | 1235 ALTER TABLE g ADD FOREIGN KEY (a) REFERENCES top (id) ON DELETE CASCADE | ALTER TABLE g ADD n INT, FORCE";
+    play(&mut cluster.connect_primary().await, script).await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT SUM(a) FROM g WHERE v = 2").await, "5");
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_broken_trigger_beside_a_virtual_index_stops_no_replica() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let child = "(id INT PRIMARY KEY REFERENCES $ (id) ON DELETE CASCADE, v INT AS (id + 1)";
+    let tables = format!(
+        "CREATE TABLE p (id INT PRIMARY KEY, n INT); INSERT p VALUES (1, 0); CREATE TABLE q LIKE p; INSERT q VALUES (1, 0);
+        CREATE TABLE x LIKE p; INSERT x VALUES (1, 0); CREATE TABLE c {}); CREATE TABLE d {}, KEY (v))",
+        child.replace('$', "p"),
+        child.replace('$', "q")
+    );
+    inherit(&cluster, &tables).await;
+    let script = "CREATE TABLE r (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION a VALUES IN (1), PARTITION b VALUES IN (2))
+        | CREATE VIEW v AS SELECT * FROM r PARTITION (a)
+        | CREATE TRIGGER g BEFORE UPDATE ON c FOR EACH ROW SET @n = (SELECT COUNT(*) FROM v)
+        | CREATE TRIGGER h BEFORE UPDATE ON d FOR EACH ROW SET @n = (SELECT COUNT(*) FROM v)
+        | CREATE TRIGGER i AFTER UPDATE ON x FOR EACH ROW INSERT q VALUES (2, 0)
+        | ALTER TABLE r DROP PARTITION a | UPDATE p SET n = 1";
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, script).await;
+    // The trigger is on the way to the index here.
+    assert!(session.query("UPDATE q SET n = 1").await.is_err());
+    play(&mut session, "UPDATE x SET n = 1 | DROP TRIGGER h | UPDATE q SET n = 1").await;
+    assert_agreement(&cluster, 0).await;
 }
 
 #[tokio::test]
