@@ -1713,3 +1713,13 @@ Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index
 `a_dump_loads_though_an_options_file_turns_explicit_defaults_off` got 1290 once. Its restarted store had served as a replica for 10 ms, and the router already led there. It now waits until the cluster is settled.
 
 *Check: pending*
+
+### Tables of an earlier build no longer fail
+
+Four tests that were expected to fail now pass: the two of ranges over 32 parts, `a_cascade_into_a_virtual_index_crashes_no_server` and `a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica`.
+The last is unchanged. The others keep their statements, have more cases, and check the answers. The cascade now has three members.
+The script `inherited-unfit-key-wakes-at-a-restart.py` is deleted. Its one case is in `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica`. The script planted its tables behind a running primary's back,
+which looks at keys only after a start or a schema change, and so it still failed. With a `CREATE VIEW` after the planting, as `inherit` has, it passes, and fails without the fix.
+`a_default_from_a_sequence_gives_each_insert_its_own_number` inserts into a table that has kept such a default, which no test did any more.
+
+*Check: pending*

@@ -7,4 +7,4 @@ The rule against copies asked that very cache whether a key fits.
 
 Tests: `mariadb::foreign_keys::no_statement_leaves_a_key_that_does_not_fit` and `a_table_with_an_inherited_unfit_key_is_not_rebuilt_until_that_is_dropped`.
 
-Cost: those refusals. An inherited key can still be dead on one member and enforced on another until it is dropped, and `synod check` goes by the cache of the server that it asks.
+Cost: those refusals. An inherited key can still be dead on one member and enforced on another until it is dropped, so [the writes that meet it are refused](inherited-unfit-key-wakes-at-a-restart.md). `synod check` goes by the cache of the server that it asks.

@@ -4,5 +4,5 @@ The table had a key `WITHOUT OVERLAPS`. Both replicas called the second row a du
 
 A table can no longer have both, and `synod check` and adoption name one that does.
 
-The test is `mariadb::unrepeatable::a_key_without_overlaps_is_not_partitioned`. It costs such tables. One that an earlier build has made stays as dangerous as it was, until `ALTER TABLE ... REMOVE PARTITIONING`.
-`mariadb::unrepeatable::a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica` shows that, and is expected to fail. No fix of the applier was tried.
+The test is `mariadb::unrepeatable::a_key_without_overlaps_is_not_partitioned`. It costs such tables. One that an earlier build has made
+[takes no inserts or updates](inherited-unfit-key-wakes-at-a-restart.md) until `ALTER TABLE ... REMOVE PARTITIONING`. No fix of the applier was tried.

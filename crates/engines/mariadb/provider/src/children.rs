@@ -61,17 +61,11 @@ impl Ways {
     }
 }
 
-/// Differs after a schema change has begun, and again after it has ended.
-fn schema_version(member: &Member) -> (Position, bool) {
-    let change = member.schema.last_begun();
-    (change, member.order.position() >= change)
-}
-
 /// Call this before a statement opens children. Gives `None` if the keys cannot be read, and then all are opened.
 pub fn prepare(member: &Member) -> Option<Arc<Ways>> {
     type Known = ((Position, bool), Arc<Ways>);
     static KNOWN: Mutex<Option<Known>> = Mutex::new(None);
-    let (mut known, version) = (KNOWN.lock(), schema_version(member));
+    let (mut known, version) = (KNOWN.lock(), crate::inherited::schema_version(member));
     if known.as_ref().is_none_or(|(then, _)| *then != version) {
         *known = Ways::read(member).ok().map(|ways| (version, Arc::new(ways)));
         wsrep::set_opened_children(known.clone().map(|(_, ways)| -> Box<wsrep::IsOpened> {

@@ -30,6 +30,8 @@ const CANNOT_RENAME: u32 = 1025;
 // The bits of a key's `TYPE` that stand for `CASCADE` or `SET NULL`, and for the latter.
 pub const CASCADES: u8 = 15;
 const SETS_NULL: u8 = 10;
+/// That for `ON UPDATE CASCADE`.
+const UPDATES: u8 = 4;
 
 /// A foreign key in InnoDB's dictionary.
 pub struct Key {
@@ -60,6 +62,19 @@ struct Planned<'a> {
 impl Key {
     fn is_of(&self, side: usize, table: &str) -> bool {
         is_listed_as(table, &self.tables[side])
+    }
+
+    /// Whether an update can cascade to a child that has no room for the value. InnoDB fails that with 1451, but crashes on the way
+    /// if the child has an index on a virtual column.
+    pub fn may_overflow_virtual_key(&self) -> bool {
+        let child = (self.actions & UPDATES != 0).then(|| stored(&self.tables[0])).flatten();
+        child.filter(Indexes::has_virtual_key).is_some_and(|child| {
+            stored(&self.tables[1]).is_some_and(|it| !child.can_hold(&self.columns[0], &it, &self.columns[1]))
+        })
+    }
+
+    pub fn is_unfit(&self) -> bool {
+        self.flaw(None).is_some()
     }
 
     fn flaw(&self, planned: Option<&Planned>) -> Option<Flaw> {

@@ -141,9 +141,32 @@ impl Indexes {
         })
     }
 
+    /// The places of those of these columns that it has.
+    pub fn places(&self, names: &[String]) -> Vec<usize> {
+        (0..self.columns.len()).filter(|&place| names.contains(&self.columns[place].name)).collect()
+    }
+
+    /// These columns, and the others of each index that begins with the first of them.
+    pub fn indexed_with(&self, names: &[String]) -> Vec<String> {
+        let name = |&(place, _): &(usize, bool)| &self.columns[place].name;
+        let parts =
+            Vec::from_iter(self.ordered().filter(|it| it.first().map(name) == names.first()).flatten());
+        names.iter().chain(parts.iter().map(name)).cloned().collect()
+    }
+
     /// Whether each of these columns can be `NULL`.
     pub fn are_nullable(&self, names: &[String]) -> bool {
         names.iter().all(|name| self.column(name).is_some_and(|it| it.is_nullable))
+    }
+
+    /// Whether these columns surely have room for any value of those of `other`. InnoDB does not pad a `BINARY` one.
+    pub fn can_hold(&self, names: &[String], other: &Self, other_names: &[String]) -> bool {
+        names.iter().zip(other_names).all(|(own, theirs)| {
+            self.column(own).zip(other.column(theirs)).is_none_or(|(own, theirs)| {
+                let may_be_padded = own.kind == Kind::Bytes && own.length.is_some();
+                own.is_nullable >= theirs.is_nullable && own.length >= theirs.length && !may_be_padded
+            })
+        })
     }
 
     /// Whether a foreign key can join these columns to those of `other`.

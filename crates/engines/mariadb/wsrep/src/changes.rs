@@ -17,6 +17,7 @@ use synod_mariadb_record::{Digest, Version};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::cache::Cache;
+use crate::definition::{Step, allows};
 use crate::denial::Denial;
 use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
@@ -24,8 +25,8 @@ use crate::symbols::symbols;
 use crate::tally::{Effort, Tally};
 use crate::thread::{BEGUN, Isolation};
 use crate::{
-    Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded, interruptions, old_rows,
-    skip_locked,
+    ChangingRow, Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded,
+    interruptions, old_rows, skip_locked,
 };
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
@@ -355,6 +356,12 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         // A statement that is run again keeps the link that `add_internal_tables` made from a `DEFAULT` to its sequence,
         // and so points the `TABLE` that it used last time, and whoever has that now, at its own open sequence.
         session.thread.raise(TIMED_OUT, "the server has mixed up two sessions' DEFAULT NEXTVAL(); try again");
+        return FAILED;
+    }
+    let checks_foreign_keys = session.thread.options() & NO_FOREIGN_KEY_CHECKS == 0;
+    // SAFETY: the caller vouches for the records.
+    let changing = unsafe { ChangingRow::new(session.fields, table, name, change, checks_foreign_keys) };
+    if !allows(Step::Changing(&changing)) {
         return FAILED;
     }
     if !matches!(change, Change::Insert(_)) && cascades::has_overtaken(handler, name) {

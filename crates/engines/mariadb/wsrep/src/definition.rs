@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 
 use crate::abi::{Buffer, DropTable, Opaque, StorageEngine};
 use crate::symbols::symbols;
-use crate::{Refusal, Sql, SqlError, Thread, guarded};
+use crate::{ChangingRow, Refusal, Sql, SqlError, Thread, guarded};
 
 // The places of fields in the server's classes. `prove_definitions` tries them out.
 const TABLE_SHARE: usize = 0;
@@ -70,6 +70,8 @@ pub enum Step<'a> {
     LockingRows,
     /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
     CheckingLate,
+    /// Change a row that goes into a write set.
+    Changing(&'a ChangingRow<'a>),
     /// Open the tables that a change of a parent may cascade into.
     OpeningChildren,
     /// Open a table in which some default is an expression. This cannot be refused.

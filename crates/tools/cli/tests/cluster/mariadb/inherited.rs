@@ -1,8 +1,9 @@
-//! Known issues: tables that an earlier build has allowed keep their faults until an operator mends them.
+//! A table that only an earlier build could make crashes no member and stops no replica, and can be mended.
 
 use super::foreign_keys::inherit;
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
+use crate::support::store;
 
 #[tokio::test]
 async fn a_cascade_into_a_virtual_index_crashes_no_server() {
@@ -18,7 +19,7 @@ async fn a_cascade_into_a_virtual_index_crashes_no_server() {
     let script = "INSERT g (id, a, b) SELECT id, id, 1 FROM p | DELETE FROM p WHERE id = 1
         | PREPARE s FROM 'DELETE FROM p WHERE id = ?' | EXECUTE s USING 0 | EXECUTE s USING 2
         | LOCK TABLES p WRITE | DELETE FROM p WHERE id = 3 | UNLOCK TABLES | REPLACE p VALUES (4)
-        | INSERT h VALUES (1, 4)
+        | INSERT h VALUES (1, 4) | 1451 UPDATE q SET id = 2
         | CREATE TABLE top (id INT PRIMARY KEY) | INSERT top SELECT id FROM p
         | 1235 ALTER TABLE p ADD FOREIGN KEY (id) REFERENCES top (id) ON DELETE CASCADE
         | 1235 ALTER TABLE g ADD FOREIGN KEY (a) REFERENCES top (id) ON DELETE CASCADE | ALTER TABLE g ADD n INT, FORCE";
@@ -66,6 +67,71 @@ async fn a_range_over_a_key_of_32_parts_crashes_no_server() {
         inherit(&cluster, &format!("CREATE OR REPLACE TABLE wide ({columns}, n INT, {options}")).await;
         super::crashes::assert_ranges_work(&mut cluster.connect(1).await).await;
     }
+}
+
+#[tokio::test]
+async fn an_unfit_key_that_wakes_at_a_restart_stops_no_replica() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let tables = "SET foreign_key_checks = 0; CREATE TABLE top (id INT PRIMARY KEY); INSERT top VALUES (1);
+        CREATE TABLE c (id INT PRIMARY KEY, a VARCHAR(40) CHARSET latin1, n INT, CONSTRAINT k FOREIGN KEY (a) REFERENCES p (a));
+        CREATE TABLE p (id INT PRIMARY KEY, t INT REFERENCES top (id) ON DELETE CASCADE, a VARCHAR(40) CHARSET utf8mb4, n INT, KEY (a))";
+    inherit(&cluster, tables).await;
+    let mut session = cluster.connect_primary().await;
+    play(
+        &mut session,
+        "SET foreign_key_checks = 0 | INSERT p VALUES (1, 1, 'a', 0) | INSERT c VALUES (1, 'a', 0)",
+    )
+    .await;
+    for replica in cluster.others(cluster.primary().await) {
+        cluster.wait_until_settled().await;
+        cluster.stop(store(replica)).await;
+        cluster.restart(store(replica)).await;
+    }
+    cluster.wait_until_settled().await;
+    let script = "1451 DELETE FROM p | 1451 DELETE IGNORE FROM p | 1451 UPDATE p SET a = 'b' | 1451 DELETE FROM top
+        | 1452 INSERT c VALUES (2, 'a', 0) | 1452 UPDATE c SET id = 3
+        | UPDATE p SET n = 1, a = 'a' | INSERT p VALUES (2, 1, 'b', 0) | UPDATE c SET n = 1 | INSERT c VALUES (2, NULL, 0)
+        | DELETE FROM c WHERE id = 2 | SET STATEMENT foreign_key_checks = 0 FOR DELETE FROM p WHERE id = 2
+        | ALTER TABLE c DROP FOREIGN KEY k | INSERT c VALUES (2, 'a', 0) | DELETE FROM top";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn only_the_harmful_writes_are_refused_until_the_table_is_mended() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY, a TEXT, FULLTEXT words (a)) WITH SYSTEM VERSIONING;
+        CREATE TABLE s (id INT, s DATE, e DATE, PERIOD FOR p (s, e), PRIMARY KEY (id, p WITHOUT OVERLAPS)) PARTITION BY HASH (id) PARTITIONS 2;
+        INSERT s VALUES (1, 20200101, 20210101), (2, 20200101, 20210101)";
+    inherit(&cluster, tables).await;
+    let script = "INSERT t VALUES (1, 'one'), (2, 'two') | UPDATE t SET a = 'other' | DELETE FROM t WHERE id = 2
+        | BEGIN | REPLACE t VALUES (1, 'again') | 1235 DELETE HISTORY FROM t | COMMIT
+        | ALTER TABLE t DROP INDEX words | DELETE HISTORY FROM t
+        | 1235 INSERT s VALUES (8, 20200101, 20210101) | 1235 UPDATE s SET id = id + 5 | DELETE FROM s WHERE id = 1
+        | ALTER TABLE s REMOVE PARTITIONING | INSERT s VALUES (8, 20200101, 20210101) | UPDATE s SET id = id + 10";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+/// Plain inserts are safe. Those that are run again, as in a prepared statement, are a known issue.
+#[tokio::test]
+async fn a_default_from_a_sequence_gives_each_insert_its_own_number() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    cluster.write("CREATE SEQUENCE q NOCACHE").await;
+    inherit(&cluster, "CREATE TABLE t (id INT DEFAULT NEXTVAL(q) PRIMARY KEY, n INT); FLUSH LOCAL TABLES")
+        .await;
+    let insert = async || {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..25 {
+            play(&mut session, "INSERT t (n) VALUES (1), (1)").await;
+        }
+    };
+    tokio::join!(insert(), insert(), insert(), insert());
+    for member in cluster.members() {
+        let rows = "SELECT CONCAT_WS(' ', SUM(n), MAX(id)) FROM t";
+        assert_eq!(ask(&mut cluster.connect(member).await, rows).await, "200 200");
+    }
+    assert_agreement(&cluster, 0).await;
 }
 
 #[tokio::test]

@@ -96,9 +96,7 @@ async fn a_key_without_overlaps_is_not_partitioned() {
     assert!(check.fails(1, "cannot be adopted").stdout.starts_with("d.s: replicas would misjudge"));
 }
 
-/// A known issue: only the making of such a table is refused.
 #[tokio::test]
-#[should_panic(expected = "the replica has stopped")]
 async fn a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica() {
     let cluster = mariadb(2).not_comparing().start().await;
     super::foreign_keys::inherit(&cluster, &format!("CREATE TABLE s {STAYS} {HALVES}")).await;

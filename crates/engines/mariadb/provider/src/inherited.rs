@@ -1,0 +1,219 @@
+//! Refuses the changes of rows that could stop a replica or crash a member, in a table that only an earlier build could make.
+//!
+//! All else goes on: reads, dumps, the other changes of the same table, and the `ALTER TABLE` that mends it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+use synod_mariadb_server::{Definition, Indexes};
+use synod_types::Position;
+use wsrep::ChangingRow;
+
+use crate::failure::{self, Failure};
+use crate::foreign_keys::{self, Key, is_listed_as, stored};
+use crate::member::Member;
+
+// The server's errors for a row that has children, and for one that has no parent.
+const HAS_CHILDREN: u32 = 1451;
+const HAS_NO_PARENT: u32 = 1452;
+
+// The bits of a key's `TYPE`.
+const DELETES: u8 = 1;
+const CLEARS_ON_DELETE: u8 = 2;
+const FOLLOWS_UPDATE: u8 = 12;
+
+/// Keys that could not be read are tried again after this long.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// A use of a table that meets a harmful foreign key. Whether InnoDB enforces an unfit one depends on the member's past.
+#[derive(Clone, PartialEq)]
+struct Danger {
+    /// As InnoDB lists it.
+    table: String,
+    use_: Use,
+    /// The place of that key among all.
+    key: usize,
+}
+
+#[derive(Clone, PartialEq)]
+enum Use {
+    Deleting,
+    /// Changing one of these columns.
+    Updating(Vec<String>),
+    /// Giving a row a parent by these columns, or moving its entry in their index.
+    Referring(Vec<String>),
+}
+
+/// The same for any flaw, with the places of the columns.
+enum Rule {
+    Deleting,
+    Writing,
+    Updating(Vec<usize>),
+    Referring { key: Vec<usize>, index: Vec<usize> },
+}
+
+impl Rule {
+    fn forbids(&self, row: &ChangingRow) -> bool {
+        let changes = |columns: &[usize]| columns.iter().any(|&it| row.changes(it));
+        match self {
+            Self::Deleting => !row.remains(),
+            Self::Writing => row.remains(),
+            Self::Updating(columns) => !row.is_new() && row.remains() && changes(columns),
+            Self::Referring { key, index } => {
+                key.iter().all(|&it| row.gets_value(it)) && (row.is_new() || changes(index))
+            }
+        }
+    }
+}
+
+struct Ban {
+    rule: Rule,
+    /// Replicas skip the checks that the session has skipped.
+    is_for_foreign_key: bool,
+    refusal: Failure,
+}
+
+/// What holds until the schema changes.
+struct Known {
+    version: (Position, bool),
+    retry_at: Option<Instant>,
+    keys: Vec<Key>,
+    dangers: Vec<Danger>,
+    /// For each table that has been written.
+    bans: BTreeMap<Vec<u8>, Vec<Ban>>,
+}
+
+static KNOWN: RwLock<Option<Known>> = RwLock::new(None);
+
+/// Differs after a schema change has begun, and again after it has ended.
+pub fn schema_version(member: &Member) -> (Position, bool) {
+    let change = member.schema.last_begun();
+    (change, member.order.position() >= change)
+}
+
+/// A session is about to have InnoDB change `row`.
+pub fn check(member: &Member, row: &ChangingRow) -> Result<(), Failure> {
+    let judge = |bans: &Vec<Ban>| {
+        let applies = |it: &&Ban| (row.checks_foreign_keys || !it.is_for_foreign_key) && it.rule.forbids(row);
+        bans.iter().find(applies).map_or(Ok(()), |it| Err(it.refusal.clone()))
+    };
+    let is_current =
+        |it: &Known| it.version == schema_version(member) && it.retry_at.is_none_or(|at| Instant::now() < at);
+    if let Some(bans) =
+        KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.bans.get(row.table))
+    {
+        return judge(bans);
+    }
+    let mut known = KNOWN.write();
+    known.take_if(|it| !is_current(it));
+    let known = known.get_or_insert_with(|| Known::read(member));
+    let bans = known.bans_on(row.table);
+    judge(known.bans.entry(row.table.into()).or_insert(bans))
+}
+
+impl Known {
+    fn read(member: &Member) -> Self {
+        let version = schema_version(member);
+        let keys = foreign_keys::read(member, "TRUE".into()).ok();
+        let retry_at = keys.is_none().then(|| Instant::now() + RETRY);
+        let keys = keys.unwrap_or_default();
+        Self { version, retry_at, dangers: dangers(&keys), keys, bans: BTreeMap::new() }
+    }
+
+    fn bans_on(&self, table: &[u8]) -> Vec<Ban> {
+        let mut names = table.split(|&byte| byte == 0);
+        let path = wsrep::file_name([(); 2].map(|()| names.next().unwrap_or_default()));
+        let file = std::fs::read(format!("{path}.frm")).unwrap_or_default();
+        let Some((definition, indexes)) = Definition::parse(&file).zip(Indexes::parse(&file)) else {
+            return Vec::new();
+        };
+        let mut bans = Vec::new();
+        let mut ban = |rule, code, why: &str| {
+            let is_for_foreign_key = code != failure::NOT_SUPPORTED;
+            bans.push(Ban {
+                rule,
+                is_for_foreign_key,
+                refusal: Failure { code, ..Failure::unrepeatable(why) },
+            });
+        };
+        if definition.has_period_key && !definition.partitioning.is_empty() {
+            let why = "replicas would misjudge this table's key WITHOUT OVERLAPS; use ALTER TABLE ... REMOVE PARTITIONING";
+            ban(Rule::Writing, failure::NOT_SUPPORTED, why);
+        }
+        // An ordinary deletion is an update here.
+        let is_versioned = definition.versioning.is_some();
+        if is_versioned && definition.has_fulltext_key {
+            let why = "deleting history can crash the replicas while the table has a FULLTEXT index; drop that index first";
+            ban(Rule::Deleting, failure::NOT_SUPPORTED, why);
+        }
+        for danger in self.dangers.iter().filter(|it| is_listed_as(&path, &it.table)) {
+            let key @ Key { name, tables: [child, _], .. } = &self.keys[danger.key];
+            let why = match key.is_unfit() {
+                true => {
+                    format!("the foreign key {name} of {child} does not fit its parent; drop that key first")
+                }
+                false => format!(
+                    "a cascade into an index on a virtual column of {child} can crash the server; drop that index first"
+                ),
+            };
+            match &danger.use_ {
+                Use::Deleting if is_versioned => {
+                    ban(Rule::Updating((0..indexes.names().count()).collect()), HAS_CHILDREN, &why);
+                }
+                Use::Deleting => ban(Rule::Deleting, HAS_CHILDREN, &why),
+                Use::Updating(columns) => ban(Rule::Updating(indexes.places(columns)), HAS_CHILDREN, &why),
+                Use::Referring(columns) => {
+                    let (key, index) =
+                        (indexes.places(columns), indexes.places(&indexes.indexed_with(columns)));
+                    ban(Rule::Referring { key, index }, HAS_NO_PARENT, &why);
+                }
+            }
+        }
+        bans
+    }
+}
+
+/// The uses that meet such a key, at once or at the end of a cascade.
+fn dangers(keys: &[Key]) -> Vec<Danger> {
+    let mut found = Vec::new();
+    for (key, Key { tables: [child, parent], columns: [own, theirs], .. }) in
+        keys.iter().enumerate().filter(|(_, it)| it.is_unfit())
+    {
+        let uses = [
+            (child, Use::Referring(own.clone())),
+            (parent, Use::Deleting),
+            (parent, Use::Updating(theirs.clone())),
+        ];
+        found.extend(uses.map(|(table, use_)| Danger { table: table.clone(), use_, key }));
+    }
+    for (key, overflowing) in keys.iter().enumerate().filter(|(_, it)| it.may_overflow_virtual_key()) {
+        let use_ = Use::Updating(overflowing.columns[1].clone());
+        found.push(Danger { table: overflowing.tables[1].clone(), use_, key });
+    }
+    let mut next = 0;
+    while let Some(danger) = found.get(next).cloned() {
+        next += 1;
+        let columns = match &danger.use_ {
+            Use::Deleting => Vec::new(),
+            Use::Updating(columns) => columns.clone(),
+            Use::Referring(columns) => {
+                stored(&danger.table).map_or(Vec::new(), |it| it.indexed_with(columns))
+            }
+        };
+        for key in keys.iter().filter(|it| it.tables[0] == danger.table) {
+            let does = |action: u8| key.actions & action != 0;
+            let meets = key.columns[0].iter().any(|it| columns.contains(it));
+            let on_delete =
+                (does(DELETES) && danger.use_ == Use::Deleting) || (does(CLEARS_ON_DELETE) && meets);
+            let on_update = (does(FOLLOWS_UPDATE) && meets).then(|| Use::Updating(key.columns[1].clone()));
+            for use_ in on_delete.then_some(Use::Deleting).into_iter().chain(on_update) {
+                let earlier = Danger { table: key.tables[1].clone(), use_, key: danger.key };
+                if !found.contains(&earlier) {
+                    found.push(earlier);
+                }
+            }
+        }
+    }
+    found
+}

@@ -1,0 +1,16 @@
+# Writes to an earlier build's tables stopped the replicas
+
+The rules for tables judge only what a statement makes. So three kinds of table kept their faults after an upgrade. [An unfit foreign key](unfit-key-wakes-at-a-restart.md) woke when
+replicas restarted, and they failed on a `DELETE`. [Two inserts](two-inserts-stop-all-writes.md) into partitions with a key `WITHOUT OVERLAPS` stopped them. And `DELETE HISTORY` beside a `FULLTEXT` index could crash them.
+
+Now the primary judges each row before InnoDB changes it (`provider/src/inherited.rs`), and refuses only the use that does the harm. An update of a parent's or a child's other columns goes on,
+and so does a child without a parent, and a session without `foreign_key_checks`. As for new keys, InnoDB's dictionary and the definitions decide, and no cache.
+
+We did not make `synod finish-upgrade` wait for such tables. That would mend nothing, and would keep the holes open that it closes.
+
+Tests: `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica` and `only_the_harmful_writes_are_refused_until_the_table_is_mended`.
+
+Cost: [those refusals](../../docs/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
+and each row costs a look-up. Neither was measured. If the keys cannot be read, rows pass unjudged for a second.
+
+A default from a sequence is not covered: the server does its harm before any row comes to us. Nor is the history of a system-versioned table under a cascade, since refusing that would stop deletions that work.
