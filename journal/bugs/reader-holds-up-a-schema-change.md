@@ -14,3 +14,5 @@ for over a minute. It now waits in vain only once (`a_change_of_many_tables_wait
 **Test.** `mariadb::holdups::a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica`.
 
 **Cost.** Each such change stops writes for four seconds, and fails, also behind a long rollback. A replica that restarts loses all of its sessions, and is rebuilt if the change is one that a crash could have split. A user who may lock rows can have it restart at will. Nothing was measured.
+
+The restart is still open. `REPLACE`, `LIKE` and `SUBSTRING_INDEX` on such texts outlasted a `KILL` by four seconds too, so a guard on `LOCATE` alone would mend nothing. None was built.
