@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
-use wsrep::ChangingRow;
+use wsrep::{ChangingRow, Thread};
 
 use crate::failure::{self, Failure};
 use crate::foreign_keys::{self, Key, is_listed_as, stored};
@@ -25,6 +25,9 @@ const FOLLOWS_UPDATE: u8 = 12;
 
 /// Keys that could not be read are tried again after this long.
 const RETRY: Duration = Duration::from_secs(1);
+/// A row that would be refused waits this long for a schema change to end.
+const PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(1);
 
 /// A use of a table that meets a harmful foreign key. Whether InnoDB enforces an unfit one depends on the member's past.
 #[derive(Clone, PartialEq)]
@@ -93,7 +96,30 @@ pub fn schema_version(member: &Member) -> (Position, bool) {
 }
 
 /// A session is about to have InnoDB change `row`.
-pub fn check(member: &Member, row: &ChangingRow) -> Result<(), Failure> {
+///
+/// A schema change alters InnoDB's list and the definitions one after the other, and a sound key can look unfit in between.
+/// So a refusal counts only if no change was under way.
+pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), Failure> {
+    let mut deadline = None;
+    loop {
+        let version @ (_, has_ended) = schema_version(member);
+        let verdict = check_as_known(member, row);
+        if verdict.is_ok() || (has_ended && version == schema_version(member)) {
+            return verdict;
+        }
+        if thread.is_interrupted()
+            || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
+        {
+            return Err(Failure::new(
+                failure::TIMED_OUT,
+                "this row cannot be judged during a schema change; try again",
+            ));
+        }
+        std::thread::sleep(POLL);
+    }
+}
+
+fn check_as_known(member: &Member, row: &ChangingRow) -> Result<(), Failure> {
     let judge = |bans: &Vec<Ban>| {
         let applies = |it: &&Ban| (row.checks_foreign_keys || !it.is_for_foreign_key) && it.rule.forbids(row);
         bans.iter().find(applies).map_or(Ok(()), |it| Err(it.refusal.clone()))

@@ -1,5 +1,7 @@
 //! A table that only an earlier build could make crashes no member and stops no replica, and can be mended.
 
+use std::cell::Cell;
+
 use super::foreign_keys::inherit;
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
@@ -158,4 +160,31 @@ async fn a_default_from_a_user_variable_reads_that_of_the_session_that_inserts()
         let right = "SELECT COUNT(*) FROM t WHERE a = CONCAT('v', id)";
         assert_eq!(ask(&mut cluster.connect(1).await, right).await, "20");
     }
+}
+
+/// InnoDB's list of keys has the new name a moment before the table's definition does.
+#[tokio::test]
+async fn a_key_is_not_taken_for_unfit_while_its_column_is_renamed() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let tables = "CREATE TABLE p (id INT PRIMARY KEY, a INT UNIQUE); INSERT p VALUES (1, 1);
+        CREATE TABLE c (id SERIAL PRIMARY KEY, a INT REFERENCES p (a))";
+    cluster.write(tables).await;
+    let is_done = Cell::new(false);
+    let insert = async || {
+        let mut session = cluster.connect_primary().await;
+        while !is_done.get() {
+            if let Err(error) = session.query("INSERT c (a) VALUES (1)").await {
+                assert!(matches!(error.code(), Some(1205 | 1213)), "{error}");
+            }
+        }
+    };
+    let rename = async {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..10 {
+            play(&mut session, "ALTER TABLE p RENAME COLUMN a TO b | ALTER TABLE p RENAME COLUMN b TO a")
+                .await;
+        }
+        is_done.set(true);
+    };
+    tokio::join!(insert(), insert(), insert(), rename);
 }
