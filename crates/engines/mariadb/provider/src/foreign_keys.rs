@@ -41,6 +41,8 @@ pub struct Key {
     /// The columns in each, in lower case.
     pub columns: [Vec<String>; 2],
     pub actions: u8,
+    /// Whether the list cuts another key's name to the same. `columns` has those of both then.
+    has_namesake: bool,
 }
 
 /// Why a key does not fit.
@@ -73,25 +75,39 @@ impl Key {
         })
     }
 
+    /// Whether it is unfit, whichever tables its cut names stand for.
     pub fn is_unfit(&self) -> bool {
-        self.flaw(None).is_some()
+        let [children, parents] = self.tables.each_ref().map(|it| all_stored(it));
+        let is_unfit = |child| {
+            let has_flaw = |parent| self.flaw_between(child, parent, &self.columns).is_some();
+            has_flaw(parents.first()) && parents.iter().skip(1).map(Some).all(has_flaw)
+        };
+        !self.has_namesake && !children.is_empty() && children.iter().all(is_unfit)
     }
 
     fn flaw(&self, planned: Option<&Planned>) -> Option<Flaw> {
         let planned = [0, 1].map(|side| planned.filter(|it| self.is_of(side, it.name)));
         let stored = [0, 1].map(|side| planned[side].is_none().then(|| stored(&self.tables[side])).flatten());
         let [child, parent] = [0, 1].map(|side| planned[side].map(|it| it.indexes).or(stored[side].as_ref()));
-        let [own, theirs] = [0, 1].map(|side| {
+        let columns = [0, 1].map(|side| {
             let renamed = planned[side].map_or(&[][..], |it| &it.renamed);
             let new_name = |name: &String| renamed.iter().find(|(old, _)| old == name).map(|it| it.1.into());
             Vec::from_iter(self.columns[side].iter().map(|it| new_name(it).unwrap_or_else(|| it.clone())))
         });
-        let child = child?;
-        if !child.has_index_on(&own) || parent.is_some_and(|it| !it.has_index_on(&theirs)) {
+        self.flaw_between(child?, parent, &columns)
+    }
+
+    fn flaw_between(
+        &self,
+        child: &Indexes,
+        parent: Option<&Indexes>,
+        [own, theirs]: &[Vec<String>; 2],
+    ) -> Option<Flaw> {
+        if !child.has_index_on(own) || parent.is_some_and(|it| !it.has_index_on(theirs)) {
             return Some(Flaw::Index);
         }
-        let are_alike = parent.is_none_or(|it| child.are_like(&own, it, &theirs));
-        (!are_alike || (self.actions & SETS_NULL != 0 && !child.are_nullable(&own))).then_some(Flaw::Columns)
+        let are_alike = parent.is_none_or(|it| child.are_like(own, it, theirs));
+        (!are_alike || (self.actions & SETS_NULL != 0 && !child.are_nullable(own))).then_some(Flaw::Columns)
     }
 
     fn refusal(&self, flaw: Flaw) -> Failure {
@@ -110,9 +126,17 @@ pub fn is_listed_as(table: &str, listed: &str) -> bool {
 
 /// The definition of the table that InnoDB lists under `name`, if there is one.
 pub fn stored(name: &str) -> Option<Indexes> {
-    let path =
-        if name.len() < LISTED_LENGTH { format!("{name}.frm").into() } else { listed_as(name).next()? };
-    Indexes::parse(&std::fs::read::<PathBuf>(path).ok()?)
+    all_stored(name).into_iter().next()
+}
+
+/// Those of all tables that InnoDB lists under `name`.
+fn all_stored(name: &str) -> Vec<Indexes> {
+    let paths: Vec<PathBuf> = if name.len() < LISTED_LENGTH {
+        vec![format!("{name}.frm").into()]
+    } else {
+        listed_as(name).collect()
+    };
+    paths.iter().filter_map(|path| Indexes::parse(&std::fs::read(path).ok()?)).collect()
 }
 
 /// The definitions' files of the tables whose names InnoDB's list cuts to `name`.
@@ -142,6 +166,7 @@ pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
         columns: [1, 2]
             .map(|at| columns.chunks(3).filter(|it| it[0] == *id).map(|it| it[at].to_lowercase()).collect()),
         actions: actions.parse().unwrap_or_default(),
+        has_namesake: id.len() >= LISTED_LENGTH && keys.chunks(4).filter(|it| it[0] == *id).count() > 1,
     };
     Ok(keys.as_chunks().0.iter().map(key).collect())
 }

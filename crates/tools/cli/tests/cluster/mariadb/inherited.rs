@@ -188,3 +188,21 @@ async fn a_key_is_not_taken_for_unfit_while_its_column_is_renamed() {
     };
     tokio::join!(insert(), insert(), insert(), rename);
 }
+
+#[tokio::test]
+async fn a_key_is_not_taken_for_unfit_since_innodb_lists_it_under_a_cut_name() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let (table, database, key) = ("語".repeat(42), "語".repeat(27), "k".repeat(63));
+    inherit(&cluster, &format!("CREATE DATABASE {database}")).await;
+    let script = format!(
+        "CREATE TABLE {table}a (id INT PRIMARY KEY) | CREATE TABLE {table}b (x CHAR(3) PRIMARY KEY)
+        | CREATE TABLE c (id INT PRIMARY KEY REFERENCES {table}a (id), x CHAR(3) REFERENCES {table}b (x))
+        | INSERT {table}a VALUES (1) | INSERT {table}b VALUES (1) | INSERT c VALUES (1, 1)
+        | DELETE FROM c | DELETE FROM {table}a | DELETE FROM {table}b
+        | USE {database} | CREATE TABLE p (id INT PRIMARY KEY)
+        | CREATE TABLE c (a INT PRIMARY KEY, b INT, CONSTRAINT {key}a FOREIGN KEY (a) REFERENCES p (id),
+            CONSTRAINT {key}b FOREIGN KEY (b) REFERENCES p (id))
+        | INSERT p VALUES (1) | INSERT c VALUES (1, 1) | DELETE FROM c | DELETE FROM p"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
+}
