@@ -47,7 +47,7 @@ impl Ways {
     fn taken_by(&self, events: &[u8]) -> Option<Self> {
         let (mut draft, mut tables) = (Draft::default(), BTreeSet::new());
         draft.append(events);
-        draft.for_each_removal(|table, _| tables.extend([table.map(String::from)]))?;
+        draft.for_each_old_row(|table| tables.extend([table.map(String::from)]))?;
         let mut reached =
             Vec::from_iter(tables.iter().map(|it| wsrep::file_name(it.each_ref().map(String::as_bytes))));
         let (mut taken, mut rest) = (Vec::new(), self.0.clone());

@@ -139,7 +139,7 @@ impl<'a> Table<'a> {
     }
 
     /// The names of its database and of itself.
-    pub(super) fn names(&self) -> [&str; 2] {
+    pub(crate) fn names(&self) -> [&str; 2] {
         [&self.name[..self.database_bytes], &self.name[self.database_bytes + 1..]]
     }
 

@@ -206,3 +206,18 @@ async fn a_key_is_not_taken_for_unfit_since_innodb_lists_it_under_a_cut_name() {
     );
     play(&mut cluster.connect_primary().await, &script).await;
 }
+
+/// The two values of the `ENUM` read alike.
+#[tokio::test]
+async fn a_cascade_of_a_key_that_looks_unchanged_crashes_no_replica() {
+    let cluster = mariadb(3).not_comparing().start().await;
+    let tables = "SET sql_mode = ''; CREATE TABLE p (id INT PRIMARY KEY, a ENUM('', 'a') UNIQUE); INSERT p VALUES (1, 0);
+        CREATE TABLE c (id INT PRIMARY KEY, a ENUM('', 'a') REFERENCES p (a) ON UPDATE CASCADE, v INT AS (id + 1), KEY (v, a));
+        INSERT c (id, a) VALUES (1, 0); FLUSH LOCAL TABLES";
+    inherit(&cluster, tables).await;
+    cluster.write("UPDATE p SET a = 1").await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT a + 0 FROM c WHERE v = 2").await, "1");
+    }
+    assert_agreement(&cluster, 0).await;
+}
