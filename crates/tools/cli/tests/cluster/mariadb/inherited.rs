@@ -5,7 +5,7 @@ use std::cell::Cell;
 use super::foreign_keys::inherit;
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
-use crate::support::store;
+use crate::support::{store, wait_until};
 
 #[tokio::test]
 async fn a_cascade_into_a_virtual_index_crashes_no_server() {
@@ -220,4 +220,46 @@ async fn a_cascade_of_a_key_that_looks_unchanged_crashes_no_replica() {
         assert_eq!(ask(&mut cluster.connect(member).await, "SELECT a + 0 FROM c WHERE v = 2").await, "1");
     }
     assert_agreement(&cluster, 0).await;
+}
+
+/// A known issue. The cascade ends the row at the time at which each member runs it.
+#[tokio::test]
+#[should_panic(expected = "the history differs")]
+async fn a_cascade_leaves_the_same_history_on_all_members() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let tables = "CREATE TABLE p (id INT PRIMARY KEY);
+        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE CASCADE ON UPDATE CASCADE) WITH SYSTEM VERSIONING";
+    inherit(&cluster, tables).await;
+    cluster.write("INSERT p VALUES (1); INSERT c VALUES (1, 1); UPDATE p SET id = 2; DELETE FROM p").await;
+    let history = "SELECT GROUP_CONCAT(a, ' ', row_end ORDER BY a) FROM c FOR SYSTEM_TIME ALL";
+    let first = ask(&mut cluster.connect(1).await, history).await;
+    assert_eq!(first, ask(&mut cluster.connect(2).await, history).await, "the history differs");
+}
+
+/// A known issue. The second run points the table that the first has used, and that another session has now, at its own sequence.
+#[tokio::test]
+#[should_panic(expected = "the other insert has failed")]
+async fn a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster
+        .write("CREATE SEQUENCE q NOCACHE; CREATE TABLE g (id INT PRIMARY KEY); INSERT g VALUES (1)")
+        .await;
+    inherit(&cluster, "CREATE TABLE t (id INT DEFAULT NEXTVAL(q) PRIMARY KEY, n INT); FLUSH LOCAL TABLES")
+        .await;
+    let (mut session, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
+    play(
+        &mut session,
+        "PREPARE s FROM 'INSERT t (n) VALUES (1)' | EXECUTE s | BEGIN | SELECT * FROM g FOR UPDATE",
+    )
+    .await;
+    let insert = other.query("INSERT t (n) VALUES ((SELECT SUM(id) FROM g FOR UPDATE)), (2)");
+    let run_again = async {
+        let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'INSERT%' AND STATE = 'Sending data'";
+        let mut watcher = cluster.connect(1).await;
+        wait_until("the other insert to wait", async || ask(&mut watcher, waiting).await == "1").await;
+        play(&mut session, "EXECUTE s").await;
+        // The server may be gone before it answers.
+        let _ = session.query("COMMIT").await;
+    };
+    tokio::join!(insert, run_again).0.expect("the other insert has failed");
 }
