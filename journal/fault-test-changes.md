@@ -1722,4 +1722,5 @@ The script `inherited-unfit-key-wakes-at-a-restart.py` is deleted. Its one case 
 which looks at keys only after a start or a schema change, and so it still failed. With a `CREATE VIEW` after the planting, as `inherit` has, it passes, and fails without the fix.
 `a_default_from_a_sequence_gives_each_insert_its_own_number` inserts into a table that has kept such a default, which no test did any more.
 
-*Check: pending*
+*Check:* as strict. The replacement has the script's key, rows, restart and `DELETE`, and demands 1451 and members that agree. A real upgrade does not leave the script's state: only a schema change makes a table,
+and a new build starts without any knowledge of keys. With the script's tables made by `da5c29de`, the first upgraded primary refused the `DELETE`, and so did the last after a restart of both replicas.

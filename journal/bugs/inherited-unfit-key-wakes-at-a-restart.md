@@ -14,3 +14,10 @@ Cost: [those refusals](../../docs/mariadb.md). Some of those writes had worked, 
 and each row costs a look-up. Neither was measured. If the keys cannot be read, rows pass unjudged for a second.
 
 A default from a sequence is not covered: the server does its harm before any row comes to us. Nor is the history of a system-versioned table under a cascade, since refusing that would stop deletions that work.
+`mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` and `a_cascade_leaves_the_same_history_on_all_members` show them, and are expected to fail.
+
+An attack found that sound keys were taken for unfit. While a parent's column was renamed, InnoDB's list and the definition differed for a moment, and valid children got 1452 until that change had ended.
+A refusal now counts only if no schema change was under way. Such a row waits for up to 2 s, and then gets 1205 (`a_key_is_not_taken_for_unfit_while_its_column_is_renamed`).
+A key was also judged by the wrong table if InnoDB's list cut two names alike. It is now unfit only if no such table fits, and if no other key is listed under its name, so an unfit one can hide behind such a name
+(`a_key_is_not_taken_for_unfit_since_innodb_lists_it_under_a_cut_name`).
+The attack did not find a false refusal among the 214 pairs of column types that a stock server joined, nor a write that got past a true one in a rolling upgrade from `da5c29de` under load.

@@ -14,3 +14,5 @@ Tests: `mariadb::inherited::a_cascade_into_a_virtual_index_crashes_no_server` an
 A first attempt had appliers open all tables on those ways. An update whose trigger inserted into the parent still stopped them, since an applier takes all tables of a statement to be updated.
 
 Cost, in a cluster that has such a table: those refusals, a parent that cannot be updated while a trigger on the way is broken, and appliers that decode each write set once more. That was not measured.
+
+An attack crashed a replica with a key whose old and new values read alike, as two of an `ENUM` can. Appliers now go by each updated row, whatever its values (`a_cascade_of_a_key_that_looks_unchanged_crashes_no_replica`).

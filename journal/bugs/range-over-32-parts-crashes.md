@@ -10,3 +10,6 @@ Tests: `mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashe
 Cost: one more hook, and a walk of each range's intervals, which was not measured. Such a range is estimated by its first 31 parts. The optimizer's trace walks them by itself,
 so such a statement gets 1235 while `optimizer_trace` is on. A function that turned it off still crashed the server, so it gets the same in or after a stored program.
 A new table still may not have such an index, since a member of an earlier build would crash on it.
+
+An attack tried twelve ways around the trace, and none crashed. Five of 2,500 random queries gave other rows than a table without indexes. The three that were looked at were `MIN()` and `MAX()` by groups.
+A stock server gets two of them wrong too, and the third with a shorter key.
