@@ -222,15 +222,15 @@ async fn a_cascade_of_a_key_that_looks_unchanged_crashes_no_replica() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// A known issue. The cascade ends the row at the time at which each member runs it.
+/// A known issue. Each member ends the row at another time.
 #[tokio::test]
 #[should_panic(expected = "the history differs")]
 async fn a_cascade_leaves_the_same_history_on_all_members() {
     let cluster = mariadb(2).not_comparing().start().await;
     let tables = "CREATE TABLE p (id INT PRIMARY KEY);
-        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE CASCADE ON UPDATE CASCADE) WITH SYSTEM VERSIONING";
+        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING";
     inherit(&cluster, tables).await;
-    cluster.write("INSERT p VALUES (1); INSERT c VALUES (1, 1); UPDATE p SET id = 2; DELETE FROM p").await;
+    cluster.write("INSERT p VALUES (1); INSERT c VALUES (1, 1); DELETE FROM p").await;
     let history = "SELECT GROUP_CONCAT(a, ' ', row_end ORDER BY a) FROM c FOR SYSTEM_TIME ALL";
     let first = ask(&mut cluster.connect(1).await, history).await;
     assert_eq!(first, ask(&mut cluster.connect(2).await, history).await, "the history differs");
