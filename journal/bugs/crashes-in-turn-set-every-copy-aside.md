@@ -24,3 +24,7 @@ If a foreign key has kept a table, or keeps one now, the rows wait for an operat
 The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_tables`. It costs two more syncs in such a statement, and a file that earlier builds ignore. That was not measured, and no power was cut in it.
 
 The rest is open, and was not tried: partitions, `DROP DATABASE`, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
+
+An attack killed the server inside such statements, with a temporary table, a trigger, a sequence and foreign keys among their tables. It found that `DROP TABLE a, p` was finished though a child of `p`
+would have failed it: the server that drops the rest does not object, whatever `foreign_key_checks` is. A parent's rows were lost so. InnoDB's dictionary is now asked first, and such rows wait for an operator.
+The test is `no_recovery_drops_a_table_that_a_foreign_key_would_have_kept`.

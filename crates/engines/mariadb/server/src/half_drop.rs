@@ -54,6 +54,10 @@ impl HalfDrop {
         if gone.is_empty() || !rest.iter().all(|it| is_table(dir, it)) || !holds(&are_unknown(gone))? {
             return Ok(false);
         }
+        // The server that drops the rest would not object.
+        if drop.checks_foreign_keys && !holds(&are_kept_by_no_child(&drop.tables))? {
+            return Ok(false);
+        }
         fs::rename(dir.join(FILE), dir.join(DUE))?;
         fs::File::open(dir)?.sync_all().map(|()| true)
     }
@@ -138,6 +142,15 @@ fn are_unknown(tables: &[String]) -> String {
     let names = tables.join("', '");
     format!(
         "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name IN ('{names}'))"
+    )
+}
+
+/// A condition in SQL that holds if each of the tables has only children that come before it, or itself.
+fn are_kept_by_no_child(tables: &[String]) -> String {
+    let [child, parent] =
+        ["for_name", "ref_name"].map(|it| format!("FIELD(BINARY {it}, '{}')", tables.join("', '")));
+    format!(
+        "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_FOREIGN WHERE {parent} > 0 AND {child} NOT BETWEEN 1 AND {parent})"
     )
 }
 

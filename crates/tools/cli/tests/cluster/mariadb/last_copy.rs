@@ -358,7 +358,7 @@ async fn a_recovery_does_not_miss_a_trials_foreign_key() {
 }
 
 /// Kills a sole member in `statement`, once the table `first` has gone. A named pipe holds it up at the triggers of `held`.
-async fn crash_between(cluster: &Cluster, statement: &str, first: &str, held: &str) {
+async fn kill_between(cluster: &Cluster, statement: &str, first: &str, held: &str) {
     let file = |table, kind| cluster.data(store(1)).join(format!("engine/{table}.{kind}"));
     let (mut session, rows) = (cluster.connect(1).await, std::fs::read(file(first, "ibd")).unwrap());
     session.query(format!("SELECT * FROM {}", held.replace('/', "."))).await.unwrap();
@@ -371,6 +371,11 @@ async fn crash_between(cluster: &Cluster, statement: &str, first: &str, held: &s
     // A kill can also come before InnoDB has removed a dropped table's file.
     std::fs::write(file(first, "ibd"), rows).unwrap();
     cluster.restart(store(1)).await;
+}
+
+/// The same, and the member must come back.
+async fn crash_between(cluster: &Cluster, statement: &str, first: &str, held: &str) {
+    kill_between(cluster, statement, first, held).await;
     let said = |words| cluster.output(store(1)).matches(words).count();
     assert!(said("the rows are damaged") == said("are tried again"), "the last copy is set aside for good");
     cluster.wait_until_settled().await;
@@ -392,6 +397,17 @@ async fn a_sole_member_comes_back_unaided_from_half_a_drop_of_tables() {
         assert_eq!(cluster.write("SELECT id FROM kept FOR UPDATE").await.text(), [["1"]]);
     }
     cluster.write(tables).await;
+}
+
+/// The statement would have failed at `p`, with 1451.
+#[tokio::test]
+async fn no_recovery_drops_a_table_that_a_foreign_key_would_have_kept() {
+    let cluster = mariadb(1).trimming().start().await;
+    cluster.write(&format!("{TABLES}; CREATE TABLE a LIKE p; CREATE TABLE b LIKE p")).await;
+    outgrow_the_log(&cluster).await;
+    kill_between(&cluster, "DROP TABLE a, b, p", "synod/a", "synod/b").await;
+    let said = |words| cluster.output(store(1)).matches(words).count();
+    assert_eq!((said("in the middle of a schema change"), said("are tried again")), (1, 0));
 }
 
 /// A known issue: only an operator can bring such rows back.
