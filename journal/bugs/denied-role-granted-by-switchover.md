@@ -47,3 +47,6 @@ An earlier message that the rights are checked would not help, since both runs h
 
 Two narrower cases could be mended, and were not tried. A store whose log node alone has died could hand its result to the next primary, which takes a new message between stores.
 And a change that only adds, such as `CREATE TABLE`, could be undone, if the answers of all sessions that have seen it were dropped first.
+
+An attack found that a member which was restarted on a change without a result called it `committed` on the owner's socket, where no answer is held back, while the others said `void`. Its rows do not store
+the number in the ID. It now reads that from the log. The test is `mariadb::provisional::a_restarted_member_does_not_call_a_change_committed_that_has_no_result`.

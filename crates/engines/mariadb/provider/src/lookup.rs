@@ -40,10 +40,11 @@ async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId)
     let end = runtime.end_of(id.epoch).await?;
     if timeout(USUAL_LAG, member.order.reached(end)).await.is_ok() {
         let tip = member.order.tip();
-        // After a restart the tip lacks its ID's number.
-        return Some(
-            member.schema.outcome_at(tip.position).is_some_and(|it| tip.id == id || it.idle == Some(id)),
-        );
+        let is_held = member.schema.outcome_at(tip.position).is_some();
+        // After a restart the tip lacks its ID's number, and only the log has that.
+        if !is_held || tip.id.number != 0 {
+            return Some(is_held && tip.id == id);
+        }
     }
     let batch = runtime.read_from(end).await?;
     let last = batch.txns().next().filter(|last| last.id.epoch == id.epoch)?;

@@ -304,7 +304,34 @@ async fn no_strong_read_sees_a_change_that_is_then_void_and_its_primary_is_rebui
     cluster.synod("verify").await.ok();
 }
 
-/// Each statement waits for the owner's lock until its primary has been cut off, and then succeeds.
+/// `sql` waits for the owner's lock until its primary has been cut off, and then succeeds. Returns its ID.
+async fn succeed_too_late(cluster: &Cluster, holder: u8, sql: &str) -> String {
+    let (mut session, mut watcher) = (cluster.connect(holder).await, cluster.connect(holder).await);
+    let change = Position(position(&mut session).await + 1);
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    let marker = || Marker::read(&cluster.data(store(holder)).join("engine")).unwrap();
+    let finished = async || cluster.metric(store(holder), "synod_mariadb_schema_changes_total").await;
+    let before = finished().await;
+    watcher.query("DO GET_LOCK('go', 0)").await.unwrap();
+    let locking = as_owner(cluster, holder, "LOCK TABLES t READ; DO GET_LOCK('held', 0), GET_LOCK('go', 60)");
+    let cutting = async {
+        wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0").await;
+        session.send(sql);
+        session.flush().await.unwrap();
+        wait_until("the change to begin", async || marker() == Some(Marker::Started(change))).await;
+        cluster.isolate(holder);
+        drop(watcher);
+    };
+    tokio::join!(locking, cutting);
+    assert!(!session.receive().await.is_ok_and(|it| it.error.is_none()), "{sql} was acknowledged");
+    let has_succeeded = async || matches!(marker(), Some(Marker::Finished(at, errors, ..)) if at == change && errors.is_empty());
+    wait_until("the change to succeed", has_succeeded).await;
+    wait_until("its position to be durable", async || finished().await > before).await;
+    cluster.primary_other_than(holder).await;
+    cluster.write("REPLACE gate VALUES (1)").await;
+    id
+}
+
 #[tokio::test]
 async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
     let cluster = mariadb(3).proxied().start().await;
@@ -317,31 +344,7 @@ async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
         ("TRUNCATE t", false, false),
     ] {
         let holder = cluster.wait_until_settled().await.primary.unwrap().get();
-        let (mut session, mut watcher) = (cluster.connect(holder).await, cluster.connect(holder).await);
-        let change = Position(position(&mut session).await + 1);
-        let id = ask(&mut session, "SELECT synod_txn_id()").await;
-        let marker = || Marker::read(&cluster.data(store(holder)).join("engine")).unwrap();
-        let finished = async || cluster.metric(store(holder), "synod_mariadb_schema_changes_total").await;
-        let before = finished().await;
-        watcher.query("DO GET_LOCK('go', 0)").await.unwrap();
-        let locking =
-            as_owner(&cluster, holder, "LOCK TABLES t READ; DO GET_LOCK('held', 0), GET_LOCK('go', 60)");
-        let cutting = async {
-            wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0")
-                .await;
-            session.send(sql);
-            session.flush().await.unwrap();
-            wait_until("the change to begin", async || marker() == Some(Marker::Started(change))).await;
-            cluster.isolate(holder);
-            drop(watcher);
-        };
-        tokio::join!(locking, cutting);
-        assert!(!session.receive().await.is_ok_and(|it| it.error.is_none()), "{sql} was acknowledged");
-        let has_succeeded = async || matches!(marker(), Some(Marker::Finished(at, errors, ..)) if at == change && errors.is_empty());
-        wait_until("the change to succeed", has_succeeded).await;
-        wait_until("its position to be durable", async || finished().await > before).await;
-        cluster.primary_other_than(holder).await;
-        cluster.write("REPLACE gate VALUES (1)").await;
+        let id = succeed_too_late(&cluster, holder, sql).await;
         if crashes {
             cluster.kill(store(holder));
             cluster.spawn(store(holder));
@@ -355,6 +358,27 @@ async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
         }
     }
     cluster.synod("verify").await.ok();
+}
+
+/// Answers on the owner's socket are not held back.
+#[tokio::test]
+async fn a_restarted_member_does_not_call_a_change_committed_that_has_no_result() {
+    let cluster = mariadb(3).proxied().start().await;
+    cluster.write(TABLES).await;
+    let holder = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(holder).await;
+    let paid = ask(&mut session, "SELECT synod_txn_id()").await;
+    session.query("INSERT t VALUES (2)").await.unwrap();
+    let id = succeed_too_late(&cluster, holder, "TRUNCATE t").await;
+    assert_eq!(status_of(&cluster, cluster.others(holder)[0], &id).await, "void");
+    cluster.kill(store(holder));
+    cluster.spawn(store(holder));
+    let question =
+        format!("SET wsrep_sync_wait = 0; SELECT synod_txn_status('{paid}'), synod_txn_status('{id}')");
+    let answer = async || {
+        Some(as_owner(&cluster, holder, &question).await).filter(|it| it.stdout.starts_with("committed"))
+    };
+    assert_eq!(eventually("an answer", answer).await.stdout, "committed\tpending\n");
 }
 
 /// A known issue.
