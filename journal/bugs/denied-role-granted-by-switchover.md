@@ -50,3 +50,7 @@ And a change that only adds, such as `CREATE TABLE`, could be undone, if the ans
 
 An attack found that a member which was restarted on a change without a result called it `committed` on the owner's socket, where no answer is held back, while the others said `void`. Its rows do not store
 the number in the ID. It now reads that from the log. The test is `mariadb::provisional::a_restarted_member_does_not_call_a_change_committed_that_has_no_result`.
+
+It also looked at what about sixty statements leave in the marker. A `CREATE TABLE` passed for one that had changed nothing if the owner had just turned `innodb_file_per_table` off, since no digest shows a table without a file.
+Now such definitions count too, which costs one more look at the files after a statement that has changed no other. The test is `a_new_table_without_a_file_of_its_own_counts_as_a_change`.
+The statistics of a void `ANALYZE` stay on its member, as those of `ANALYZE LOCAL` do. Members do not compare them.

@@ -158,6 +158,11 @@ impl SchemaFiles {
         self.differences(before, |entry| (!entry.is_draft).then_some(entry.meaning))
     }
 
+    /// Whether every file means what it did `before`, even that of a table for which InnoDB has none.
+    pub fn mean_the_same_as(&self, before: &Self) -> bool {
+        self.differences(before, |entry| Some(entry.meaning)).is_empty()
+    }
+
     /// `state` gives what is compared of a file, or `None` if that counts as absent.
     fn differences(&self, before: &Self, state: fn(&Entry) -> Option<u64>) -> Changes {
         let mut changes = BTreeMap::new();

@@ -360,6 +360,26 @@ async fn a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing() {
     cluster.synod("verify").await.ok();
 }
 
+/// No digest shows such a table. The setting is put back within a second, so it may take several tries to make one.
+#[tokio::test]
+async fn a_new_table_without_a_file_of_its_own_counts_as_a_change() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(TABLES).await;
+    let rows = cluster.data(store(1)).join("engine");
+    let making =
+        "DROP TABLE IF EXISTS made; SET GLOBAL innodb_file_per_table = OFF; CREATE TABLE made LIKE t";
+    wait_until("a table without a file", async || {
+        as_owner(&cluster, 1, making).await.ok();
+        !rows.join("synod/made.ibd").exists()
+    })
+    .await;
+    let marker = Marker::read(&rows).unwrap();
+    assert!(
+        matches!(marker, Some(Marker::Finished(.., None))),
+        "it would be kept if it were void: {marker:?}"
+    );
+}
+
 /// Answers on the owner's socket are not held back.
 #[tokio::test]
 async fn a_restarted_member_does_not_call_a_change_committed_that_has_no_result() {
