@@ -15,6 +15,7 @@ use std::{fmt, fs, io};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::half_drop::are_unknown;
 use crate::{Stamp, definitions, tokens};
 
 /// How the statements begin that the server makes atomic. Each changes a definition or a table's ID, or else no row.
@@ -117,6 +118,24 @@ impl Footprint {
         Ok(sum(dir, &named(dir, &self.words)?)? != self.sum)
     }
 
+    /// Durably removes the file of a table that the change has dropped. A kill after InnoDB's commit can leave that, and it
+    /// would block the table's name. `holds` says whether a condition in SQL holds for the rows in `dir`.
+    pub(crate) fn remove_left_file(
+        &self,
+        dir: &Path,
+        holds: impl Fn(&str) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let files = definitions::find(dir, |name| name.ends_with(b".ibd") && !name.contains(&b'#'))?;
+        for file in files.iter().filter(|it| self.words.contains("drop") && is_named(it, &self.words)) {
+            let table = file.strip_prefix(dir).expect("it was found there").with_extension("");
+            if !file.with_extension("frm").exists() && holds(&are_unknown(&[table.display().to_string()]))? {
+                fs::remove_file(file)?;
+                fs::File::open(file.parent().expect("it is in a database"))?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Undoes `to_string`, unless the line is damaged.
     pub(crate) fn parse(line: &str) -> Option<Self> {
         let (checksum, body) = line.split_once(' ')?;
@@ -185,12 +204,13 @@ fn words(statement: &[u8]) -> BTreeSet<String> {
 
 /// Leaves out the other tables, so that damage to one of those cannot pass for the statement's work.
 fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
-    // The server writes a name's other characters as `@` and a code.
-    let is_named = |path: &PathBuf| {
-        let table = path.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
-        words.contains(&table) || table.contains('@')
-    };
-    Ok(definitions::all(dir)?.into_iter().filter(is_named).collect())
+    Ok(definitions::all(dir)?.into_iter().filter(|it| is_named(it, words)).collect())
+}
+
+/// The server writes a name's other characters as `@` and a code.
+fn is_named(file: &Path, words: &BTreeSet<String>) -> bool {
+    let table = file.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+    words.contains(&table) || table.contains('@')
 }
 
 pub(crate) fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {

@@ -138,7 +138,7 @@ fn is_table(dir: &Path, table: &str) -> bool {
 }
 
 /// A condition in SQL that holds if InnoDB has none of the tables.
-fn are_unknown(tables: &[String]) -> String {
+pub(crate) fn are_unknown(tables: &[String]) -> String {
     let names = tables.join("', '");
     format!(
         "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name IN ('{names}'))"

@@ -128,6 +128,7 @@ impl Marker {
             true if definitions::has_unfinished_copy(dir)? => Ok(None),
             // It is whole, so it has succeeded, and only its position may be missing.
             true if [change.previous(), change].contains(&recovered.position) => {
+                footprint.remove_left_file(dir, &holds)?;
                 Founding(footprint.stamp).write(dir)?;
                 if matches!(marker, Self::Started(_)) {
                     Self::Finished(change, Vec::new(), None, Vec::new(), None).write(dir, None)?;

@@ -399,6 +399,21 @@ async fn a_sole_member_comes_back_unaided_from_half_a_drop_of_tables() {
     cluster.write(tables).await;
 }
 
+/// InnoDB's recovery would remove the file itself if the table had been written since its last checkpoint.
+#[tokio::test]
+async fn a_kill_in_a_drop_of_one_table_leaves_its_name_free() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE a (id INT PRIMARY KEY)").await;
+    cluster.stop(store(1)).await;
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    let stray = cluster.data(store(1)).join("engine/synod/other.ibd");
+    std::fs::write(&stray, "").unwrap();
+    crash_between(&cluster, "DROP TABLE a", "synod/a", "synod/a").await;
+    cluster.connect(1).await.query("CREATE TABLE a (id INT PRIMARY KEY)").await.unwrap();
+    assert!(stray.exists() && !cluster.output(store(1)).contains("the rows are damaged"));
+}
+
 /// The statement would have failed at `p`, with 1451.
 #[tokio::test]
 async fn no_recovery_drops_a_table_that_a_foreign_key_would_have_kept() {
