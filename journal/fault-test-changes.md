@@ -1531,14 +1531,15 @@ The test now leaves pages of an Aria table unwritten before the kill. Its assert
 `mariadb::false_alarms::a_torn_free_page_of_a_compressed_table_spoils_no_copy` demanded that the copy be refused. It now demands that it arrives, that the members agree, that the torn page
 is zeros, and that all later pages are the donor's. The expected failure for `ibdata1` now passes. It also tears a page of an undo file, has the member copied, and demands that a page in use counts as damage.
 
-*Check: pending*
+*Check,* by reading: as strict. The first still fails if any later page is cleared, and the second keeps both of its former assertions.
 
 ### Half a `DROP TABLE` is finished
 
 `mariadb::last_copy::rows_are_taken_back_only_if_they_hold_no_part_of_the_change` demanded that half of `DROP TABLE a, b` stays aside. That is now finished on purpose, so the statement starts with
 `SET STATEMENT`, which no recovery finishes. The assertions are the same. The expected failure's second table now has partitions, and its former statement has a test that passes.
 
-*Check: pending*
+*Check,* by reading: as strict. The first still has half a `DROP` that must stay aside, and the second fails at the same assertion. The test that passes did not show that foreign keys were
+ignored, so `no_recovery_drops_a_table_that_a_foreign_key_would_have_kept` was added. For that, its helper was split in two, with the same steps.
 
 ### Five things that were weaker are put back
 
@@ -1550,7 +1551,7 @@ is zeros, and that all later pages are the donor's. The expected failure for `ib
 
 Nothing else in those tests has changed.
 
-*Check: pending*
+*Check,* by reading: each only adds a case or a demand, and the event is the one that 01e8d8d removed. The Python reader still retries after an `OSError` or a closed connection, which it did not before 0f591c9.
 
 ### A call may commit again after its ID's transaction has failed
 

@@ -18,3 +18,5 @@ A map that is encrypted cannot be read, so beyond the first 16,384 pages of such
 
 Tests, in `mariadb::false_alarms`: `a_torn_free_page_of_a_compressed_table_spoils_no_copy` and `a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows`.
 `files::tests::only_a_free_page_is_cleared_whatever_its_size` has the pages that must stay. It costs one sync for each page that is cleared, which was not measured.
+
+A second attack read the clearing and ran those two cluster tests, and found no way to clear a page in use. It tore no pages of its own.
