@@ -4,7 +4,7 @@
 //! this node's log is at least as high as that description. A lost message is not sent again: the
 //! attempt times out, and starts afresh.
 
-use synod_types::{Epoch, MemberId, Slot, Witness};
+use synod_types::{Epoch, MemberId, NodeId, Slot, Witness};
 
 use super::Survey;
 use super::tally::Count;
@@ -16,7 +16,7 @@ use crate::{Core, Event, Halt, LogSlice, MatchHint, Message, Output, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Adoption {
-    source: MemberId,
+    source: NodeId,
     source_nonce: u64,
     height: (Epoch, Slot),
     matched: Slot,
@@ -26,7 +26,7 @@ impl Adoption {
     /// Begins to adopt the highest log of `count`, under the current promise.
     pub(super) fn start(local: &mut Local, count: &Count) -> Self {
         let adoption = Self {
-            source: count.holder.member,
+            source: count.holder,
             source_nonce: count.holder_nonce,
             height: count.best.height(),
             matched: Slot(0),
@@ -38,12 +38,12 @@ impl Adoption {
     fn fetch_next(&self, local: &mut Local) {
         if !self.is_done(&local.log) {
             let hint = local.log.match_hint(self.matched);
-            local.send(self.source, Message::Fetch { epoch: local.promised, hint });
+            local.send(self.source.member, Message::Fetch { epoch: local.promised, hint });
         }
     }
 
     pub(super) fn source(&self) -> MemberId {
-        self.source
+        self.source.member
     }
 
     pub fn is_done(&self, log: &Log) -> bool {
@@ -89,7 +89,9 @@ impl Core {
     pub(crate) fn handle_fetched(&mut self, now: Time, from: Witness, epoch: Epoch, slice: LogSlice) {
         let source = from.node.member;
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
-        if epoch != self.local.promised || source != adoption.source || adoption.is_done(&self.local.log) {
+        // A disk that has gone back since it described its log may answer under a new identity, which no witness
+        // accuses. It may end in entries that were never chosen, for which this node would cut some that are.
+        if epoch != self.local.promised || from.node != adoption.source || adoption.is_done(&self.local.log) {
             return;
         }
         // Only this candidate can open its epoch, and it has not yet.

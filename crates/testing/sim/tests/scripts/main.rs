@@ -11,6 +11,7 @@ mod differences;
 mod disks;
 mod elections;
 mod every_message;
+mod fetches;
 mod forcing;
 mod forgotten_epochs;
 mod implausible;
