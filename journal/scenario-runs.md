@@ -72,7 +72,7 @@ The rates are those of [earlier runs](sick-primaries.md#on-mariadb): 15,000 paym
 [a save of the chosen point](lasting-faults.md#a-slow-follower-is-still-too-slow-at-times), which is a known cause, but those syncs were not traced. It is not fixed.
 
 **`DeafToOne`.** Member 1 handed over to 3 in time. Member 2, which could not hear 1, stood 2 ms after 3 with a higher epoch, and won. It then named nobody as sick, and handed over to 3 two seconds later.
-By reading, a successor that is still preparing grants a rival's probe, in code that the fixes did not touch. Commits kept their rate. It is not fixed, and has no test.
+By reading, a successor that is still preparing grants a rival's probe, in code that the fixes did not touch. Commits kept their rate. It has [since been fixed](bugs/deaf-follower-outbids-the-successor.md).
 
 **`Delay400`.** The successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
 Before any fault they made about 12,500 commits a second, and took 24 and 27 s to touch the rate. Cases without the relay took about 4 s, and made up to 29,000 after a stall.

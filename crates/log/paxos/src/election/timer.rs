@@ -90,8 +90,10 @@ impl Core {
     pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
         // A leader stands too, if its epoch has no primary, or none any more: a new lease takes a new
         // epoch. A disk with writes outstanding may be stuck, and its node would then only hold up the
-        // election.
-        let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.local.disk.is_idle();
+        // election. A promise that has just been saved is sent first, and its candidate then gets time to win.
+        let is_free = matches!(self.state, State::Follower | State::Leader(_))
+            && self.local.disk.is_idle()
+            && self.owed_promise.is_none();
         if !is_free || self.local.log.membership().get(self.local.member()).is_none() {
             return None;
         }

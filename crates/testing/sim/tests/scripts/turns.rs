@@ -131,3 +131,20 @@ fn a_candidate_with_a_ready_store_does_not_give_way_to_a_vacant_epoch() {
     cluster.deliver(A, B);
     assert_eq!(cluster.role(B), Role::Candidate);
 }
+
+/// B's turn is long past, as is that of a member which has not heard the leader. A probe of its own would reach C
+/// ahead of its promise, be granted, and let it outbid C.
+#[test]
+fn a_member_does_not_stand_between_saving_a_promise_and_sending_it() {
+    let mut cluster = with_successor(3, Cluster::config(), C);
+    cluster.sends_probes = true;
+    cluster.run_for(2 * LEASE, &[A, C]);
+    cluster.poll(B);
+    cluster.in_flight.clear();
+    cluster.stall_disk(C, true);
+    cluster.campaign(C);
+    cluster.settle(&[B, C]);
+    cluster.stall_disk(C, false);
+    cluster.settle(&[B, C]);
+    assert_eq!([B, C].map(|member| cluster.role(member)), [Role::Follower, Role::Leader]);
+}
