@@ -1,6 +1,6 @@
 //! The states of the model, and the steps between them.
 
-use synod_paxos::{Change, Coverage, Envelope, Message, Output};
+use synod_paxos::{Change, Coverage, Envelope, Message, Output, Role};
 use synod_types::{
     Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, NodeId, Position, Recovered,
 };
@@ -353,6 +353,10 @@ impl State {
                 self.nodes[index(envelope.from.node.member)].core.membership().get(to).is_none()
             }
             Message::Heartbeat(_) => self.has_heartbeats,
+            // A candidate may still count promises while it fetches.
+            Message::Promise { epoch, .. } if *epoch == promised => {
+                self.nodes[index(to)].core.status(NOW).role == Role::Candidate
+            }
             Message::Prepare { epoch, .. } | Message::Promise { epoch, .. } => *epoch > promised,
             Message::Reject { attempt, .. } if *attempt >= MAX_BACK_UPS => false,
             Message::Ack(ack) => ack.epoch >= promised,
