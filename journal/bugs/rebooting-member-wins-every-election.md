@@ -6,9 +6,15 @@ It had led, and alone held some unchosen entries. So each candidate whose first 
 A leader with such a link blames itself, and candidates then do without its log. But this one never lived long enough for that, and each reboot erased what it had measured.
 
 A candidate that fetches from a leader which has since restarted now goes on counting promises. Once it has a majority without that member, it adopts that majority's highest log instead.
-Any majority holds every chosen entry. This takes no timer, so the model check explores it.
+
+**Why that is safe.** The second count uses the candidate's log as it is then, with whatever it has cut and fetched, and the voters of the highest log in that count. It has cut only what the first majority's
+highest log contradicts, so nothing that is or can be chosen. The others have promised, so their logs stand still. A candidate that timed out there, and stood again without hearing the first source, would
+count just the same. Late slices from that source are ignored, and the candidate still waits for its own promise to be saved.
 
 The tests are `a_member_that_keeps_rebooting_behind_a_thin_link_does_not_keep_the_others_from_leading`, which was expected to fail, and two scripts in `slow_links` about a restarted leader.
+
+An attack added the scripts in `fetches`: a turn after a cut and after each slice, a late slice, a change of members in the fetched part, and a slow disk at the candidate. Those found nothing.
+It did find [an older loss in the same code](fetch-from-an-old-disk-cuts-a-commit.md), and that the model check never reached the turn, since it dropped promises that came so late. It now delivers them.
 
 Such a member can still win an election in which it stands first.
 

@@ -36,6 +36,8 @@ The tests are four more in `slow_disks`, `a_slow_disk_does_not_sync_again_and_ag
 The first case then took 2.2 s on six cores of its own, and 2.3 to 2.4 s in three runs on busy ones. At 30 MB a second, crashes at six moments took 3.3, 4.6, 4.9, 5.5, 5.6 and 5.7 s, and the follower never skipped.
 Builds with only some of these changes took 2.2 to 6.8 s, in ten runs.
 
+A second reader found nothing wrong with these, by reading alone. No write is reported before the last of its round is synced, and that one is never left out. A file grows without taking blocks, and no further than a large write grew it before.
+
 **Still open.** Those are more than the six syncs that no majority can do without. In the two slow runs that were read, a save of the chosen point came before the promise, and the first commit started a file.
 A follower that cannot keep up at all may have one skip under way, and need another for the epoch record. By count that is about 25 syncs, or 10 s. It was not measured.
 Fewer syncs in a skip or a new file would change recovery, and were not tried.

@@ -14,3 +14,5 @@ by a void after 0.42 to 0.44 s. With the fix, six cuts took 0.67 to 0.84 s, and 
 No fix was tried. `tests/known-bugs/failover-waits-for-a-server-to-start.py` shows it.
 
 **Cost.** If one blow ends the servers without closing their connections, they may now die 0.65 s apart before the primary is rebuilt, where it was about 1.05 s. A void takes one more question to the local log node.
+
+An attack played `power-all-in-schema-changes` with seed 824 for 150 s, once on each build, on busy cores. Stores were rebuilt twice in 12 cuts with the fix, and three times in 9 at c933f687.

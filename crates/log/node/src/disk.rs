@@ -1,7 +1,8 @@
 //! The disk thread: it writes everything that is queued, syncs once, and says how far it got.
 //!
 //! So the size of a batch follows the speed of the disk, and no timer. The queue needs no bound of
-//! its own: the core takes in no more once `backlog_bytes` are unsynced.
+//! its own: a leader takes in no more once `backlog_bytes` are unsynced, and sends a follower at most
+//! four times that.
 
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
