@@ -15,6 +15,7 @@ The tests are `a_member_that_keeps_rebooting_behind_a_thin_link_does_not_keep_th
 
 An attack added the scripts in `fetches`: a turn after a cut and after each slice, a late slice, a change of members in the fetched part, and a slow disk at the candidate. Those found nothing.
 It did find [an older loss in the same code](fetch-from-an-old-disk-cuts-a-commit.md), and that the model check never reached the turn, since it dropped promises that came so late. It now delivers them.
+It then passed at nine bounds, the largest `--led --elections 1 --appends 1 --crashes 2`, with 39,265,358 states. Six of those are among the seventeen of `make model`. The other eleven were not run again.
 
 Such a member can still win an election in which it stands first.
 
