@@ -27,7 +27,7 @@ pub enum Pace {
         /// The mean size of the transactions that it is applying now.
         txn_bytes: u64,
     },
-    /// It seems to be in the middle of one long transaction, so its speed cannot be seen.
+    /// It seems to be in the middle of one long transaction or of a pause, so its speed cannot be seen.
     Busy,
 }
 

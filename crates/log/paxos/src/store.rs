@@ -84,6 +84,8 @@ impl Core {
             }
             None => {
                 self.local.store.live_until = now;
+                // This tells the leader that it is gone, and has not only paused.
+                self.local.store.report.stands = false;
                 self.if_leading(|leader, local| leader.end_lease(local, now, Reason::StoreGone));
             }
         }

@@ -3,7 +3,8 @@
 //! A successor takes writes only after applying everything chosen, so its backlog adds to the length of the next
 //! failover. While no replica keeps up, the log node says how the best one is doing. The primary then sends half as
 //! many bytes as that one applies, so the backlog shrinks however long it is, and writes go on meanwhile. While the
-//! replica is within one long transaction there is nothing to go by, and the primary sends for half of the time.
+//! replica is within one long transaction or a short pause there is nothing to go by, and the primary sends for a
+//! quarter of the time.
 
 use std::time::{Duration, Instant};
 
@@ -17,21 +18,24 @@ const APPLIED_PER_SENT: u64 = 2;
 /// behind than it was, since short rows take much longer to apply than their bytes suggest.
 const MAX_CREDIT: i64 = 1 << 20;
 
-/// While the replica is busy, sending and waiting take turns this often in a lease period.
-const TURNS_PER_PERIOD: u32 = 4;
+/// While the replica is busy, sending and waiting take turns, and each takes a lease period divided by these. A replica that is
+/// half as fast then works off what came meanwhile in about the time that it was busy.
+const SENDING_TURN: u32 = 12;
+const WAITING_TURN: u32 = 4;
 
 pub(super) struct Pacer {
     period: Duration,
     pace: Option<Pace>,
     /// The bytes that may still be sent. Batches are sent whole, so it is often overdrawn.
     credit: i64,
-    began: Instant,
+    /// When the last turn to send ends. The first batch after a wait begins the next.
+    turn_ends: Option<Instant>,
     sent_at: Instant,
 }
 
 impl Pacer {
     pub fn new(period: Duration, now: Instant) -> Self {
-        Self { period, pace: None, credit: 0, began: now, sent_at: now }
+        Self { period, pace: None, credit: 0, turn_ends: None, sent_at: now }
     }
 
     pub fn observe(&mut self, pace: Option<Pace>) {
@@ -49,6 +53,9 @@ impl Pacer {
         // Whatever was overdrawn has been earned back or waited out.
         self.credit = self.credit.max(0) - bytes as i64;
         self.sent_at = now;
+        if self.turn_ends.is_none_or(|end| now >= end + self.period / WAITING_TURN) {
+            self.turn_ends = Some(now + self.period / SENDING_TURN);
+        }
     }
 
     pub fn must_wait(&self, now: Instant) -> bool {
@@ -57,8 +64,7 @@ impl Pacer {
             // The limit keeps one very large batch from stalling all that come after it.
             Some(Pace::Applying { .. }) => self.credit < 0 && now < self.sent_at + self.period,
             Some(Pace::Busy) => {
-                let turn = (now - self.began).div_duration_f64(self.period / TURNS_PER_PERIOD) as u64;
-                turn % 2 == 1
+                self.turn_ends.is_some_and(|end| (end..end + self.period / WAITING_TURN).contains(&now))
             }
         }
     }
@@ -104,8 +110,8 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_replica_halves_the_rate_and_one_that_keeps_up_costs_nothing() {
-        assert_eq!(race(|_| Some(Pace::Busy)), 5000 * 20);
+    fn a_busy_replica_leaves_a_quarter_of_the_rate_and_one_that_keeps_up_costs_nothing() {
+        assert_eq!(race(|_| Some(Pace::Busy)), 15 * 84 * 40, "15 turns of 84 ms");
         assert_eq!(race(|_| None), 5000 * 40);
     }
 

@@ -13,6 +13,8 @@ use crate::{Core, StoreProgress, Time};
 
 /// A store that has not advanced for this many lease periods is taken to be stuck, and slows nobody.
 const LONGEST_TRANSACTION_PERIODS: u32 = 60;
+/// A store that has fallen silent is taken to have paused, until it has not advanced for this many lease periods.
+const LONGEST_PAUSE_PERIODS: u32 = 3;
 
 impl Core {
     /// How ready the local store is and, if this node leads, each follower's. A follower's store that has fallen silent is
@@ -36,7 +38,7 @@ impl Core {
     }
 
     /// The best replica, if the primary must slow down for it. It need not while any replica keeps up, and waiting for
-    /// one that is silent, being rebuilt or barred would gain nothing.
+    /// one that is gone, being rebuilt or barred would gain nothing.
     pub fn pace(&self, now: Time) -> Option<Pace> {
         let (leader, local) = (self.leading()?, &self.local);
         if leader.peers.iter().any(|peer| peer.is_close(local, now)) {
@@ -44,9 +46,11 @@ impl Core {
         }
         let mut replicas = leader.peers.iter().filter(|peer| {
             let is_barred = local.log.membership().candidacy(peer.member).is_barred();
-            peer.is_eligible(local, now) && !peer.store.report.is_rebuilding() && !is_barred
+            peer.is_live_voter(local, now) && !peer.store.report.is_rebuilding() && !is_barred
         });
-        let advancing = replicas.clone().filter(|peer| peer.next_step_due.is_some_and(|due| now < due));
+        let advancing = replicas
+            .clone()
+            .filter(|peer| peer.store.live && peer.next_step_due.is_some_and(|due| now < due));
         if let Some(applied) = advancing.map(|peer| peer.store.report.applied).max() {
             return Some(Pace::Applying { applied, txn_bytes: local.timeline.txn_bytes(applied)? });
         }
@@ -67,16 +71,15 @@ impl Progress {
         local.lag_of(&self.store, now)
     }
 
-    /// Whether it could be the primary, once its store had caught up.
-    fn is_eligible(&self, local: &Local, now: Time) -> bool {
+    /// Whether it could be the primary, if its store were ready.
+    fn is_live_voter(&self, local: &Local, now: Time) -> bool {
         self.is_live(now)
             && !self.is_paused
-            && self.store.live
             && self.node().is_some_and(|node| local.log.membership().is_voter(node))
     }
 
     pub(super) fn is_ready(&self, local: &Local, now: Time) -> bool {
-        self.is_eligible(local, now) && self.store.stands() && self.lag(local, now) < local.config.ready_lag
+        self.is_live_voter(local, now) && self.store.stands() && self.lag(local, now) < local.config.ready_lag
     }
 
     /// Whether it is ready, and its store would add next to nothing to a failover.
@@ -84,10 +87,11 @@ impl Progress {
         self.is_ready(local, now) && self.lag(local, now) < local.config.close_lag()
     }
 
-    /// Whether a long transaction is the likely reason why its store, which still reports, has stopped advancing.
+    /// Whether its store has stopped advancing for a reason that will likely pass: a long transaction or, if it is silent, a pause.
     fn is_busy(&self, local: &Local, now: Time) -> bool {
-        let is_recent = |due| now < due + local.config.lease * LONGEST_TRANSACTION_PERIODS;
-        self.store.stands() && !self.store.report.is_full && self.next_step_due.is_some_and(is_recent)
+        let periods = if self.store.live { LONGEST_TRANSACTION_PERIODS } else { LONGEST_PAUSE_PERIODS };
+        let is_recent = |due| now < due + local.config.lease * periods;
+        self.store.report.stands && !self.store.report.is_full && self.next_step_due.is_some_and(is_recent)
     }
 
     /// Notes whether its store has advanced from `before`. A store that lags even as it advances takes long steps, so

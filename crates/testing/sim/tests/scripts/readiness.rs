@@ -55,6 +55,19 @@ fn the_best_replica_that_advances_paces_the_primary_however_far_behind_it_is() {
 }
 
 #[test]
+fn replicas_whose_stores_have_paused_slow_the_primary_for_a_few_periods() {
+    let mut cluster = outrun();
+    assert_eq!(pace_after(&mut cluster, &[(B, store_at(1))]), Some(1));
+    for member in [B, C] {
+        cluster.machine(member).store = None;
+    }
+    for pace in [Some(Pace::Busy), Some(Pace::Busy), Some(Pace::Busy), None] {
+        cluster.run_for(LEASE, &[A, B, C]);
+        assert_eq!(cluster.core(A).pace(cluster.now), pace);
+    }
+}
+
+#[test]
 fn a_replica_that_is_silent_being_rebuilt_or_barred_paces_nobody() {
     let mut cluster = outrun();
     assert_eq!(pace_after(&mut cluster, &[(B, store_at(1))]), Some(1));
