@@ -14,12 +14,12 @@ use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
 use synod_client::{Reporter, View};
-use synod_types::Symptom;
+use synod_types::{MemberId, Symptom};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::Supervisor;
-use crate::Engine;
+use crate::{Engine, Role};
 
 const INTERVALS_PER_PERIOD: u32 = 10;
 const SYNCS_PER_PERIOD: u32 = 4;
@@ -48,6 +48,8 @@ pub(super) fn run<E: Engine>(
     let mut probes = Probes {
         reporter,
         view: state.view.clone(),
+        member: supervisor.config.member,
+        role: state.watch_role(),
         period,
         cores: available_parallelism().map_or(1, |cores| cores.get() as u32),
         cpu_wait: Duration::ZERO,
@@ -69,6 +71,8 @@ pub(super) fn run<E: Engine>(
 struct Probes {
     reporter: Reporter,
     view: watch::Receiver<Option<View>>,
+    member: MemberId,
+    role: watch::Receiver<Role>,
     period: Duration,
     /// How many cores the store could use when it attached, by its affinity and its quota.
     cores: u32,
@@ -104,10 +108,12 @@ impl Probes {
     ///
     /// A fair scheduler wakes a thread that only sleeps on time, however crowded its core is. But work would be a
     /// waste on a quiet machine. So the probe works for a quarter of its last wait, and a tenth of the time at most.
+    /// That may be most of what a starved store gets, so it does no work while a failover may be waiting for that store.
     fn probe_cpu(&mut self) {
         let interval = self.period / INTERVALS_PER_PERIOD;
         let turn = interval / NAPS_PER_INTERVAL;
-        let work = (self.cpu_wait / 4).min(interval / 10) / NAPS_PER_INTERVAL;
+        let most = if self.is_failing_over() { Duration::ZERO } else { interval / 10 };
+        let work = (self.cpu_wait / 4).min(most) / NAPS_PER_INTERVAL;
         let before = Usage::now();
         let mut planned = Duration::ZERO;
         while before.at.elapsed() < interval {
@@ -135,6 +141,12 @@ impl Probes {
 
     fn has_primary(&self) -> bool {
         self.view.borrow().as_ref().is_some_and(|view| view.primary.is_some())
+    }
+
+    /// Whether there is no primary, or this store is to be it and takes no writes yet.
+    fn is_failing_over(&self) -> bool {
+        let primary = self.view.borrow().as_ref().and_then(|view| view.primary);
+        primary.is_none_or(|primary| primary == self.member && *self.role.borrow() != Role::Primary)
     }
 
     fn start_sync(&mut self) {
