@@ -5,6 +5,7 @@
 //! vouches for rows that the log has lately updated, and the others are read side by side. Only a row that has been
 //! read can fail the check, so stores with the same rows agree, whatever each of them remembers.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
@@ -14,11 +15,13 @@ use super::Layer;
 use super::recent::{Recalled, RecentChanges, Trace};
 use super::snapshot::Sources;
 use crate::data::Version;
-use crate::engine::{self, READ_THREADS};
-use crate::{Catalog, Fault, Key, Result, Row};
+use crate::engine::{self, READ_THREADS, ScanLength};
+use crate::{Catalog, Direction, Fault, Key, KeyRange, Result, Row};
 
 /// Fewer reads than this are not worth another thread, unless they go to the disk.
 const QUICK_READS_PER_THREAD: usize = 32;
+/// Fewer reads than this are not worth starting a scan.
+const READS_PER_SCAN: usize = 256;
 
 /// The row that a change expects to find.
 #[derive(Clone)]
@@ -88,13 +91,37 @@ async fn read_and_compare(unread: &[Expected], rows: Arc<Sources>) -> Result<Opt
     }
     let reads = unread.chunks(unread.len().div_ceil(READ_THREADS).max(least)).map(|share| {
         let (share, reader) = (share.to_vec(), rows.clone());
-        let compare = move |expected: &Expected| {
-            let found = expected.in_layers(&reader).map_or_else(|| reader.engine.get(&expected.key), Ok);
-            found.map(|found| expected.compare(found.row)).transpose()
-        };
-        rows.engine.gate().off_thread(move || share.iter().find_map(compare).transpose())
+        rows.engine.gate().off_thread(move || {
+            let compare = |expected: &Expected| {
+                let found = expected.in_layers(&reader).map_or_else(|| reader.engine.get(&expected.key), Ok);
+                found.map(|found| expected.compare(found.row)).transpose()
+            };
+            share[count_neighbors(&share, &reader)?..].iter().find_map(compare).transpose()
+        })
     });
     Ok(first_of(try_join_all(reads).await?))
+}
+
+/// How many of the first of these lie in the engine one after another, just as expected. Those of a large transaction often
+/// all do, and a failover waits far less for one scan than for a search for each.
+fn count_neighbors(share: &[Expected], rows: &Sources) -> Result<usize> {
+    let is_plain = |expected: &&Expected| expected.row.is_some() && !expected.may_be_in_layers;
+    let run = &share[..share.iter().take_while(is_plain).count()];
+    if run.len() < READS_PER_SCAN || !run.is_sorted_by_key(|expected| &expected.key) {
+        return Ok(0);
+    }
+    let keys = KeyRange { start: run[0].key.clone(), end: run[run.len() - 1].key.clone().beyond() };
+    let mut count = 0;
+    rows.engine.scan(&keys, Direction::Forward, ScanLength::Long, &mut |key, row| match run.get(count) {
+        Some(Expected { key: its_key, row: Some(its_row), .. })
+            if its_key.as_bytes() == key && its_row.as_bytes() == row =>
+        {
+            count += 1;
+            ControlFlow::Continue(())
+        }
+        _ => ControlFlow::Break(()),
+    })?;
+    Ok(count)
 }
 
 fn first_of(differences: impl IntoIterator<Item = Option<Difference>>) -> Option<Difference> {

@@ -114,6 +114,34 @@ async fn the_first_wrong_change_is_found_and_no_other_whatever_the_replica_remem
     }
 }
 
+/// So many neighbors are read by a scan. The replica's one odd row lies in its engine, or in a layer over the expected one.
+#[tokio::test]
+async fn one_odd_row_among_thousands_of_neighbors_is_found() {
+    let mut bank = Bank::open().await;
+    let (start, ids) = (bank.log.clone(), 10..8010);
+    let fill = record_of(&mut bank, &Vec::from_iter(ids.clone().map(|id| (id, None, Some(7))))).await;
+    let update = record_of(&mut bank, &Vec::from_iter(ids.map(|id| (id, Some(7), Some(8))))).await;
+    for id in [10, 509, 510, 4321, 8009] {
+        for (odd, is_flushed) in [(Some(9), true), (Some(9), false), (None, true), (None, false)] {
+            let (replica, _dir) = replica_with(&start, Options::default()).await;
+            replica.apply(batch_of(&replica, std::slice::from_ref(&fill))).await.unwrap();
+            replica.flush().unwrap();
+            // A term as primary makes it forget those changes.
+            drop(replica.promote(Epoch(21)));
+            replica
+                .apply(batch_of(&replica, &[record_of(&mut bank, &[(id, Some(7), odd)]).await]))
+                .await
+                .unwrap();
+            if is_flushed {
+                replica.flush().unwrap();
+                drop(replica.promote(Epoch(21)));
+            }
+            let refusal = replica.apply(batch_of(&replica, std::slice::from_ref(&update))).await.unwrap_err();
+            assert!(refusal.to_string().contains(&format!("row id = {id} ")), "{refusal}");
+        }
+    }
+}
+
 fn other_than(balance: Option<i64>, random: &mut SmallRng) -> Option<i64> {
     let others = Vec::from_iter([None, Some(10), Some(20)].into_iter().filter(|other| *other != balance));
     others[random.random_range(0..others.len())]
