@@ -11,7 +11,7 @@ KEYS = "".join(f", KEY (v({length}))" for length in range(247, 256))
 cluster = Cluster().create()
 cluster.sql(f"CREATE TABLE big (id INT PRIMARY KEY, v CHAR(255){KEYS})", "CREATE TABLE t (id INT PRIMARY KEY)")
 value = "LEFT(REPEAT(SHA2(seq, 256), 4), 255)"
-answer = cluster.ask(f"INSERT INTO big SELECT seq, {value} FROM seq_1_to_{ROWS}", timeout=200)
+answer = cluster.ask(f"INSERT INTO big SELECT seq, {value} FROM seq_1_to_{ROWS}", timeout=75)
 need(answer in ((), 1041), answer)
 cluster.crash(cluster.primary())
 gap = cluster.seconds_until(0, "REPLACE INTO t VALUES (1)", 12)

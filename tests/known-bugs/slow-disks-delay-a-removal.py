@@ -1,7 +1,7 @@
 """On MariaDB, members whose disks take 200 ms for a sync are not rebuilt in the two minutes that a removal may take.
 This is the scenario `shrink`, as far as its first removal. The control is on the row store.
 
-It depends on timing.
+It depends on timing. It takes minutes.
 """
 
 import os

@@ -1,7 +1,7 @@
 """A crash of the primary just after a transaction of 64 MB stops writes for over 10 s, if the replicas are slow.
 This is a trial of the scenario `outrun`, on the row store. In the control there is no such transaction.
 
-It depends on timing.
+It depends on timing. It takes minutes.
 """
 
 import os
