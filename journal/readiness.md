@@ -19,7 +19,7 @@ that had caught up would be an outage, and counting transactions would starve pa
 
 What we got wrong, each found by the scenario `outrun`:
 
-1. A replica within one long transaction does not advance, so it paced nobody. The primary now sends for half of the time then, for at most 60 periods. That alone changed nothing: 11.2 s, and then 11.6.
+1. A replica within one long transaction does not advance, so it paced nobody. The primary now sends for half of the time then ([later](bugs/slow-replicas-delay-a-failover.md) a quarter), for at most 60 periods. That alone changed nothing: 11.2 s, and then 11.6.
 2. Finishing 128 MB earned the primary 64 MB of short rows. With credit capped at 1 MiB, a crash 30 s after that transaction cost 0.4 s.
 3. A slow replica of the row store looked ready, and then kept its first commit waiting for 4 s. It had 16 MB that RocksDB had yet to take, and a first read indexes all of that. We first
    blamed the size of its writes, and then the harness. A replica now applies ahead by at most three writes of about 100 ms.

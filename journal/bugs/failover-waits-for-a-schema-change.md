@@ -9,6 +9,8 @@ One run each: a change of 14 s was undone after 4.4 s, and a crash then stopped 
 
 **Cost.** Such a change needs `SET max_statement_time`. Replicas that have far less of a processor than the primary can still take over 10 s.
 
+The attack had the limit stop `REORGANIZE`, `REBUILD` and `OPTIMIZE PARTITION`, after which all members served and agreed. Rebuilding 170,000 rows, and adding a `FULLTEXT` index to them or a `SPATIAL` one to 150,000, stayed within it.
+
 ## Still open: a lifted limit
 
 The [script](../../tests/known-bugs/failover-waits-for-a-schema-change.py) now lifts it. Nothing was built for that, because no fix exists while these hold: no applier runs a change that has no result,

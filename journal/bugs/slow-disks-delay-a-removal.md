@@ -12,5 +12,7 @@ The removal then took 115, 120 and 139 s, in [the runs](../scenario-runs.md) tha
 
 **Cost.** Once 250 changes have run, a migration goes a third as fast as before while a member lags, and that allowance grows back a third as fast. The install repeats four of the server's definitions.
 
+The attack found the same definitions, accounts and grants in a new directory as c933f687 makes, and ran the tests of adoption, restores and configured users. The script outlasts all others, so `make known-bugs` plays it only if it is named.
+
 **Still open,** with a [script](../../tests/known-bugs/slow-disks-delay-a-removal.py). Each start takes 40 s or more. The server alters its four tables every time, and our checks of the rows run it twice before that.
 Turning syncs off for those steps was considered and not built: a power cut could then damage sound rows, which is worse than this bug.
