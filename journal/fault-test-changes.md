@@ -1614,7 +1614,7 @@ Two scripts of known bugs keep what is left of them, with the same limit of 10 s
 `failover-waits-for-a-schema-change.py` lifts its time limit. Their former cases are now refused, as that test and `a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it` show.
 
 *Check,* by reading: as strict about refusals, each of which is still tried on both sides of its limit. Weaker in one way: the last step of the new test takes a refusal after 6 s, so on a slow machine nothing shows that
-over 1,000,000 entries can commit. Both scripts keep their fault and their limit. The first now gives up on a transaction after 75 s, not 200, and then counts as skipped.
+over 1,000,000 entries can commit. Both scripts keep their fault and their limit. The first now has keys of half the length, gives up on a transaction after 75 s, not 200, and then counts as skipped.
 
 ### Pacing leaves a busy replica's primary a quarter of the time
 

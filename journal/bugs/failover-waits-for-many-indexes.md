@@ -20,7 +20,7 @@ The test is `mariadb::failovers::rows_with_many_indexes_are_refused_only_if_they
 **Cost.** With 11 to 20 indexes, 100,000 rows were always allowed, and are now refused if they are slow. Beyond 1,000,000 entries the verdict depends on the machine and its load, and waits for row locks count too.
 Each row reads the clock twice, which was not measured.
 
-The attack read the test for races and found none. The script took 216 s on a busy machine, so it now gives up if its transaction takes over 75 s.
+The attack read the test for races and found none. The script took 216 s on a busy machine, so its keys are now half as long, and it gives up if its transaction takes over 75 s.
 
 **Still open.** Fewer entries can take over 10 s too, if they are long or cold, and the [script](../../tests/known-bugs/failover-waits-for-many-indexes.py) now has 10 long indexes.
 A limit on time for all transactions [was tried and undone](failover-waits-for-a-large-transaction.md), since it refuses ordinary ones on a busy machine. A replica may also be slower than its primary.

@@ -7,10 +7,10 @@ It depends on timing.
 from lib import CONTROL, Cluster, need, verdict
 
 ROWS = 1000 if CONTROL else 100_000
-KEYS = "".join(f", KEY (v({length}))" for length in range(247, 256))
+KEYS = "".join(f", KEY (v({length}))" for length in range(119, 128))
 cluster = Cluster().create()
-cluster.sql(f"CREATE TABLE big (id INT PRIMARY KEY, v CHAR(255){KEYS})", "CREATE TABLE t (id INT PRIMARY KEY)")
-value = "LEFT(REPEAT(SHA2(seq, 256), 4), 255)"
+cluster.sql(f"CREATE TABLE big (id INT PRIMARY KEY, v CHAR(128){KEYS})", "CREATE TABLE t (id INT PRIMARY KEY)")
+value = "SHA2(seq, 512)"
 answer = cluster.ask(f"INSERT INTO big SELECT seq, {value} FROM seq_1_to_{ROWS}", timeout=75)
 need(answer in ((), 1041), answer)
 cluster.crash(cluster.primary())
