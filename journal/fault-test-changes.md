@@ -1732,3 +1732,10 @@ which looks at keys only after a start or a schema change, and so it still faile
 
 *Check:* as strict. The replacement has the script's key, rows, restart and `DELETE`, and demands 1451 and members that agree. A real upgrade does not leave the script's state: only a schema change makes a table,
 and a new build starts without any knowledge of keys. With the script's tables made by `da5c29de`, the first upgraded primary refused the `DELETE`, and so did the last after a restart of both replicas.
+
+### A failure that drops a table everywhere is now a `DROP TABLE`
+
+The second half of `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void` expected a failed replacement to lose its table on all members, which is [a bug](bugs/failed-replacement-loses-the-table.md).
+It now sends a `DROP TABLE` of two tables that fails at the second, and makes the same checks. An applier still runs that replacement in `a_session_and_an_applier_name_the_same_error`.
+
+*Check: pending*

@@ -1,10 +1,16 @@
-# A `CREATE OR REPLACE TABLE` that fails on a full disk loses the table (open)
+# A `CREATE OR REPLACE TABLE` that fails on a full disk loses the table (partly open)
 
-**How it shows.** The statement passes its trial. The disk is full by the time that InnoDB makes the new file, so the statement gets 1005, and the old table is gone. It was shown on a cluster of one.
+**How it showed.** The statement passes its trial. The disk is full by the time that InnoDB makes the new file, so the statement gets 1005, and the old table is gone.
+In a cluster of three the replicas then ran it with success, which dropped their old tables too, and **all writes stopped** for a dispute.
 
 **Cause.** The server drops the old table before it makes the new one. The trial finds every fault of the definition, but cannot keep room on the disk.
 
-**No fix was tried.** One would have to run other statements than the client's on every member: make the table under a spare name, swap the two, and drop the old one. A renaming takes along the foreign keys of the table's children,
-which a replacement does not. The rows that are lost are those that the client asked to drop.
+**Fix.** A primary whose replacement fails after its drop, for whatever reason, logs no result and gives up its rows. The change is then void, the replicas keep the old table, and that member is rebuilt from them.
 
-**Test.** [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py), which is expected to fail.
+**Test.** `mariadb::replacements::a_replacement_whose_file_cannot_be_made_leaves_the_old_table`.
+
+**Cost.** A failover and a rebuild. The client loses its connection instead of getting 1005. A fault of the definition that got past the trial would cost as much on each try.
+
+**What is left.** Without a running replica that has rows, as in a cluster of one, the table is still lost. The member's rows may be the last copy there, and giving them up could cost every table.
+So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
+the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.

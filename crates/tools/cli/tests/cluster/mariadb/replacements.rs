@@ -162,3 +162,22 @@ async fn a_replacement_whose_files_cannot_be_named_leaves_the_old_table() {
     play(&mut session, &format!("{head} | 1235 {head} PARTITION BY HASH (id) (PARTITION {partition})")).await;
     session.query(format!("SELECT * FROM `{name}`")).await.expect("the old table is gone");
 }
+
+/// A folder is in the way of the new table's file, on the primary alone. A full disk fails the same step.
+#[tokio::test]
+async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    std::fs::create_dir_all(cluster.data(store(primary)).join("engine/synod/t#P#p0.ibd/full")).unwrap();
+    let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY) PARTITION BY HASH (id)";
+    assert_eq!(error_of(&mut cluster.connect(primary).await, change).await, None);
+    cluster.wait_for_output(store(primary), "rebuilding them").await;
+    cluster.write("REPLACE t VALUES (2)").await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT SUM(id) FROM t").await, "3");
+    }
+    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
+    cluster.synod("verify").await.ok();
+}
