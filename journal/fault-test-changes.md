@@ -1739,3 +1739,9 @@ The second half of `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_v
 It now sends a `DROP TABLE` of two tables that fails at the second, and makes the same checks. An applier still runs that replacement in `a_session_and_an_applier_name_the_same_error`.
 
 *Check: pending*
+
+### The script on a failed `DROP DATABASE` in an upgrade is gone
+
+Its case is in `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, which demands that nothing is dropped. That has no member of da5c29de. CI never ran the script.
+
+*Check: pending*

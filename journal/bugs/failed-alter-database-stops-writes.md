@@ -12,7 +12,7 @@ Test: `mariadb::caches::a_database_is_what_its_file_says`. Cost: such a statemen
 Emptying the cache showed one more. A `DROP DATABASE` deletes `db.opt` first, and may then fail at a foreign key. The database lost its collation and comment, which
 the cache had hidden until a member restarted. Each member now writes that file back. The same test shows it, and so did the binlog's test of every kind of statement.
 
-An attack found that a member of an earlier build still loses that file during an upgrade, and [differs after its restart](failed-drop-in-an-upgrade.md).
+An attack found that a member of an earlier build still loses that file during an upgrade, so [such a drop is refused until that is finished](failed-drop-in-an-upgrade.md).
 
 It also found that a slow reader can fill the emptied cache with what the file held before an `ALTER DATABASE`. That member then differed in the comparison. The comparison now empties the caches
 first, and a statement whose database is wrong in the cache gets 1213. Test: `mariadb::caches::a_slow_reader_of_a_databases_file_misleads_nobody`. Cost: each comparison closes the open tables

@@ -181,3 +181,19 @@ async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     cluster.synod("verify").await.ok();
 }
+
+/// A member of an earlier build would lose the database's collation.
+#[tokio::test]
+async fn no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade() {
+    let cluster = super::configured_users::at_level_two(1).await;
+    let fill = "CREATE DATABASE `a-b` | CREATE TABLE `a-b`.a (id INT KEY) | CREATE TABLE `a-b`.p (id INT KEY)
+        | CREATE TABLE `a-b`.z (id INT KEY REFERENCES `a-b`.p (id))";
+    let whole = "SELECT * FROM `a-b`.a, `a-b`.p, `a-b`.z";
+    let script = format!(
+        "{fill} | 1451 CREATE OR REPLACE DATABASE `a-b` | {whole} | DROP DATABASE `a-b` | {fill}
+        | CREATE TABLE child (id INT KEY REFERENCES `a-b`.p (id)) | 1451 DROP DATABASE `a-b` | {whole}
+        | CREATE DATABASE IF NOT EXISTS `a-b` | ALTER DATABASE `a-b` COMMENT 'c' | CREATE DATABASE a | DROP DATABASE a
+        | SET STATEMENT foreign_key_checks = 0 FOR DROP DATABASE `a-b` | CREATE DATABASE `a-b` | DROP DATABASE `a-b`"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
+}
