@@ -6,6 +6,6 @@
 
 **Fix.** If the member that is named is a replica and not ready, the command looks again, five times in half a second.
 
-**Test.** None holds that moment, so only the test above shows it, and seldom.
+**Test.** `only_a_replica_that_is_not_ready_gets_a_second_look` plays such news to the loop that looks again. No test holds that moment in a real cluster.
 
 **Cost.** Such a refusal comes half a second later.

@@ -25,16 +25,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Moves the lease, and returns once the new primary takes writes.
 pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
-    let mut poll = remote.poll(ANSWER_WITHIN).await;
-    // The leader's news of a store that has just caught up may be a heartbeat old.
-    for _ in 0..5 {
-        let report = ClusterReport::of(&poll);
-        if !to.and_then(|to| report.member(to)).is_some_and(|it| it.role == Role::Replica && !it.ready) {
-            break;
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        poll = remote.poll(ANSWER_WITHIN).await;
-    }
+    let state = |poll: &_| ClusterReport::of(poll).member(to?).map(|it| (it.role, it.ready));
+    let poll = look_again(|| remote.poll(ANSWER_WITHIN), state).await;
     let (log, _) = poll.best_log_node()?;
     let before = ClusterReport::of(&poll);
     let from = before.primary.context("there is no primary to take over from: see `synod status`")?;
@@ -78,4 +70,41 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     bail!("no new primary has appeared: see `synod status`")
+}
+
+/// Polls again while `state` gives a replica that is not ready. The leader's news of a store that has just caught up may be a
+/// heartbeat old.
+async fn look_again<T, F: Future<Output = T>>(
+    mut look: impl FnMut() -> F,
+    state: impl Fn(&T) -> Option<(Role, bool)>,
+) -> T {
+    let mut poll = look().await;
+    for _ in 0..5 {
+        if state(&poll) != Some((Role::Replica, false)) {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        poll = look().await;
+    }
+    poll
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_replica_that_is_not_ready_gets_a_second_look() {
+        for (role, ready_from, looks) in [
+            (Some(Role::Replica), 1, 1),
+            (Some(Role::Replica), 3, 3),
+            (Some(Role::Replica), 99, 6),
+            (Some(Role::Recovering), 99, 1),
+            (None, 99, 1),
+        ] {
+            let mut polls = 1..;
+            let state = |poll: &u8| role.map(|role| (role, *poll >= ready_from));
+            assert_eq!(look_again(|| std::future::ready(polls.next().unwrap()), state).await, looks);
+        }
+    }
 }
