@@ -1560,7 +1560,7 @@ It has every case that it had, and twelve more. Those that expected 1235, `abort
 `a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/promises` no longer excuses 1235 for a call, and its doctor checks that.
 
 *Check,* by reading and running: as strict. Every earlier case is there, and none that declines may read `committed`. The check then narrowed second tries, so four cases that had come to expect `committed` after a bare `ROLLBACK`
-now expect `unclear`. The two with `add_up` got a further write, so that they still tell equal values from others. That last change was not checked by another.
+now expect `unclear`. The two with `add_up` got a further write, so that they still tell equal values from others. A third reader found that as strict: each case still demands one outcome and its rows, and the changed ones claim less of a program that rolls back by itself.
 
 ### The script on hidden rows of a `FULLTEXT` index has new cases
 
@@ -1620,7 +1620,7 @@ over 1,000,000 entries can commit. Both scripts keep their fault and their limit
 
 The pacer's unit test wanted exactly half of the rate while a replica is busy. It now wants exactly the [quarter](bugs/slow-replicas-delay-a-failover.md) that has replaced that. The scenario `outrun` is unchanged.
 
-*Check: pending.*
+*Check,* by reading: as strict. It still demands an exact count, of the new rule, and the case of a replica that keeps up is unchanged.
 
 ### The outside check takes an I/O error in its own power cut
 
@@ -1700,27 +1700,27 @@ The other cases were not seen to fail by themselves, since each follows one that
 Both `one_blow_never_finds_every_member_...` took 1317 or 1969 for a statement that ran out of time, and now take only 1969. `a_sessions_time_limit_does_not_stop_a_logged_change` tried again after 1317,
 which was [the wrong error](bugs/time-limit-gives-1317.md), and now does after 1969 alone.
 
-*Check: pending*
+*Check,* by reading: stricter, since each takes one error where it took two, or the right one where it took the wrong.
 
 ### A look at the objects waits for a member that changes its role
 
 `a_denied_statement_takes_effect_nowhere...` failed once on a busy machine. A strong read had succeeded, and the owner's look at the same member then got 1040. A member gives that between two roles, as when
 a primary loses its lease or hands over. Which it was is not known. The look now goes again after 1040 or 1290, and after nothing else. What it must show is unchanged.
 
-*Check: pending*
+*Check,* by reading: as strict about what the member holds. A member that never serves still fails it, at the harness's usual limit.
 
 ### The script on hidden rows of a `FULLTEXT` index has one case
 
 Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. Its table `slow` had 20 short rows, of which the saving may now miss some.
 `a_row_that_commits_after_later_ones_were_saved_is_saved_too` has one row, and the script has 20 long ones, which are still lost.
 
-*Check: pending*
+*Check,* by reading: `dropped` is whole, and every member is asked. `slow` is weaker as a test, with one row, but the script keeps its 20 and the README its row.
 
 ### A dump waits for its primary
 
 `a_dump_loads_though_an_options_file_turns_explicit_defaults_off` got 1290 once. Its restarted store had served as a replica for 10 ms, and the router already led there. It now waits until the cluster is settled.
 
-*Check: pending*
+*Check,* by reading: as strict. Only the wait is new, and both answers that it demands are the same.
 
 ### Tables of an earlier build no longer fail
 
