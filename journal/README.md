@@ -120,6 +120,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
+- [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [walk-through](walk-through.md): where a first reader got lost, and what was changed
@@ -128,7 +129,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 ## Bugs, and how each was found
 
-- [bugs/](bugs): a file for each bug that has been fixed since da5c29de, with its test and what the fix cost
+- [bugs/](bugs): a file for each bug that has been fixed or tried since da5c29de, with its test and what the fix cost
 - [bugs-storage](bugs-storage.md): segments, storage and history
 - [bugs-log-node](bugs-log-node.md): the log node's process
 - [bugs-store](bugs-store.md): the store

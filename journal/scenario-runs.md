@@ -1,6 +1,6 @@
 # Runs of the scenarios
 
-Every run is here, failed ones too. No limit, timing or workload was changed.
+Every run is here, also those that failed or gave no verdict. No limit, timing or workload was changed.
 
 ## `shrink` and `outrun`
 
@@ -36,9 +36,26 @@ In each failure an election took milliseconds, and the wait was for a throttled 
 - *Saturation.* The store had the lease after 0.3 s and 0.07 s, and needed 0.7 s and 0.9 s more to take over. The row store, with 0.135 of a core, renewed nothing in that time, lost the lease, and paid 0.3 s for another. What it spent the time on is not known.
 - *64 MB.* With 0.24 of a core, the gap is about 3 s of the processor's time. No pacing shortens a transaction that is chosen.
 - *The pause.* No store was ready for 11.7 s. By reading, the primary is not paced for stores that are silent, so it builds the backlog at its full rate. Pacing for the first seconds of their silence would shorten that, at a cost to every cluster whose replicas' stores are both down.
-# Runs of the scenarios
 
-Every run is here, also those that failed or gave no verdict.
+## `outrun`, after an attempt
+
+The same day and cores, with a load average of 53 to 118. [The attempt](bugs/slow-replicas-delay-a-failover.md) has two builds: in the second, a new primary begins with a turn to send, and not with one to wait.
+The trials ran in parts, with `--upsets`. The two of saturation ran at the same time on the six cores. The run of c933f687 was being profiled, and the others had nothing beside them.
+
+| engine | build | before the crash | limit | just before | 30 s before |
+|---|---|---|--:|--:|--:|
+| row store | c933f687 | 64 MB | 10 s | 9.7 s (34%) | 7.5 s (45%) |
+| row store | first | 64 MB | 10 s | 8.4 s (34%) | 5.6 s (20%) |
+| row store | first | a pause | 10 s | 2.7 s (19%) | 1.3 s (17%) |
+| MariaDB | first | a pause | 10 s | 3.2 s (32%) | 0.19 s (18%) |
+| row store | second | ten minutes of saturation | 1 s | 0.92 s (34%) | |
+| MariaDB | second | ten minutes of saturation | 1 s | 0.49 s (38%) | |
+| MariaDB | second | 64 MB | 10 s | 7.8 s (26%) | 0.12 s (25%) |
+| row store | second | 64 MB | 10 s | 6.0 s (31%) | 4.0 s (23%) |
+
+All held. The machine was less busy than for the failed runs, and c933f687 held too, with 0.32 of a core. With 0.24 it had taken 12.6 s, and that is what the attempt's row store had in every trial.
+
+The scripts of both scenarios also ran once on the first build, beside builds on the 20 saturated cores. Neither reached a verdict, in 120 s for `outrun` and 150 s for `shrink`.
 
 ## `slow-follower`, `sick-primary` and `no-better-primary`
 
@@ -77,23 +94,3 @@ By reading, a successor that is still preparing grants a rival's probe, in code 
 **`Delay400`.** The successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
 Before any fault they made about 12,500 commits a second, and took 24 and 27 s to touch the rate. Cases without the relay took about 4 s, and made up to 29,000 after a stall.
 So we think that these cores cannot carry 15,000 through the relay, and changed nothing. That was not shown by a run on more cores. **`sick-primary` has not passed on the row store.**
-
-## `outrun`, after an attempt
-
-The same day and cores, with a load average of 53 to 118. [The attempt](bugs/slow-replicas-delay-a-failover.md) has two builds: in the second, a new primary begins with a turn to send, and not with one to wait.
-The trials ran in parts, with `--upsets`. The two of saturation ran at the same time on the six cores. The run of c933f687 was being profiled, and the others had nothing beside them.
-
-| engine | build | before the crash | limit | just before | 30 s before |
-|---|---|---|--:|--:|--:|
-| row store | c933f687 | 64 MB | 10 s | 9.7 s (34%) | 7.5 s (45%) |
-| row store | first | 64 MB | 10 s | 8.4 s (34%) | 5.6 s (20%) |
-| row store | first | a pause | 10 s | 2.7 s (19%) | 1.3 s (17%) |
-| MariaDB | first | a pause | 10 s | 3.2 s (32%) | 0.19 s (18%) |
-| row store | second | ten minutes of saturation | 1 s | 0.92 s (34%) | |
-| MariaDB | second | ten minutes of saturation | 1 s | 0.49 s (38%) | |
-| MariaDB | second | 64 MB | 10 s | 7.8 s (26%) | 0.12 s (25%) |
-| row store | second | 64 MB | 10 s | 6.0 s (31%) | 4.0 s (23%) |
-
-All held. The machine was less busy than for the failed runs, and c933f687 held too, with 0.32 of a core. With 0.24 it had taken 12.6 s, and that is what the attempt's row store had in every trial.
-
-The scripts of both scenarios also ran once on the first build, beside builds on the 20 saturated cores. Neither reached a verdict, in 120 s for `outrun` and 150 s for `shrink`.
