@@ -7,7 +7,7 @@ which ended in an entry that was never chosen. The candidate had restarted, and 
 acknowledged payment, though only one disk of three had gone back. All of that must happen within the lease period for which a fetch waits.
 
 The cause was that a fetch knew its source by the member's number alone, and no witness accuses a new identity. It now takes slices only from the identity that described the log.
-That holds for a survey too.
+That holds for a survey too. It was not enough, and [the boot must now be the same](fetch-from-an-unaccused-old-disk.md) as well.
 
 The test is `nothing_is_fetched_from_a_disk_that_has_gone_back_since_its_promise`, among the simulator's scripts. Before the fix, the oracle found the payment missing.
 

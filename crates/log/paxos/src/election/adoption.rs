@@ -1,6 +1,6 @@
 //! Adopting a higher log than this node's own, which a candidate and a survey both do.
 //!
-//! The log is fetched in bounded slices from the member that described it. The adoption is done when
+//! The log is fetched in bounded slices from the boot that described it. The adoption is done when
 //! this node's log is at least as high as that description. A lost message is not sent again: the
 //! attempt times out, and starts afresh.
 
@@ -89,9 +89,10 @@ impl Core {
     pub(crate) fn handle_fetched(&mut self, now: Time, from: Witness, epoch: Epoch, slice: LogSlice) {
         let source = from.node.member;
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
-        // A disk that has gone back since it described its log may answer under a new identity, which no witness
-        // accuses. It may end in entries that were never chosen, for which this node would cut some that are.
-        if epoch != self.local.promised || from.node != adoption.source || adoption.is_done(&self.local.log) {
+        // A source that has started again may have lost the log that it described, and no witness need accuse it.
+        // It may end in entries that were never chosen, for which this node would cut some that are.
+        let is_as_described = (from.node, from.nonce) == (adoption.source, adoption.source_nonce);
+        if epoch != self.local.promised || !is_as_described || adoption.is_done(&self.local.log) {
             return;
         }
         // Only this candidate can open its epoch, and it has not yet.
@@ -99,17 +100,10 @@ impl Core {
         if matches!(self.state, State::Candidate(_)) && epochs.any(|it| it == epoch) {
             return self.local.emit(Event::Implausible { from: source });
         }
-        // A source that has started again may have lost the log that it described, and end in entries that were
-        // never chosen. Those contradict nothing.
-        let is_as_described = from.nonce == adoption.source_nonce;
         let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,
             // A node that surveys hears no leader, so this is where it learns that it was given up or contradicted.
-            Err(Mismatch::Diverged)
-                if is_as_described || matches!(self.divergence(), Halt::GivenUp { .. }) =>
-            {
-                return self.local.out.push(Output::Halt(self.divergence()));
-            }
+            Err(Mismatch::Diverged) => return self.local.out.push(Output::Halt(self.divergence())),
             Err(Mismatch::Differs(slot)) => return self.local.out.push(Output::Halt(Halt::Differs { slot })),
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,

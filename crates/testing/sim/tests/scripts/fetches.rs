@@ -45,6 +45,74 @@ fn nothing_is_fetched_from_a_disk_that_has_gone_back_since_its_promise() {
     assert_eq!(tip(&cluster, B), payment);
 }
 
+/// A's old disk has the same promise and a longer log, so no witness accuses it, and it keeps its identity.
+#[test]
+fn a_survey_fetches_nothing_from_a_disk_that_has_gone_back_unnoticed_since_its_answer() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    for _ in 0..5 {
+        cluster.append(A);
+    }
+    cluster.in_flight.clear();
+    cluster.campaign(C);
+    cluster.deliver(C, A);
+    let old_disk = Recovered { verified: false, ..cluster.machine(A).disk.clone() };
+    cluster.settle(&[B, C]);
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    let payment = cluster.append(C);
+    cluster.settle(&[A, C]);
+    assert_eq!(cluster.committed(), payment);
+
+    // C's machine reboots, and so forgets what is chosen, and an entry that A has.
+    cluster.stall_disk(C, true);
+    cluster.append(C);
+    cluster.settle(&[A, C]);
+    cluster.machine(C).disk.verified = false;
+    cluster.restart(C);
+    [A, B].into_iter().for_each(|peer| cluster.round_trip(C, peer));
+    let fetch = cluster.intercept(C, A);
+    assert!(matches!(&fetch[..], [sent] if matches!(sent.message, Message::Fetch { .. })));
+
+    cluster.start_on(A, old_disk);
+    cluster.receive(A, fetch);
+    cluster.deliver(A, C);
+    cluster.run_for(2 * LEASE, &[A, B, C]);
+    cluster.elect(B, &[A, B, C]);
+    assert_eq!(tip(&cluster, B), payment);
+}
+
+/// A's old disk takes over its own forgotten promise in a survey, and starts again before it has the log. So it
+/// seems to have forgotten nothing.
+#[test]
+fn a_candidate_fetches_nothing_from_an_old_disk_that_has_learned_its_promise_again() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.append(A);
+    cluster.in_flight.clear();
+    let old_disk = Recovered { verified: false, ..cluster.machine(A).disk.clone() };
+    cluster.elect(C, &[B, C, D, E]);
+    let payment = cluster.append(C);
+    cluster.settle(&[A, C, D]);
+    assert_eq!(cluster.committed(), payment);
+
+    cluster.stall_disk(C, true);
+    cluster.append(C);
+    cluster.settle(&[A, C]);
+    cluster.restart(C);
+    cluster.campaign(C);
+    [A, B].into_iter().for_each(|voter| cluster.round_trip(C, voter));
+    let fetch = cluster.intercept(C, A);
+    assert!(matches!(&fetch[..], [sent] if matches!(sent.message, Message::Fetch { .. })));
+
+    cluster.start_on(A, old_disk);
+    [B, D, E].into_iter().for_each(|peer| cluster.round_trip(A, peer));
+    assert_eq!(cluster.core(A).promised(), cluster.core(C).promised());
+    cluster.in_flight.clear();
+    cluster.restart(A);
+    cluster.receive(A, fetch);
+    cluster.deliver(A, C);
+    cluster.elect(B, &[B, C, E]);
+    assert_eq!(tip(&cluster, B), payment);
+}
+
 /// A's log is the highest. B cuts an entry of its own for a part of it, and then turns to C, which has more of it.
 #[test]
 fn a_candidate_that_turns_to_another_log_after_a_cut_gets_all_that_is_chosen() {
