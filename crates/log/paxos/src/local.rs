@@ -75,6 +75,8 @@ impl Local {
         let witnesses = match message {
             // A candidate counts the voters of the highest log, and this one may not name them all yet.
             Message::Promise { .. } => self.witnesses.0.clone(),
+            // An answer to a survey shows that it is recent by the boots that it knows of, with a vote or without.
+            Message::Survey | Message::Surveyed { .. } => self.witnesses.0.clone(),
             _ => self.witnesses.for_peer(to, self.log.membership()),
         };
         let envelope = Envelope { from: self.own_witness(), witnesses, message };

@@ -114,7 +114,7 @@ impl Core {
         if !self.is_plausible(&envelope) || !self.hear_witnesses(now, &envelope) {
             return;
         }
-        let Envelope { from, message, .. } = envelope;
+        let Envelope { from, witnesses, message } = envelope;
         self.election_timer.highest_seen = self.election_timer.highest_seen.max(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
@@ -130,7 +130,7 @@ impl Core {
             }
             Message::Fetch { epoch, hint } => self.handle_fetch(now, from, epoch, hint),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
-                self.handle_surveyed(from, promised, summary, unverified);
+                self.handle_surveyed(from, &witnesses, promised, summary, unverified);
             }
             Message::Fetched { epoch, nonce, slice } if nonce == my_nonce => {
                 self.handle_fetched(now, from, epoch, slice);

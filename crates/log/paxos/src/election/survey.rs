@@ -21,19 +21,34 @@
 //!
 //! [verified]: synod_types::Recovered::verified
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use synod_types::{Epoch, MemberId, Witness, Write};
+use synod_types::{Epoch, Level, MemberId, Witness, Write};
 
 use super::adoption::Adoption;
-use super::tally::Tally;
+use super::tally::{Count, Tally};
 use crate::state::State;
 use crate::{Core, Event, LogSummary, Message, Time};
 
+/// The level from which every member sends all its witnesses with an answer.
+const ECHO_LEVEL: Level = Level(3);
+
+/// For each member, the nonces of the boots that it knew of when it last answered.
+type KnownBoots = BTreeMap<MemberId, BTreeSet<u64>>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Survey {
-    Collecting { answers: Tally, unverified: BTreeSet<MemberId>, promised: Epoch, resend_at: Time },
-    Adopting { adoption: Adoption, gives_up_at: Time },
+    Collecting {
+        answers: Tally,
+        unverified: BTreeSet<MemberId>,
+        known: KnownBoots,
+        promised: Epoch,
+        resend_at: Time,
+    },
+    Adopting {
+        adoption: Adoption,
+        gives_up_at: Time,
+    },
 }
 
 impl Survey {
@@ -41,6 +56,7 @@ impl Survey {
         Self::Collecting {
             answers: Tally::default(),
             unverified: BTreeSet::new(),
+            known: KnownBoots::new(),
             promised: Epoch(0),
             resend_at: now,
         }
@@ -50,6 +66,31 @@ impl Survey {
         let (Self::Collecting { resend_at: at, .. } | Self::Adopting { gives_up_at: at, .. }) = self;
         *at
     }
+}
+
+/// The members that must answer again before the answers of everybody suffice.
+///
+/// One disk may have been repaired since its answer, and another lost before its own. So each disk in doubt must
+/// have known of the boots of all the others. Then all were in doubt at once, and one of them remembers. With fewer
+/// than four voters, no other disk may forget while this one has.
+fn outdated(
+    answers: &Tally,
+    count: &Count,
+    unverified: &BTreeSet<MemberId>,
+    known: &KnownBoots,
+) -> Vec<MemberId> {
+    let membership = &count.best.membership;
+    if membership.voters().count() < 4 || membership.level() < ECHO_LEVEL {
+        return Vec::new();
+    }
+    let answerers = count.deciders().into_iter().filter_map(|member| answers.answerer(member));
+    let in_doubt: Vec<_> = answerers
+        .filter(|it| unverified.contains(&it.node.member) || !membership.is_voter(it.node))
+        .collect();
+    let knew_all = |member: &MemberId| {
+        in_doubt.iter().all(|other| other.node.member == *member || known[member].contains(&other.nonce))
+    };
+    in_doubt.iter().map(|it| it.node.member).filter(|member| !knew_all(member)).collect()
 }
 
 impl Core {
@@ -89,12 +130,16 @@ impl Core {
     pub(crate) fn handle_surveyed(
         &mut self,
         from: Witness,
+        witnesses: &[Witness],
         theirs: Epoch,
         summary: LogSummary,
         is_unverified: bool,
     ) {
-        if let State::Surveying(Survey::Collecting { answers, unverified, promised, .. }) = &mut self.state {
+        if let State::Surveying(Survey::Collecting { answers, unverified, known, promised, .. }) =
+            &mut self.state
+        {
             answers.add(from, summary);
+            known.insert(from.node.member, witnesses.iter().map(|seen| seen.nonce).collect());
             match is_unverified {
                 true => unverified.insert(from.node.member),
                 false => unverified.remove(&from.node.member),
@@ -109,12 +154,12 @@ impl Core {
         {
             self.state = State::Surveying(Survey::new(now));
         }
-        if let State::Surveying(Survey::Collecting { answers, unverified, promised, resend_at }) =
+        if let State::Surveying(Survey::Collecting { answers, unverified, known, promised, resend_at }) =
             &mut self.state
         {
             let count = answers.count(&self.local);
             let has_enough = count.has_sound_majority(unverified)
-                || count.has_everybody()
+                || (count.has_everybody() && outdated(answers, &count, unverified, known).is_empty())
                 || (self.is_vouched_for && count.has_majority());
             if has_enough {
                 let highest = *promised;
@@ -160,13 +205,16 @@ impl Core {
     /// an operator has vouched for its disk. So is this node, once all have answered, if it may have become one.
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
-        let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
+        let Survey::Collecting { answers, unverified, known, .. } = survey else { return Some(Vec::new()) };
         let count = answers.count(&self.local);
         let voters: Vec<_> = count.best.membership.voters().map(|voter| voter.member).collect();
         if voters.len() == 1 {
             return Some(voters);
         }
         let mut silent = count.silent_deciders();
+        if silent.is_empty() {
+            silent = outdated(answers, &count, unverified, known);
+        }
         if silent.is_empty() && count.may_have_been_left_alone() {
             silent.push(self.local.member());
         }

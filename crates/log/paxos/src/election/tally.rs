@@ -41,6 +41,11 @@ impl Tally {
         named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
+    /// The disk and the boot in which `member` has answered.
+    pub fn answerer(&self, member: MemberId) -> Option<&Witness> {
+        self.0.iter().map(|(from, _)| from).find(|from| from.node.member == member)
+    }
+
     /// Whether the log of `member` ends in an epoch that it led itself, before its present start.
     pub fn has_restarted_since_it_led(&self, member: MemberId) -> bool {
         self.0.iter().any(|(from, log)| {
@@ -136,15 +141,20 @@ impl Count {
         voters.filter(|&member| !self.has_answered(member)).collect()
     }
 
-    /// The silent members that may hold the last copy of a decision. Those are the voters, and where their number
-    /// is even, also whoever has a vote just before or after them: with that member, half of them are a majority.
+    /// The [deciders](Self::deciders) for which no disk has answered.
     pub fn silent_deciders(&self) -> Vec<MemberId> {
+        self.deciders().into_iter().filter(|&member| !self.has_answered(member)).collect()
+    }
+
+    /// The members that may hold the last copy of a decision. Those are the voters, and where their number is even,
+    /// also whoever has a vote just before or after them: with that member, half of them are a majority.
+    pub fn deciders(&self) -> Vec<MemberId> {
         let is_even = self.best.membership.voters().count().is_multiple_of(2);
         if !is_even || planted::is_on(Bug::SurveyOnlyVoters) {
-            return self.silent_voters();
+            return self.best.membership.voters().map(|voter| voter.member).collect();
         }
         let members = self.best.membership.members().iter().map(|member| member.id);
-        members.chain(self.best.leaving).filter(|&member| !self.has_answered(member)).collect()
+        members.chain(self.best.leaving).collect()
     }
 
     fn has_answered(&self, member: MemberId) -> bool {

@@ -24,4 +24,5 @@ mod removals;
 mod replication;
 mod slow_disks;
 mod slow_links;
+mod surveys;
 mod turns;

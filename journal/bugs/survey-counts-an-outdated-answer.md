@@ -1,0 +1,18 @@
+# A survey counted an answer from before a repair
+
+This was found by reading, and shown in the simulator. It was not played on real processes.
+
+Three of five members chose a payment, and two of their disks went back. The first surveyed, and the second answered without the payment. The second then finished its own survey, out of
+the first one's reach. Now the third disk was lost, and answered too. The first had heard from everybody, voted again without the payment, and made a majority with the two that never had
+it. No more than two disks were ever forgetful at once.
+
+The cause was that a survey kept its answers for as long as it lasted, while the argument for "everybody" needs them to hold at one moment. Now each disk in doubt must have known the boots of
+all the others when it answered. Requests and answers carry every witness for that, as promises did. [The argument](../../docs/old-disks.md#the-argument) has the rule.
+
+The test is `the_answers_of_everybody_do_not_suffice_if_one_disk_was_repaired_before_another_was_lost`, among the simulator's scripts. Before the fix, the oracle found the payment missing.
+`a_survey_ends_after_a_power_cut_to_all_that_cost_two_disks` shows that the wait ends.
+
+**Cost.** With four or more voters, a survey after a power cut to several may take one more heartbeat. A member that answers and then goes down may have to be waited for, or vouched for.
+No message has a new field.
+
+**What is left.** An earlier build sends only its voters' witnesses, and would be waited for in vain. So the rule holds only once the highest log among the answers is at level 3.
