@@ -12,3 +12,6 @@ That holds for a survey too. It was not enough, and [the boot must now be the sa
 The test is `nothing_is_fetched_from_a_disk_that_has_gone_back_since_its_promise`, among the simulator's scripts. Before the fix, the oracle found the payment missing.
 
 **Cost.** Such a fetch runs out of time, as it did. No message or format has changed.
+
+**Why no seed found it.** A seed hardly ever loses a disk unless every member has a leader, and then nobody fetches. The backup must also end in entries that were never chosen, and the fetcher
+must not have saved what is chosen. `FETCHING_SEEDS` now line that up. With the source known by its number alone, seed 290000000027 finds the loss. With it known by its identity, 290000001189 does.

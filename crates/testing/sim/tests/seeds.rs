@@ -2,8 +2,8 @@
 
 use synod_sim::model::{self, Bounds};
 use synod_sim::simulation::{
-    self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, LASTING_SEEDS, REGROUPING_SEEDS, SICK_SEEDS,
-    TURBULENT_SEEDS,
+    self, ARCHIVING_SEEDS, Counts, FETCHING_SEEDS, INHERITING_SEEDS, LASTING_SEEDS, REGROUPING_SEEDS,
+    SICK_SEEDS, TURBULENT_SEEDS,
 };
 
 fn threads() -> usize {
@@ -72,6 +72,13 @@ fn a_thousand_seeds_with_rollbacks_across_changes_of_voters_are_safe_and_make_pr
     let counts = simulation::run_many(REGROUPING_SEEDS.start..REGROUPING_SEEDS.start + 1000, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.rollbacks >= 300, "disks hardly go back any more: {counts:?}");
+}
+
+#[test]
+fn five_hundred_seeds_with_a_rollback_under_a_fetch_are_safe_and_make_progress() {
+    let counts = simulation::run_many(FETCHING_SEEDS.start..FETCHING_SEEDS.start + 500, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.rollbacks >= 30, "disks hardly go back any more: {counts:?}");
 }
 
 #[test]

@@ -27,6 +27,10 @@ pub const REGROUPING_SEEDS: Range<u64> = 400_000_000_000..TURBULENT_SEEDS.start;
 /// In these seeds a minority has faults that never end, and the majority has none.
 pub const LASTING_SEEDS: Range<u64> = 300_000_000_000..REGROUPING_SEEDS.start;
 
+/// In these seeds a disk goes back while its log is being fetched. Other seeds hardly ever lose a disk unless
+/// everybody has a leader, and then nobody fetches.
+pub const FETCHING_SEEDS: Range<u64> = 290_000_000_000..LASTING_SEEDS.start;
+
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
@@ -218,6 +222,10 @@ impl Plan {
             plan.loses_majority_of_disks = false;
             plan.gap *= 10;
             plan.targeting /= 10.0;
+            plan.loss /= 10.0;
+        }
+        if FETCHING_SEEDS.contains(&seed) {
+            (plan.spares, plan.kinds, plan.loses_majority_of_disks) = (0, Vec::new(), false);
             plan.loss /= 10.0;
         }
         // No run has enough elections to fill an epoch table of the real size.

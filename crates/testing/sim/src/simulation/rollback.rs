@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use synod_paxos::Role;
+use synod_paxos::{Event, Message, Output, Role};
 use synod_types::MemberId;
 
 use super::faults::{DiskFault, Fault};
 use super::plan::{LEASE, around};
-use super::world::{Step, World};
+use super::world::{Input, Step, World};
 use crate::Verdict;
 
 impl World {
@@ -89,6 +89,55 @@ impl World {
         side.extend(forgetful);
         self.split(&side, 3 * LEASE);
         self.run_for(3 * LEASE)
+    }
+
+    /// Deposes a primary, whose log then ends in entries that are never chosen. It helps its successor to commit
+    /// for a moment, in a bare majority. Then the successor loses power, and may have to fetch what it had not synced.
+    pub(super) fn roll_back_under_a_fetch(&mut self) -> Verdict {
+        self.run_for(2 * LEASE)?;
+        let Some(deposed) = self.primary() else { return Ok(()) };
+        self.ambushed = Some(deposed);
+        let (hears, until) = (self.random.random(), self.now + 5 * LEASE);
+        for other in self.members() {
+            self.network.cut(deposed, other, until);
+            self.network.cut(other, deposed, if hears { self.now } else { until });
+        }
+        while self.now < until && self.primary() == Some(deposed) {
+            self.run_for(LEASE / 100)?;
+        }
+        let Some(successor) = self.primary() else { return Ok(()) };
+
+        let mut behind = self.members();
+        behind.retain(|&member| member != deposed && member != successor);
+        behind.truncate(usize::from(self.plan.founders / 2));
+        let time = around(&mut self.random, LEASE / 4);
+        self.split(&[deposed], Duration::ZERO);
+        self.split(&behind, time);
+        self.run_for(time)?;
+        self.inject(successor, Fault::PowerCut(Duration::ZERO))?;
+        self.run_for(3 * LEASE)?;
+        self.ambushed = None;
+        Ok(())
+    }
+
+    /// Strikes at the ambushed member, if `output` of `member` is the moment for it. The fetch then arrives late.
+    pub(super) fn ambush(&mut self, member: MemberId, output: &Output) -> Verdict {
+        let Some(victim) = self.ambushed else { return Ok(()) };
+        let has_backup = self.machine(victim).backup.is_some();
+        match output {
+            Output::Event(Event::Cut { .. }) if member == victim && !has_backup => {
+                self.inject(victim, Fault::BackUp)
+            }
+            Output::Send { to, envelope }
+                if *to == victim && has_backup && matches!(envelope.message, Message::Fetch { .. }) =>
+            {
+                self.ambushed = None;
+                let at = self.now + around(&mut self.random, 2 * (self.plan.latency + self.plan.fsync));
+                self.schedule(at, Step::Input(victim, None, Input::Deliver(envelope.clone().into())));
+                self.inject(victim, Fault::LoseDisk(DiskFault::RolledBack, Duration::ZERO))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Cuts the links between `side` and the other machines.

@@ -128,6 +128,8 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     /// How far the archiver has got.
     pub(super) archived: Position,
+    /// The member whose disk is backed up before its log is cut, and goes back when its log is fetched.
+    pub(super) ambushed: Option<MemberId>,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
 }
@@ -163,6 +165,7 @@ impl World {
             network,
             machines,
             archived,
+            ambushed: None,
             queue,
             scheduled,
         };
@@ -403,6 +406,7 @@ impl World {
         let timeout = machine.clock.reaches(timeout);
         self.wake_at(member, timeout);
         let criticality = outputs.iter().map(criticality).fold(0.0, f64::max);
+        outputs.iter().try_for_each(|output| self.ambush(member, output))?;
         outputs.into_iter().try_for_each(|output| self.carry_out(member, output))?;
         self.drive_disk(member)?;
         self.exchange_with_history(member)?;
