@@ -1738,7 +1738,7 @@ and a new build starts without any knowledge of keys. With the script's tables m
 The second half of `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void` expected a failed replacement to lose its table on all members, which is [a bug](bugs/failed-replacement-loses-the-table.md).
 It now sends a `DROP TABLE` of two tables that fails at the second, and makes the same checks. An applier still runs that replacement in `a_session_and_an_applier_name_the_same_error`.
 
-*Check: pending*
+*Check:* it was weaker, since no session logged a failed replacement any more. The change is undone: only a fault of the machine now costs the primary its rows, and the test is as it was.
 
 ### The script on a failed `DROP DATABASE` in an upgrade is gone
 

@@ -5,11 +5,14 @@ In a cluster of three the replicas then ran it with success, which dropped their
 
 **Cause.** The server drops the old table before it makes the new one. The trial finds every fault of the definition, but cannot keep room on the disk.
 
-**Fix.** A primary whose replacement fails after its drop, for whatever reason, logs no result and gives up its rows. The change is then void, the replicas keep the old table, and that member is rebuilt from them.
+**Fix.** A primary whose replacement fails after its drop, for want of room, memory or a file, logs no result and gives up its rows. The change is then void, the replicas keep the old table, and that member is rebuilt from them.
 
 **Test.** `mariadb::replacements::a_replacement_whose_file_cannot_be_made_leaves_the_old_table`.
 
-**Cost.** A failover and a rebuild. The client loses its connection instead of getting 1005. A fault of the definition that got past the trial would cost as much on each try.
+**Cost.** A failover and a rebuild. The client loses its connection instead of getting 1005.
+
+**Attack.** At first any error counted. Three tries of one statement that got past its trial then cost three primaries their rows in turn; the table survived. Now such a fault is logged, and each member
+drops the table, as a stock server does. Test: the second half of `mariadb::private_state::a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
 
 **What is left.** Without a running replica that has rows, as in a cluster of one, the table is still lost. The member's rows may be the last copy there, and giving them up could cost every table.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of

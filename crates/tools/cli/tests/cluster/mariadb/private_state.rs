@@ -164,9 +164,7 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     cluster.wait_for_output(store(primary), "rebuilding them").await;
     cluster.write("REPLACE t VALUES (1)").await;
     cluster.wait_until_settled().await;
-    // A failure whose result is logged drops it everywhere.
-    cluster.write("CREATE TABLE p LIKE t; CREATE TABLE c (id INT PRIMARY KEY REFERENCES p (id))").await;
-    assert_eq!(error_of(&mut cluster.connect_primary().await, "DROP TABLE t, p").await, Some(1451));
+    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1005));
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);
