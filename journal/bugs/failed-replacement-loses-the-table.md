@@ -14,6 +14,9 @@ In a cluster of three the replicas then ran it with success, which dropped their
 **Attack.** At first any error counted. Three tries of one statement that got past its trial then cost three primaries their rows in turn; the table survived. Now such a fault is logged, and each member
 drops the table, as a stock server does. Test: the second half of `mariadb::private_state::a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
 
+Of about 100 statements, three got past the trial and lost the table: a `LIKE` of a partitioned table under a name too long for its files, foreign keys whose names InnoDB takes for the same
+(it compares their bytes as `latin1`), and partitions by time under `SET timestamp`. The trial now finds these. Test: `mariadb::replacements::a_trial_has_the_real_names_and_the_sessions_clock`.
+
 **What is left.** Without a running replica that has rows, as in a cluster of one, the table is still lost. The member's rows may be the last copy there, and giving them up could cost every table.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
 the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.

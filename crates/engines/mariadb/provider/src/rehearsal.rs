@@ -59,6 +59,8 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) 
         preparation.push(format!("USE `{}`", String::from_utf8_lossy(&database).replace('`', "``")).into());
     }
     preparation.push([b"SET time_zone = '", &thread.time_zone()[..], b"'"].concat());
+    // Partitions by time start from the session's clock.
+    preparation.push(format!("SET timestamp = {}", thread.seconds()).into());
     let overridden = thread.overridden_variables();
     let is_overridden = |variable: &str| overridden.iter().any(|name| name == variable);
     if is_overridden("explicit_defaults_for_timestamp") {

@@ -163,7 +163,11 @@ impl Home {
         key: &[u8],
         taken: &mut Vec<Vec<u8>>,
     ) -> Result<(), SqlError> {
-        let is_new = !taken.iter().any(|it| it.eq_ignore_ascii_case(key));
+        // InnoDB compares the bytes of these names, and of their databases' folders, as if they were `latin1`.
+        let as_latin = |text: &str| format!("CONVERT(BINARY {text} USING latin1)");
+        let own = String::from_iter(
+            taken.iter().map(|it| format!(", {}", as_latin(&literal(&self.character_set, it)))),
+        );
         taken.push(key.into());
         let [database, table, name] = [&self.name, table, key].map(|it| literal(&self.character_set, it));
         let part = |at: i8| {
@@ -172,13 +176,16 @@ impl Home {
             )
         };
         let table = if self.ignores_case { format!("LOWER({table})") } else { table };
+        let id = format!("CONCAT(BINARY CONVERT({database} USING filename), BINARY '/', BINARY {name})");
+        let [listed, id, name] = ["ID", &id, &name].map(as_latin);
         let query = format!(
             "SELECT 1 FROM information_schema.INNODB_SYS_FOREIGN
-             WHERE SUBSTRING(ID, LOCATE('/', ID) + 1) = {name} AND {} = {database} AND {} <> {table}",
+             WHERE {listed} = {id} AND ({} <> {database} OR {} <> {table})
+             UNION SELECT 1 FROM DUAL WHERE {name} IN (NULL{own})",
             part(1),
             part(-1)
         );
-        if is_new && sql.query(&query)?.is_empty() {
+        if sql.query(&query)?.is_empty() {
             return Ok(());
         }
         let message = format!("there is another foreign key named {}", String::from_utf8_lossy(key));
@@ -201,15 +208,32 @@ pub fn has_short_rows(creation: &Creation, table: &NewTable) -> bool {
 
 /// Whether the names of a table and of its partitions surely fit in that of a file. A trial's own name is shorter.
 fn fits_in_file_names(table: &[u8], all: &[&[u8]]) -> bool {
-    let length = |name: &[u8]| -> usize {
-        let text = String::from_utf8_lossy(name);
-        text.chars().map(|it| if it.is_ascii_alphanumeric() || it == '_' { 1 } else { 5 }).sum()
-    };
     let starts = (0..all.len()).filter(|&at| is_listed("partition subpartition", all[at]));
     let names =
         starts.filter_map(|at| Name::parse(&all[at + 1..])).map(|(name, _)| length(&unquoted(&name.table)));
     // A subpartition's file has its partition's name too. The rest is for marks, numbers and the extension.
     names.max().is_none_or(|longest| length(table) + 2 * longest + 20 <= 255)
+}
+
+/// The most bytes that `name` may take in a file's name.
+fn length(name: &[u8]) -> usize {
+    let text = String::from_utf8_lossy(name);
+    text.chars().map(|it| if it.is_ascii_alphanumeric() || it == '_' { 1 } else { 5 }).sum()
+}
+
+/// The same for the partitions that a `LIKE` has given the trial's table, which is called `name`.
+fn has_room_for_copied_names(sql: &mut Sql, table: &[u8], name: &str) -> Result<bool, SqlError> {
+    let query = format!(
+        "SELECT 1 FROM information_schema.INNODB_SYS_TABLES
+         WHERE name LIKE '%/{name}#%' AND LENGTH(SUBSTRING_INDEX(name, '{name}', -1)) + {} > 255",
+        length(table) + ".ibd".len()
+    );
+    Ok(length(table) <= name.len() || sql.query(&query)?.is_empty())
+}
+
+fn names_too_long() -> SqlError {
+    let message = "these names may be too long for a partition's file; DROP the old table first".into();
+    SqlError { code: failure::NOT_SUPPORTED, message }
 }
 
 /// Makes `creation`'s table as `prefix` and `name` say. Its rehearsal must have passed.
@@ -242,8 +266,7 @@ fn make(
     let trial = [prefix, name.as_bytes()].concat();
     let all = Vec::from_iter(tokens(text));
     if !fits_in_file_names(&own, &all) {
-        let message = "these names may be too long for a partition's file; DROP the old table first".into();
-        return Err(SqlError { code: failure::NOT_SUPPORTED, message });
+        return Err(names_too_long());
     }
     let (mut definition, mut copied) = (Vec::new(), 0);
     let (mut keys, mut unnamed, mut is_named) = (Vec::new(), 0, false);
@@ -303,6 +326,10 @@ fn make(
     definition.extend(&text[copied..]);
     sql.query_bytes(&Creation { definition, ..creation.clone() }.under(&trial))?;
     made.push(trial);
+    let is_copy = all.iter().take(2).any(|word| is_listed("like", word));
+    if is_copy && !has_room_for_copied_names(sql, &own, name)? {
+        return Err(names_too_long());
+    }
     Ok(())
 }
 

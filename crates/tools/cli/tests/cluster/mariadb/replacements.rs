@@ -182,6 +182,28 @@ async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
     cluster.synod("verify").await.ok();
 }
 
+/// Each of these once passed its trial, and failed after the drop.
+#[tokio::test]
+async fn a_trial_has_the_real_names_and_the_sessions_clock() {
+    let cluster = mariadb(1).start().await;
+    let (long, partition) = (format!("`{}`", "-".repeat(48)), "p".repeat(30));
+    let key = |name: &str| format!("CONSTRAINT `{name}` FOREIGN KEY (id) REFERENCES shop.p (id)");
+    let [accent, alike, plain] = ["é", "©", "k"].map(key);
+    let head = "CREATE OR REPLACE TABLE t (id INT KEY";
+    let script = format!(
+        "SET NAMES utf8mb4 | CREATE DATABASE shop | CREATE DATABASE SHOP | USE shop | CREATE TABLE p (id INT KEY) | {head})
+        | CREATE TABLE parts (id INT KEY) PARTITION BY HASH (id) (PARTITION {partition})
+        | CREATE TABLE halves (id INT KEY) PARTITION BY HASH (id) PARTITIONS 2
+        | CREATE OR REPLACE TABLE {long} LIKE halves | 1235 CREATE OR REPLACE TABLE {long} LIKE parts | SELECT * FROM {long}
+        | 1005 {head}, {accent}, {alike}) | SELECT * FROM t | {head}, {accent}) | {head}, {alike}) | {head})
+        | CREATE TABLE other (id INT KEY, {accent}) | 1005 {head}, {alike}) | SELECT * FROM t
+        | CREATE TABLE SHOP.t (id INT KEY, {plain}) | 1005 {head}, {plain}) | SELECT * FROM t
+        | SET timestamp = 2147483000
+        | 1690 {head}) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY PARTITIONS 5 | SELECT * FROM t"
+    );
+    play(&mut cluster.connect_primary().await, &script).await;
+}
+
 /// A member of an earlier build would lose the database's collation.
 #[tokio::test]
 async fn no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade() {
