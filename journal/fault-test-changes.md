@@ -1744,4 +1744,4 @@ It now sends a `DROP TABLE` of two tables that fails at the second, and makes th
 
 Its case is in `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, which demands that nothing is dropped. That has no member of da5c29de. CI never ran the script.
 
-*Check: pending*
+*Check:* as strict for an upgraded primary. The script's statement is in the test, and what drops nothing is void, so no member of any build runs it. The test does not read the collation.

@@ -9,4 +9,7 @@ A primary that still has the earlier build does as it did.
 
 **Test.** `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`. With a real member of da5c29de, all three now kept the collation.
 
-**Cost.** Until then, `CREATE OR REPLACE DATABASE` is refused for a key between two of its own tables too, though the server might have dropped them in a lucky order. Use `DROP DATABASE`. The looks were not measured.
+**Cost.** Until then, `CREATE OR REPLACE DATABASE` is refused for a key between two of its own tables too if either name has other characters than ASCII letters, digits and `_`, though the server might have dropped the child first. Use `DROP DATABASE`. The looks were not measured.
+
+**Attack.** 17 cases ran on da5c29de and on this build before `synod finish-upgrade`, among them a dump's `DROP DATABASE` and one with keys among its own tables. Two that had worked were refused: a
+`CREATE OR REPLACE DATABASE` whose child sorts before its parent, and a drop of a partitioned table that an unchecked key names. Now all 17 end alike. The test has the first.

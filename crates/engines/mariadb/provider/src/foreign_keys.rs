@@ -324,11 +324,18 @@ pub fn check_drop_of_database(
     let checks_keys = without_foreign_key_checks(events).is_none_or(|it| it != events);
     let Some(name) = names.iter().flatten().next().filter(|_| drops && checks_keys) else { return Ok(()) };
     let folder = wsrep::file_name([name, b""]);
-    // InnoDB passes over the database's own keys only for `DROP DATABASE`.
+    // InnoDB passes over the database's own keys only for `DROP DATABASE`. Otherwise a child must go first, and the server
+    // goes by name. Names that are spelled out for a file may sort otherwise.
     let may_stop = |key: &Key| {
         let [child, parent] = &key.tables;
-        let is_passed_over = if is_creating { child == parent } else { child.starts_with(&folder) };
-        parent.starts_with(&folder) && !is_passed_over && stored(parent).is_some()
+        let Some(parents_name) = parent.strip_prefix(&folder) else { return false };
+        let goes_first =
+            |name: &str| name < parents_name && !name.contains('@') && !parents_name.contains('@');
+        let is_passed_over = child
+            .strip_prefix(&folder)
+            .is_some_and(|name| !is_creating || child == parent || goes_first(name));
+        let is_partitioned = || Path::new(&format!("{parent}.par")).exists();
+        !is_passed_over && stored(parent).is_some() && !is_partitioned()
     };
     read(member, "TRUE".into())?.into_iter().find(may_stop).map_or(Ok(()), |key| {
         let (name, [child, parent]) = (&key.name, &key.tables);

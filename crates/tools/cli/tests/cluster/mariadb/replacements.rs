@@ -215,7 +215,9 @@ async fn no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade() {
         "{fill} | 1451 CREATE OR REPLACE DATABASE `a-b` | {whole} | DROP DATABASE `a-b` | {fill}
         | CREATE TABLE child (id INT KEY REFERENCES `a-b`.p (id)) | 1451 DROP DATABASE `a-b` | {whole}
         | CREATE DATABASE IF NOT EXISTS `a-b` | ALTER DATABASE `a-b` COMMENT 'c' | CREATE DATABASE a | DROP DATABASE a
-        | SET STATEMENT foreign_key_checks = 0 FOR DROP DATABASE `a-b` | CREATE DATABASE `a-b` | DROP DATABASE `a-b`"
+        | SET STATEMENT foreign_key_checks = 0 FOR DROP DATABASE `a-b` | CREATE DATABASE `a-b`
+        | DROP DATABASE `a-b` | CREATE DATABASE b
+        | CREATE TABLE b.p (id INT KEY) | CREATE TABLE b.c (id INT KEY REFERENCES b.p (id)) | CREATE OR REPLACE DATABASE b"
     );
     play(&mut cluster.connect_primary().await, &script).await;
 }
