@@ -18,5 +18,6 @@ Of about 100 statements, three got past the trial and lost the table: a `LIKE` o
 (it compares their bytes as `latin1`), and partitions by time under `SET timestamp`. The trial now finds these. Test: `mariadb::replacements::a_trial_has_the_real_names_and_the_sessions_clock`.
 
 **What is left.** Without a running replica that has rows, as in a cluster of one, the table is still lost. The member's rows may be the last copy there, and giving them up could cost every table.
+Replicas that start later succeed with the statement, and all writes stop for a dispute. That was seen in a cluster of three, just after its start.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
 the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.
