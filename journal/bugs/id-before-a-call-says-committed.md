@@ -13,6 +13,10 @@ bit 62 set. A log node that finds the sequel calls the ID `unclear`, and it call
 Repeating the writes is now enough only after an error that asks for another try, at a write or a `COMMIT`. A write that failed in another way has no second try. After a `SIGNAL`, a `ROLLBACK` or a failed read,
 the second try must go further, in a call that only updates one table. The test is `a_handler_that_writes_its_audit_row_again_has_not_paid`.
 
+**An abort between two statements.** A schema change can abort the first try where no statement fails, and a true second try then read `unclear`. That failed
+`a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` now and then, and showed in 1 of 954 calls beside schema changes. Such a try may have written nothing yet, so nothing can tell its successor from a note.
+That commit now gets 1213, and the ID reads `aborted`. The same goes for an abort at a read, which is what `an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear` plays. It costs that call, and any note that its handler would have made.
+
 **Still open.** A handler that does just that, and then declines, reads `committed`. It differs from a second try only in the meaning of its rows. Calling all of those `unclear` would break the promises' check, whose
 procedure updates a row, signals, and then pays. `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is expected to fail. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` too.
 

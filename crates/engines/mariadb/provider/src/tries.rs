@@ -26,6 +26,8 @@ pub struct Tries {
     was_stopped: bool,
     /// Whether a transaction with writes has failed in any other way, or at another kind of statement.
     has_given_up: bool,
+    /// Whether one was aborted from outside, as by a schema change.
+    was_aborted: bool,
     /// The hash of the word after `UPDATE` in the first write.
     updated: Option<u64>,
     /// Whether a write was no `UPDATE`, or had another word there.
@@ -65,6 +67,19 @@ impl Tries {
         self.has_given_up |= !is_stop && !thread.is_calling() && !self.current.counts.is_empty();
     }
 
+    pub fn note_abort(&mut self) {
+        self.was_aborted = true;
+    }
+
+    /// Whether an abort from outside has come at a read or between two statements, so that no second try may be known for one.
+    pub fn is_spoiled_by_abort(&self) -> bool {
+        self.was_aborted && !self.is_only_stopped()
+    }
+
+    fn is_only_stopped(&self) -> bool {
+        self.was_stopped && !self.has_given_up
+    }
+
     pub fn note_lost_work(&mut self) {
         self.has_lost_work = true;
     }
@@ -89,8 +104,7 @@ impl Tries {
         let Writes { counts, is_vague } = &self.failed;
         let goes_further = self.current.counts.values().sum::<u64>() > counts.values().sum();
         !self.has_lost_work
-            && ((self.was_stopped && !self.has_given_up)
-                || (goes_further && !self.is_mixed && last.is_none()))
+            && (self.is_only_stopped() || (goes_further && !self.is_mixed && last.is_none()))
             && !is_vague
             && !counts.is_empty()
             && counts.iter().all(|(&write, &count)| runs(write) >= count)

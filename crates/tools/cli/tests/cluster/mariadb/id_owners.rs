@@ -5,7 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 use synod_mysql_protocol::{AuthSwitch, Done, Login, NATIVE_PASSWORD, capability, command};
 
 use super::write_sets::play;
-use super::{ask, mariadb};
+use super::{ask, error_of, mariadb};
 use crate::protocol::Raw;
 use crate::support::{Cluster, DATABASE, PASSWORD, USER, store, wait_until};
 
@@ -323,6 +323,34 @@ async fn a_procedure_may_try_again_under_its_callers_id() {
     session.query("CALL p()").await.expect("the second try is refused");
     // The row may as well be an entry in an audit trail, which a declined payment writes again.
     assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "unclear");
+}
+
+/// An abort between two statements does the same, but no test can aim at that moment.
+#[tokio::test]
+async fn an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE payment (id INT PRIMARY KEY);
+        CREATE PROCEDURE pay() BEGIN
+            DECLARE pause INT DEFAULT 999;
+            attempts: LOOP BEGIN
+                DECLARE EXIT HANDLER FOR 1213, 1317 BEGIN ROLLBACK; SET pause = 0; END;
+                START TRANSACTION; INSERT payment VALUES (1);
+                SELECT COUNT(*) INTO @n FROM seq_1_to_2 WHERE SLEEP(pause);
+                COMMIT; LEAVE attempts;
+            END; END LOOP;
+        END";
+    cluster.write(schema).await;
+    let (mut payer, mut changer) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let id = ask(&mut payer, "SELECT synod_txn_id()").await;
+    let change = async {
+        let sleepers = "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'";
+        wait_until("the call to pause", async || ask(&mut changer, sleepers).await == "1").await;
+        play(&mut changer, "ALTER TABLE payment COMMENT 'changed'").await;
+    };
+    let (error, ()) = tokio::join!(error_of(&mut payer, "CALL pay()"), change);
+    let status = ask(&mut changer, &format!("SELECT synod_txn_status('{id}')")).await;
+    let paid = ask(&mut changer, "SELECT COUNT(*) FROM payment").await;
+    assert_eq!((error, &*status, &*paid), (Some(1213), "aborted", "0"));
 }
 
 /// What the ID of each call reads, whose transaction runs `first`, and whose handler rolls back and commits `second`.
