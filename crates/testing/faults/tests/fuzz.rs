@@ -108,26 +108,27 @@ fn a_warning_is_found_unless_something_explains_it() {
 
 #[test]
 fn an_error_of_the_server_is_found_unless_something_explains_it() {
-    let is_found = |line: &str, is_cut: bool| {
-        alarms::judge(
-            "store1",
-            line,
-            &Causes { had_crash: true, lost_power: is_cut.then_some(0), ..Causes::default() },
-        )
-        .is_some()
+    let is_found = |line: &str, without_disk| {
+        alarms::judge("store1", line, &Causes { had_crash: true, without_disk, ..Causes::default() })
+            .is_some()
     };
-    assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", false));
-    assert!(!is_found("7 [ERROR] mariadbd: Lock wait timeout exceeded; try restarting transaction", false));
-    let lost_disk = "0 [ERROR] mariadbd: Got error '5 \"Input/output error\"' for 'a.MAI'";
-    assert!(is_found(lost_disk, false));
-    assert!(!is_found(lost_disk, true));
-    assert!(is_found(&format!("0 [Note] Starting MariaDB 10.11\n{lost_disk}"), true));
-    assert!(is_found("[ERROR] mariadbd got signal 11 ;", true));
-    let later = Causes { lost_power: Some(lost_disk.len() + 1), ..Causes::default() };
-    assert!(alarms::judge("store1", &format!("{lost_disk}\n"), &later).is_some());
-    assert!(
-        alarms::judge("store1", &format!("{}\n{lost_disk}", " ".repeat(lost_disk.len())), &later).is_none()
-    );
+    assert!(is_found("7 [ERROR] InnoDB: Flagged corruption of `i1` in table `faults`.`t1`", 0..0));
+    assert!(!is_found("7 [ERROR] mariadbd: Lock wait timeout exceeded; try restarting transaction", 0..0));
+    let lost_disk = "0 [ERROR] mariadbd: Got error '5 \"Input/output error\"' for 'a.MAI'\n";
+    let (twice, end) = (lost_disk.repeat(2), lost_disk.len());
+    assert!(is_found(lost_disk, 0..0));
+    assert!(!is_found(&twice, 0..2 * end));
+    assert!(is_found(&twice, end..2 * end), "it came before the cut");
+    assert!(is_found(&twice, 0..end), "it came from the next start");
+    assert!(is_found("[ERROR] mariadbd got signal 11 ;", 0..end));
+}
+
+#[test]
+fn a_session_explains_no_line_of_another_member() {
+    assert!(alarms::may_have_served(1, false, Some(1)));
+    assert!(!alarms::may_have_served(1, true, Some(2)));
+    assert!(alarms::may_have_served(1, true, None));
+    assert!(!alarms::may_have_served(1, false, None));
 }
 
 #[test]
@@ -151,7 +152,7 @@ fn a_line_is_an_echo_only_of_what_its_own_session_was_told() {
     assert!(is_found("18:40:33 327 [ERROR] InnoDB: Flagged corruption of `i1`", (327, 1317)));
     let opening = "18:37:33 0 [ERROR] mariadbd: Incorrect information in file: './faults/t2.frm'";
     assert!(!is_found(opening, (327, 1969)));
-    assert!(is_found(opening, (327, 1033)));
+    assert!(alarms::judge("store1", opening, &Causes { has_bad_file: true, ..Causes::default() }).is_some());
 }
 
 #[test]

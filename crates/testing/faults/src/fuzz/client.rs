@@ -54,6 +54,8 @@ pub struct Exchange {
 pub struct Transcript {
     /// Names it among those of the run.
     pub name: String,
+    /// The member that it went to, or none for the router.
+    pub route: Option<Member>,
     /// The server's number for it.
     pub session: u32,
     /// In order.
@@ -98,7 +100,8 @@ impl<'a> Client<'a> {
             rest = &rest[done..];
         }
         self.model.rolled_back();
-        Transcript { name, session: self.session.id(), exchanges: self.exchanges, claims: self.model.claims }
+        let (route, session) = (self.session.member, self.session.id());
+        Transcript { name, route, session, exchanges: self.exchanges, claims: self.model.claims }
     }
 
     /// How many of these steps can go in one request.
@@ -188,7 +191,7 @@ impl<'a> Client<'a> {
     }
 
     fn hang_up(mut self, name: String, request: &[Step]) -> Transcript {
-        let (session, sql) = (self.session.id(), self.text(request));
+        let (route, session, sql) = (self.session.member, self.session.id(), self.text(request));
         let failure = Some(Failure::Lost("the client hung up".into()));
         self.exchanges.push(Exchange {
             sent: Instant::now(),
@@ -199,7 +202,7 @@ impl<'a> Client<'a> {
         // The outcome is unknown whether or not this arrives.
         let _ = self.session.into_socket().and_then(|mut socket| send_query(&mut socket, &sql));
         self.model.unanswered(request);
-        Transcript { name, session, exchanges: self.exchanges, claims: self.model.claims }
+        Transcript { name, route, session, exchanges: self.exchanges, claims: self.model.claims }
     }
 
     /// Sends a statement that is not in the script, and gives the connection up if it fails.

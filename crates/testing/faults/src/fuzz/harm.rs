@@ -1,6 +1,7 @@
 //! The faults that a round may have. None harms what is stored, so none gives a member a reason to differ.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -27,8 +28,8 @@ enum Kind {
     PowerCutToAll,
 }
 
-/// How much each store had said when it lost power.
-pub type Cuts = BTreeMap<Process, usize>;
+/// The bytes of each store's output from the cut of its power to its death.
+pub type Cuts = BTreeMap<Member, Range<usize>>;
 
 /// One fault.
 #[derive(Clone, Copy, Debug)]
@@ -69,10 +70,12 @@ impl Harm {
         sleep(self.after);
         let mut cuts = Cuts::new();
         let mut cut_power = |members: &[Member]| {
-            let stores = members.iter().copied().map(Process::Store);
-            cuts.extend(stores.map(|store| (store, cluster.supervisor.output(store).len())));
+            let said = |member| cluster.supervisor.output(Process::Store(member)).len();
+            let before: Vec<_> = members.iter().map(|&member| (member, said(member))).collect();
             let _excused = cluster.excuse(&Process::of(members));
-            cluster.cut_power(members)
+            let down = cluster.cut_power(members);
+            cuts.extend(before.into_iter().map(|(member, start)| (member, start..said(member))));
+            down
         };
         let _fault = match self.kind {
             Kind::Switchover => {

@@ -30,11 +30,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Engine, Process, Rig, Setup, Verdicts, wait_until};
+use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait_until};
 
-use self::alarms::Causes;
+use self::alarms::{BAD_DEFINITION, Causes};
 use self::check::Finding;
-use self::client::{Client, Delivery, PATIENCE, Transcript};
+use self::client::{Client, Delivery, Exchange, PATIENCE, Transcript};
 use self::grammar::Grammar;
 use self::harm::{Cuts, Harm};
 use self::model::Claim;
@@ -146,8 +146,10 @@ impl<'a> Run<'a> {
             let harm = Some(Harm::draw(WORK, fuzz.images, rng)).filter(|_| rng.random_bool(chance_of_harm));
             println!("{:6.1} s: round {round}, {harm:?}", self.start.elapsed().as_secs_f64());
             let first_new = self.transcripts.len();
+            let first_primary = self.cluster.target.primary(PATIENCE);
             let cuts = self.work(round, clients, harm, rng)?;
-            let findings = self.judge(first_new, harm.is_some_and(|harm| harm.is_crash()), &cuts);
+            let had_crash = harm.is_some_and(|harm| harm.is_crash());
+            let findings = self.judge(first_new, first_primary, had_crash, &cuts);
             if !findings.is_empty() {
                 let time = self.start.elapsed().as_secs_f64();
                 let primary = self.cluster.target.primary(Duration::ZERO);
@@ -223,7 +225,13 @@ impl<'a> Run<'a> {
     }
 
     /// Judges the round whose transcripts start at `first_new`.
-    fn judge(&mut self, first_new: usize, had_crash: bool, cuts: &Cuts) -> Vec<Finding> {
+    fn judge(
+        &mut self,
+        first_new: usize,
+        first_primary: Option<Member>,
+        had_crash: bool,
+        cuts: &Cuts,
+    ) -> Vec<Finding> {
         let (old, new) = self.transcripts.split_at(first_new);
         let mut findings = Vec::new();
         // The first request to hang tends to hold up the others.
@@ -249,18 +257,23 @@ impl<'a> Run<'a> {
             }
         }
 
-        let (mut told, mut setters) = (Vec::new(), Vec::new());
-        for Transcript { session, exchanges, .. } in new {
-            told.extend(exchanges.iter().filter_map(|it| Some((*session, it.failure.as_ref()?.code()?))));
-            setters.extend(exchanges.iter().any(|it| it.sql.contains("SET @variable")).then_some(*session));
-        }
+        let code = |exchange: &Exchange| exchange.failure.as_ref()?.code();
+        let has_bad_file = new.iter().flat_map(|it| &it.exchanges).any(|it| code(it) == Some(BAD_DEFINITION));
         let mut alarms = Vec::new();
-        for store in self.cluster.target.member_list().into_iter().map(Process::Store) {
+        for member in self.cluster.target.member_list() {
+            let store = Process::Store(member);
             let output = self.cluster.supervisor.output(store);
             let whole_lines = output.rfind('\n').map_or(0, |at| at + 1);
             let heard = self.heard.insert(store, whole_lines).unwrap_or(0);
-            let lost_power = cuts.get(&store).map(|at| at - heard);
-            let causes = Causes { had_crash, lost_power, told: &told, setters: &setters };
+            let has_led = first_primary == Some(member) || output[heard..].contains("primary of epoch");
+            let (mut told, mut setters) = (Vec::new(), Vec::new());
+            for own in new.iter().filter(|it| alarms::may_have_served(member, has_led, it.route)) {
+                told.extend(own.exchanges.iter().filter_map(|it| Some((own.session, code(it)?))));
+                let is_setter = own.exchanges.iter().any(|it| it.sql.contains("SET @variable"));
+                setters.extend(is_setter.then_some(own.session));
+            }
+            let without_disk = cuts.get(&member).map_or(0..0, |cut| cut.start - heard..cut.end - heard);
+            let causes = Causes { had_crash, without_disk, told: &told, has_bad_file, setters: &setters };
             alarms.extend(alarms::judge(&format!("{store:?}"), &output[heard..whole_lines], &causes));
         }
         for alarm in &mut alarms {
