@@ -641,9 +641,9 @@ A run of `synod-faults run` or `scenario` now fails if a store has said that its
 | `Cannot add field` | the session that logged it got 1118 in that round |
 | `Foreign key check fail: Operation interrupted` | that session got 1213, 1317, 1927 or 1969 |
 | `closing session N`, for a row lock | session N had sent `SET @variable`, for which [no applier can abort it](bugs/reader-stops-a-replica.md) |
-| Any error of the server but a crash, and a restart for a failed commit | it comes between the cut of that member's power and its next start |
+| Any error of the server but a crash, and a restart for a failed commit | it comes between the cut of that member's power and its store's death |
 
-Sessions are matched by number, and not by member. One rule for any line of a session whose statement failed was not taken. It is weaker: a statement that damages an index as it is interrupted fails too.
+A session counts for the member that it went to, or through the router for those that were primary in that round. One rule for any line of a session whose statement failed was not taken. It is weaker: a statement that damages an index as it is interrupted fails too.
 
 Two older excuses are narrower. `Input/output error` was excused on every member in a round with any crash, and now follows the last row, which is wider in words and narrower in time. `Incorrect information in file` was excused always.
 It is now a finding if any client got 1033 in that round, unless it names a refused definition's trial. The rest of it was tried on a stock 10.11 server, with reads under a tiny `max_statement_time`, each after `FLUSH TABLES`.
@@ -651,7 +651,15 @@ A table with an expression for a default gave the line 139 times in 6,476 reads.
 
 A function whose handler swallows a failed insert of marks is back, which 5e427d5 had removed. Nothing is claimed of the row that it may leave, but members must agree on it. So MariaDB's seeds draw other SQL. The row store's are as they were.
 
-*Check: pending*
+*Check,* by reading: **weaker than it said in two ways, which are mended.** The text above is as mended.
+
+- Sessions were matched by number alone, and each server counts its own. Error 1213 is common, so one on the primary could excuse an interrupted check of a foreign key on a replica.
+- A cut's excuse lasted until the line `Starting MariaDB`, so it covered whatever the next store said before that. It now ends while the store is held down.
+
+What is left: a round's two primaries, or two lives of one server, can still share a number. One `SET @variable` excuses its session's closing for any later row lock. `Flagged corruption` is excused inside a cut,
+where it was not before, but the round's `CHECK TABLE` still finds damage that lasts. No excuse touches the marks, the comparison of members or a crash. The trial on a stock server was not repeated.
+
+*Check of the two mends: pending*
 
 ## Storage and the simulated disk
 
@@ -1651,7 +1659,7 @@ or as the refusal that is the fix. These 22 lost some. What is in bold has been 
 |---|---|
 | `status-healthy-while-writes-stop` | **The global read lock** |
 | `appliers-wait-for-each-other-for-ever` | **`ON DELETE CASCADE`, which is the deadlock** |
-| `crash-in-rename-false-alarm`, `crash-leaves-half-a-rename` | **In the first, a kill of both replicas, and of the primary in a renaming that fails.** In the second, a kill of both replicas |
+| `crash-in-rename-false-alarm`, `crash-leaves-half-a-rename` | **In the first, a kill of both replicas, and of the primary in a renaming that fails. In the second, a kill of both replicas** |
 | `reader-stops-a-replica` | **Both replicas held, and then a failover** |
 | `truncate-is-checked-before-its-turn` | The race |
 | `broken-view-stops-the-comparison` | **The members' own comparison, after a failover** |
@@ -1659,10 +1667,10 @@ or as the refusal that is the fix. These 22 lost some. What is in bold has been 
 | `replay-with-todays-users` | Two members that replay at once |
 | `recovering-member-gives-wrong-answers` | **A lookup, a count and `SHOW DATABASES` during the rebuild**, though only while the store has no rows |
 | `show-under-lock-tables-crashes` | **The function that writes, and the replica** |
-| `expression-is-printed-from-cache` | `MONTHNAME` |
-| `constant-in-a-virtual-key-takes-a-time-zone` | The read on a replica |
-| `binlog-position-skips-a-running-alter` | The file and offset of `SHOW MASTER STATUS` |
-| `tail-calls-a-held-position-trimmed` | That all held payments are printed, and not just the last |
+| `expression-is-printed-from-cache` | **`MONTHNAME`** |
+| `constant-in-a-virtual-key-takes-a-time-zone` | **The read on a replica** |
+| `binlog-position-skips-a-running-alter` | **The offset of `SHOW MASTER STATUS`**, though no reader starts from it |
+| `tail-calls-a-held-position-trimmed` | **That all held payments are printed, and not just the last** |
 | `tail-hangs-once-its-members-are-replaced` | A replacement in which no log node restarts |
 | `strangers-keep-logins-out` | The crowd that only begins handshakes |
 | `strangers-take-all-connections` | The way through the router |
@@ -1693,7 +1701,21 @@ The cases in bold are in their bugs' tests, which have lost nothing, and in thre
 
 The other cases were not seen to fail by themselves, since each follows one that the same bug breaks.
 
-*Check of what was put back: pending*
+*Check of what was put back,* for the eight scripts that had cases in bold then: each was read beside its test, and the tests were run. They have their scripts' cases, and none has lost an assertion.
+The failover beside readers has the harness's 90 s where the script had 20 s. The member that is rebuilt is asked once, and not all through its rebuild. The runs on da5c29de were not repeated.
+
+Five cases were put back after that check: those of `crash-leaves-half-a-rename`, and of the four rows from `expression-is-printed-from-cache` on. Two tests have a member more for them.
+On da5c29de the kill of both replicas fails. The tests of the binlog and of `tail` fail there at their older cases, and the other two were not run there.
+
+*Check of those five: pending*
+
+### A test's folders are made before the members compare
+
+`mariadb::false_alarms::the_table_of_a_refused_statement_counts_for_nothing` makes 200 folders on one member after another, which are databases to the server. It failed once on a busy machine with
+"members differ: in database d161", since the members' first comparison fell in between. They were right. They now start without comparing, get their folders, and are restarted with the default interval.
+The statements, counts and assertions are the same. `CREATE DATABASE` would need no restart, but took 23 s. It passed five times of five, and on da5c29de it still fails, with 1040 for a `DROP TABLE`.
+
+*Check: pending*
 
 ### A time limit must give 1969
 

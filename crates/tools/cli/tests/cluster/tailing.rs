@@ -28,6 +28,18 @@ async fn tail_prints_each_small_change_that_the_log_holds_among_large_ones() {
     cluster.wait_until_trimmed(payments[1]).await;
     let last = cluster.synod(&format!("tail --from {}", payments[49])).await.ok();
     assert_eq!(last.lines().count(), 2);
+
+    // Trimming may still overtake a reader that begins at the log's start.
+    let mut printed = Vec::new();
+    wait_until("tail to reach the end", async || {
+        let position = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["position"].as_u64();
+        let run = cluster.synod("tail").await;
+        printed = run.stdout.lines().filter_map(position).collect();
+        !run.stderr.contains("trimmed")
+    })
+    .await;
+    payments.retain(|payment| payment.0 >= printed[0] && !printed.contains(&payment.0));
+    assert!(payments.is_empty(), "{printed:?} lacks {payments:?}");
 }
 
 #[tokio::test]

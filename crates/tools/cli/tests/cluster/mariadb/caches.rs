@@ -58,6 +58,12 @@ async fn a_schema_change_is_the_same_whoever_has_opened_its_table() {
             assert_alike(&cluster, change).await;
         }
     }
+    // Here no session has a setting of its own.
+    let narrowing = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, day DATE, code VARCHAR(9),
+        label VARCHAR(40) AS (CONCAT(MONTHNAME(day), code)))
+        | ALTER TABLE t CONVERT TO CHARACTER SET ascii | ALTER TABLE t ADD memo TEXT";
+    play(&mut cluster.connect(primary).await, narrowing).await;
+    assert_alike(&cluster, narrowing).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use synod_mariadb_audit::{Client, REHEARSAL, Session};
 use synod_mariadb_server::{Before, Marker, Stamp};
@@ -176,17 +177,23 @@ os.kill(int(sys.argv[3]), signal.SIGKILL)";
 
 #[tokio::test]
 async fn triggers_follow_their_table_through_a_kill_in_its_renaming() {
-    let cluster = mariadb(2).start().await;
+    let cluster = mariadb(3).start().await;
     let triggers = ["g0", "g1", "`gé 2`", "g3"];
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     for name in triggers {
         cluster.write(&format!("CREATE TRIGGER {name} BEFORE INSERT ON t FOR EACH ROW DO 1")).await;
     }
-    let replica = replica(&cluster).await;
-    let trap = kill_at_writing(&cluster, replica, "g1.TRN~").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let (replicas, mut traps) = (cluster.others(primary), Vec::new());
+    for &replica in &replicas {
+        traps.push(kill_at_writing(&cluster, replica, "g1.TRN~").await);
+    }
     cluster.write("ALTER TABLE t ADD b INT, RENAME TO `u's \\ é`").await;
-    trap.await.unwrap();
-    cluster.restart(store(replica)).await;
+    for (trap, &replica) in traps.into_iter().zip(&replicas) {
+        trap.await.unwrap();
+        cluster.kill(store(replica));
+    }
+    replicas.iter().for_each(|&replica| cluster.spawn(store(replica)));
     cluster.wait_until_settled().await;
     let files = |member| {
         let all = std::fs::read_dir(folder(&cluster, member)).unwrap().map(|file| file.unwrap().path());
@@ -197,7 +204,7 @@ async fn triggers_follow_their_table_through_a_kill_in_its_renaming() {
             all.map(|path| (path.file_name().unwrap().to_owned(), text(&path))),
         )
     };
-    assert_eq!(files(replica), files(cluster.others(replica)[0]));
+    replicas.iter().for_each(|&replica| assert_eq!(files(replica), files(primary)));
     for name in triggers {
         cluster.write(&format!("DROP TRIGGER {name}")).await;
     }
@@ -207,12 +214,20 @@ async fn triggers_follow_their_table_through_a_kill_in_its_renaming() {
 
 #[tokio::test]
 async fn the_table_of_a_refused_statement_counts_for_nothing() {
-    let cluster = mariadb(2).start().await;
+    let cluster = mariadb(2).not_comparing().start().await;
     // With more folders to list, the look after a change takes longer.
     for member in cluster.members() {
         let datadir = cluster.data(store(member)).join("engine");
         (0..200).for_each(|number| std::fs::create_dir(datadir.join(format!("d{number}"))).unwrap());
     }
+    // The members have differed until now. From here on they compare, as by default.
+    for member in cluster.members() {
+        cluster.edit(member, |config| config.store.compare_interval = Duration::from_secs(24 * 3600));
+        cluster.stop(store(member)).await;
+    }
+    cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
+    cluster.write("DO 0").await;
+    cluster.wait_until_settled().await;
     let be_refused = async |engine: &str| {
         let mut session = cluster.connect_primary().await;
         loop {

@@ -140,8 +140,10 @@ async fn a_default_that_calls_a_function_of_synods_stops_growing() {
 
 #[tokio::test]
 async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() {
-    let cluster = mariadb(1).start().await;
-    let mut session = cluster.connect_primary().await;
+    let cluster = mariadb(2).start().await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(primary).await;
+    let mut reader = cluster.connect(cluster.others(primary)[0]).await;
     let modes = "ANSI_QUOTES,NO_ZERO_IN_DATE";
     session.query(format!("SET time_zone = '+05:00', sql_mode = '{modes}'")).await.unwrap();
     for (column, partitions) in [
@@ -159,6 +161,10 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
         session.query("INSERT t (id) VALUES (1)").await.unwrap();
         let count = "SELECT COUNT(*) FROM t FORCE INDEX (v) WHERE v = 1";
         assert_eq!(ask(&mut session, count).await, "1", "{column}");
+        cluster.wait_until_settled().await;
+        for count in [count, &count.replace("FORCE", "IGNORE")] {
+            assert_eq!(ask(&mut reader, count).await, "1", "{column}, on the replica: {count}");
+        }
         session.query(String::from_iter((0..4).map(|n| format!("HANDLER h{n} CLOSE;")))).await.unwrap();
 
         for rebuild in ["OPTIMIZE TABLE t", "ALTER TABLE t FORCE", "ALTER TABLE t FORCE, ALGORITHM = COPY"] {

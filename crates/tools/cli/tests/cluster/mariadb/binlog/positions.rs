@@ -1,5 +1,7 @@
 //! Where the binlog is said to end.
 
+use synod_mysql_protocol::client::Connection;
+
 use super::connect;
 use crate::mariadb::{ask, mariadb};
 
@@ -8,16 +10,25 @@ use crate::mariadb::{ask, mariadb};
 async fn the_binlogs_end_is_not_beyond_what_the_next_read_sees() {
     let cluster = mariadb(1).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT seq FROM seq_1_to_100000").await;
-    let (mut reader, mut migrator) = (connect(&cluster).await, cluster.connect_primary().await);
+    let (by_gtid, by_offset) = (connect(&cluster).await, connect(&cluster).await);
+    let mut migrator = cluster.connect_primary().await;
     let slow = format!("{}id{}", "SHA2(".repeat(40), ", 512)".repeat(40));
     let change =
         format!("SET max_statement_time = 600; ALTER TABLE t ADD CHECK ({slow} <> ''), ALGORITHM = COPY");
     let changing = tokio::spawn(async move { migrator.query(change).await.map(drop) });
-    while !changing.is_finished() {
-        let gtid = ask(&mut reader, "SELECT @@gtid_binlog_pos").await;
-        let end: u64 = gtid.rsplit('-').next().unwrap().parse().unwrap();
-        let seen = ask(&mut reader, "SET STATEMENT wsrep_sync_wait = 0 FOR SELECT synod_position()").await;
-        assert!(end <= seen.parse().unwrap(), "it ends at {end}, and reads show only position {seen}");
-    }
+    // An answer may wait for the change, so each question has its own reader.
+    let watch = async |mut reader: Connection, question: &str| {
+        while !changing.is_finished() {
+            let end = match &reader.query(question).await.unwrap().text()[0][..] {
+                [gtid] => gtid.rsplit('-').next().unwrap().parse().unwrap(),
+                // In the first file a position has a slot of this size, and one slot comes before them all.
+                status => status[1].parse::<u64>().unwrap() / 100_000 - 1,
+            };
+            let seen =
+                ask(&mut reader, "SET STATEMENT wsrep_sync_wait = 0 FOR SELECT synod_position()").await;
+            assert!(end <= seen.parse().unwrap(), "{question} ends at {end}, and reads show only {seen}");
+        }
+    };
+    tokio::join!(watch(by_gtid, "SELECT @@gtid_binlog_pos"), watch(by_offset, "SHOW MASTER STATUS"));
     changing.await.unwrap().unwrap();
 }
