@@ -22,6 +22,25 @@ async fn a_prepared_statement_that_has_committed_never_ends_in_an_error_that_den
     assert_eq!(ask(&mut session, "ROLLBACK; SELECT COUNT(*) FROM payment").await, "1");
 }
 
+/// The call does not wait for the majority, since its transaction has. `EXECUTE` then does, as it begins.
+#[tokio::test]
+async fn a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover() {
+    let cluster = mariadb(2).start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY); CREATE PROCEDURE p() BEGIN CREATE TABLE made LIKE t;
+        WHILE synod_role() = 'primary' DO SET @turn = 1; END WHILE; EXECUTE IMMEDIATE 'DROP TABLE made'; END";
+    cluster.write(script).await;
+    cluster.wait_until_settled().await;
+    let (mut session, mut watcher) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    play(&mut session, "BEGIN | SELECT * FROM t").await;
+    let (error, ()) = tokio::join!(error_of(&mut session, "CALL p()"), async {
+        wait_until("the table", async || watcher.query("SELECT * FROM made").await.is_ok()).await;
+        cluster.wait_until_settled().await;
+        cluster.synod("switchover").await.ok();
+    });
+    assert_eq!(error, Some(1180));
+    cluster.write("SELECT * FROM made").await;
+}
+
 /// `multi_delete` passes over every error of a deletion, a deadlock included, and the server then rolls back in silence.
 #[tokio::test]
 async fn a_deadlock_that_a_statement_swallows_is_reported() {
