@@ -247,3 +247,19 @@ async fn a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server() {
     );
     play(&mut session, &script).await;
 }
+
+/// A known issue: the server leaves that table open in InnoDB, as a stock one does.
+#[tokio::test]
+#[should_panic(expected = "the server has crashed as it stopped")]
+async fn a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
+        | CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE IF NOT EXISTS s (id INT) ENGINE = InnoDB; RETURN 1; END
+        | SHOW TABLES WHERE f()";
+    play(&mut cluster.connect_primary().await, script).await;
+    cluster.stop(store(1)).await;
+    let has_crashed = cluster.output(store(1)).contains("get_ref_count() == 0");
+    cluster.restart(store(1)).await;
+    assert_eq!(cluster.write("SELECT id FROM t").await.text(), [["1"]]);
+    assert!(!has_crashed, "the server has crashed as it stopped");
+}
