@@ -19,6 +19,9 @@ use crate::abi::Opaque;
 
 /// A `row_prebuilt_t` begins with this, and then points to its `dict_table_t`, which begins with its number.
 const PREBUILT: usize = 78_540_783;
+/// A `handler` has its `TABLE` in this word, and its `row_prebuilt_t` has the same among so many.
+const TABLE_OF_HANDLER: usize = 2;
+const PREBUILT_WORDS: usize = 128;
 /// How many words are searched of an `ha_innobase`, a `dict_table_t`, an `fts_t` and an `fts_cache_t`.
 const WORDS: [usize; 4] = [256, 128, 8, 64];
 /// `fts_cache_t::sync`, whose second word points to the table, is followed by two heaps, `next_doc_id` and two more numbers.
@@ -64,7 +67,13 @@ pub(crate) unsafe fn raise(handler: Opaque) {
         return;
     }
     let is_prebuilt = |memory: &Memory, at| {
-        memory.word(handler.addr(), at).and_then(|it| memory.word(it, 0)) == Some(PREBUILT)
+        // A word that the server has not initialized may still point to that of another table.
+        let table = memory.word(handler.addr(), TABLE_OF_HANDLER).filter(|&it| it != 0);
+        memory.word(handler.addr(), at).is_some_and(|it| {
+            memory.word(it, 0) == Some(PREBUILT)
+                && table.is_some()
+                && (0..PREBUILT_WORDS).any(|at| memory.word(it, at) == table)
+        })
     };
     // The first is the handler's own. A later one may be that of its neighbour in memory.
     let Some(&place) = find(&PREBUILT_PLACE, |memory| (0..WORDS[0]).find(|&at| is_prebuilt(memory, at)))
