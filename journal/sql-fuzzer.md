@@ -99,6 +99,22 @@ Seeds 61000 to 61039 then ran for 20 minutes with those excuses. Only 61033 fail
 With it, 61033 was replayed once and found nothing, though the line need not have come again. 61000 to 61003 ran last, with it too. A first start of those four was stopped within two minutes, without a verdict.
 So there is still no clean hour.
 
+## At 3ec20c8f
+
+Seeds 63000 to 63077 ran on MariaDB with power cuts, four at a time on a busy machine, for 29 minutes. They sent over 1,100,000 requests, and over 90 rounds had a power cut.
+From 63018 on they had [the narrower excuses](fault-test-changes.md#the-sql-fuzzer-excuses-a-line-by-its-cause). No mark was lost and no members differed. Six failed:
+
+| seeds | | |
+|---|---|---|
+| 63068 | A replica crashed in Synod's `numbering::raise` | Probably new with 8029e392. [Its probable cause is removed](bugs/search-for-a-counter-crashes-a-replica.md). It was not reproduced |
+| 63021 | A `CALL` that had committed lost its connection at a switchover | [Fixed](bugs/call-loses-its-answer-at-a-switchover.md). Nothing false was said |
+| 63037 | A member crashed as it stopped | [Open](bugs/temporary-table-of-a-listing-crashes-the-shutdown.md), and a stock server's too. It came again in three replays of three, and in two of three on c933f687 |
+| 63035 | A commit got 1213, as the server was about to make it without the log | As documented: at `READ COMMITTED` a handler had swallowed a duplicate under a key `WITHOUT OVERLAPS` |
+| 63020 | A commit got 1213, as InnoDB had an update that the server had not recorded | By reading, the same, in a trigger. It was not repeated |
+| 63026 | A replica closed a session that held rows by `CREATE TEMPORARY TABLE ... SELECT`, with autocommit off | As documented. An applier often fails to abort such a session, as one that has run `SET @variable` |
+
+Scripts repeat 63021, 63026, 63035 and 63037 on c933f687 too, so those are not new. No excuse was added, and the documented ones will fail seeds again. There is still no clean hour.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
