@@ -659,7 +659,7 @@ A function whose handler swallows a failed insert of marks is back, which 5e427d
 What is left: a round's two primaries, or two lives of one server, can still share a number. One `SET @variable` excuses its session's closing for any later row lock. `Flagged corruption` is excused inside a cut,
 where it was not before, but the round's `CHECK TABLE` still finds damage that lasts. No excuse touches the marks, the comparison of members or a crash. The trial on a stock server was not repeated.
 
-*Check of the two mends: pending*
+*Check of the two mends,* by reading: both only narrow an excuse, and each has a unit test on either side of its bound.
 
 ## Storage and the simulated disk
 
@@ -1707,7 +1707,7 @@ The failover beside readers has the harness's 90 s where the script had 20 s. Th
 Five cases were put back after that check: those of `crash-leaves-half-a-rename`, and of the four rows from `expression-is-printed-from-cache` on. Two tests have a member more for them.
 On da5c29de the kill of both replicas fails. The tests of the binlog and of `tail` fail there at their older cases, and the other two were not run there.
 
-*Check of those five: pending*
+*Check of those five,* by reading: each keeps its earlier assertions. The renaming's files are now held against the primary's, and not the other member's of two, which was the primary too.
 
 ### A test's folders are made before the members compare
 
@@ -1715,7 +1715,7 @@ On da5c29de the kill of both replicas fails. The tests of the binlog and of `tai
 "members differ: in database d161", since the members' first comparison fell in between. They were right. They now start without comparing, get their folders, and are restarted with the default interval.
 The statements, counts and assertions are the same. `CREATE DATABASE` would need no restart, but took 23 s. It passed five times of five, and on da5c29de it still fails, with 1040 for a `DROP TABLE`.
 
-*Check: pending*
+*Check,* by reading: as strict. The members compare again before the first statement, and nothing after that has changed.
 
 ### A time limit must give 1969
 
