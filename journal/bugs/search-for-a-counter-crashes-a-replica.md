@@ -1,10 +1,15 @@
 # The way to a FULLTEXT counter crashed a replica
 
-**How it showed.** Once, in the SQL fuzzer's seed 63068 at 3ec20c8f, a replica's applier got SIGSEGV in Synod's `numbering::raise` as it locked a partitioned table. Another table had a `FULLTEXT` index. No mark was lost, and no members differed.
+**How it showed.** Once, in the SQL fuzzer's seed 63068, a replica's applier got SIGSEGV in Synod's `numbering::raise` as it locked a partitioned table. Another table had a `FULLTEXT` index. No mark was lost, and no members differed.
 
-**Probable cause, which is not shown.** Since 8029e392 the place of a handler's `row_prebuilt_t` was taken from the first word that points to any such object, and kept for all handlers. Before, the table's number had to match.
-A word that the server has not initialized may point to another table's. A look at one running server's handlers found no such word.
+**Probable cause.** It came with [the wider mending of those counters](fulltext-hides-rows-after-a-crash.md). The place of a handler's `row_prebuilt_t` was taken from the first word that points to any such object, and kept for all handlers.
+That function follows no other pointer by itself, so the word in that place was bad. One that the server never initializes can be left from an earlier handler, and happen to point to such an object.
+A look at one running server's handlers found no such word, and the crash was not reproduced.
 
-**What was done.** The object must now also point to the handler's own `TABLE`.
+**Fix.** The place is now that of the word which is empty before InnoDB opens a table, and points to such an object afterwards.
 
-**Test.** None fails without it. With it `mariadb::fulltext` passes, and the seed's first four rounds passed once, which says little of so rare a crash. Cost: a longer search, once in a process. It was not measured.
+**Attempt that fell short.** Demanding that the object names the handler's own table would pass a stale word, if the new object lies where the old one did.
+
+**Test.** `a_word_that_is_left_from_an_earlier_handler_is_not_taken_for_the_way` plants such a word. The tests in `mariadb::fulltext` show that the right one is found.
+
+**Cost.** Some 500 guarded reads, at a server's first opening of a table.

@@ -9,6 +9,7 @@
 //! The same way leads to the highest number that InnoDB has saved, which a document that commits late [can be below](note_addition).
 
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::io::{PipeReader, PipeWriter, Read};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
@@ -19,9 +20,6 @@ use crate::abi::Opaque;
 
 /// A `row_prebuilt_t` begins with this, and then points to its `dict_table_t`, which begins with its number.
 const PREBUILT: usize = 78_540_783;
-/// A `handler` has its `TABLE` in this word, and its `row_prebuilt_t` has the same among so many.
-const TABLE_OF_HANDLER: usize = 2;
-const PREBUILT_WORDS: usize = 128;
 /// How many words are searched of an `ha_innobase`, a `dict_table_t`, an `fts_t` and an `fts_cache_t`.
 const WORDS: [usize; 4] = [256, 128, 8, 64];
 /// `fts_cache_t::sync`, whose second word points to the table, is followed by two heaps, `next_doc_id` and two more numbers.
@@ -58,6 +56,29 @@ pub fn can_number_documents() -> bool {
     PLACES.get().is_some() && PREBUILT_PLACE.get().is_some()
 }
 
+/// Has `open` open InnoDB's `handler`. The first to succeed shows where each has its `row_prebuilt_t`.
+pub(crate) fn opening(handler: Opaque, open: impl FnOnce() -> c_int) -> c_int {
+    if PREBUILT_PLACE.get().is_some() {
+        return open();
+    }
+    let (error, place) = watch_opening(handler.addr(), open);
+    if error == 0 {
+        find(&PREBUILT_PLACE, |_| place);
+    }
+    error
+}
+
+/// Only a word that the opening has filled counts. One that the server never initializes may be left from an earlier handler,
+/// whose `row_prebuilt_t` lay just where the new one does.
+fn watch_opening(handler: usize, open: impl FnOnce() -> c_int) -> (c_int, Option<usize>) {
+    let Ok(memory) = std::io::pipe().map(Memory) else { return (open(), None) };
+    let empty = Vec::from_iter((0..WORDS[0]).filter(|&at| memory.word(handler, at) == Some(0)));
+    let error = open();
+    let is_prebuilt =
+        |&at: &usize| memory.word(handler, at).and_then(|it| memory.word(it, 0)) == Some(PREBUILT);
+    (error, empty.into_iter().find(is_prebuilt))
+}
+
 /// A statement is about to use a table.
 ///
 /// # Safety
@@ -66,20 +87,7 @@ pub(crate) unsafe fn raise(handler: Opaque) {
     if LEAST.read().expect("a panic ends the process").is_empty() {
         return;
     }
-    let is_prebuilt = |memory: &Memory, at| {
-        // A word that the server has not initialized may still point to that of another table.
-        let table = memory.word(handler.addr(), TABLE_OF_HANDLER).filter(|&it| it != 0);
-        memory.word(handler.addr(), at).is_some_and(|it| {
-            memory.word(it, 0) == Some(PREBUILT)
-                && table.is_some()
-                && (0..PREBUILT_WORDS).any(|at| memory.word(it, at) == table)
-        })
-    };
-    // The first is the handler's own. A later one may be that of its neighbour in memory.
-    let Some(&place) = find(&PREBUILT_PLACE, |memory| (0..WORDS[0]).find(|&at| is_prebuilt(memory, at)))
-    else {
-        return;
-    };
+    let Some(&place) = PREBUILT_PLACE.get() else { return };
     // SAFETY: the search has shown the way, and these objects last while the table is open.
     unsafe {
         if let Some(table) = follow(handler, place).and_then(|it| follow(it, 1)) {
@@ -187,5 +195,23 @@ impl Memory {
         // SAFETY: only the kernel reads there.
         let written = unsafe { libc::write(writer.as_raw_fd(), address as *const _, word.len()) };
         (written > 0 && { reader }.read_exact(&mut word).is_ok()).then(|| usize::from_ne_bytes(word))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_that_is_left_from_an_earlier_handler_is_not_taken_for_the_way() {
+        let (prebuilt, handler) = (AtomicUsize::new(0), [const { AtomicUsize::new(0) }; WORDS[0]]);
+        let address = prebuilt.as_ptr().expose_provenance();
+        handler[3].store(address, SeqCst);
+        let open = || {
+            prebuilt.store(PREBUILT, SeqCst);
+            handler[9].store(address, SeqCst);
+            0
+        };
+        assert_eq!(watch_opening(handler.as_ptr().expose_provenance(), open), (0, Some(9)));
     }
 }
