@@ -22,3 +22,7 @@ A refusal now counts only if no schema change was under way. Such a row waits fo
 A key was also judged by the wrong table if InnoDB's list cut two names alike. It is now unfit only if no such table fits, and if no other key is listed under its name, so an unfit one can hide behind such a name
 (`a_key_is_not_taken_for_unfit_since_innodb_lists_it_under_a_cut_name`).
 The attack did not find a false refusal among the 214 pairs of column types that a stock server joined, nor a write that got past a true one in a rolling upgrade from `da5c29de` under load.
+
+A second attack ran payments beside a stream of migrations, on a busy machine, with 10,000 keys in 40 tables. Each key searched the whole list for its columns, so a payment took up to 8.9 s.
+Payments hold their tables while they wait, so 21 lost their sessions for holding up the next change. The list is now gone through once. The same load then lost no session, and a payment took 1.0 s as a rule and 2.6 s at most.
+No test shows this, since only the time differs. Neither run had a 1205 or a hang. The rest of the wait still grows with the number of keys, and a schema that is large enough would lose sessions again.

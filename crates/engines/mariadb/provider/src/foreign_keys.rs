@@ -6,6 +6,7 @@
 //!
 //! Earlier builds have allowed unfit keys. Their tables are not rebuilt or emptied until the key is dropped.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use synod_mariadb_record::without_foreign_key_checks;
@@ -163,13 +164,20 @@ pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
     };
     let unreadable = || Failure::new(failure::UNAVAILABLE, "Synod cannot read the foreign keys; try again");
     let (keys, columns) = look(member, list).ok_or_else(unreadable)?;
+    // All writes wait for this after a schema change, so no key may search the whole list.
+    let (mut columns_of, mut counts) = (HashMap::<_, [Vec<_>; 2]>::new(), HashMap::<_, usize>::new());
+    for [id, own, theirs] in columns.as_chunks().0 {
+        let both = columns_of.entry(id).or_default();
+        both[0].push(own.to_lowercase());
+        both[1].push(theirs.to_lowercase());
+    }
+    keys.iter().step_by(4).for_each(|id| *counts.entry(id).or_default() += 1);
     let key = |[id, child, parent, actions]: &[String; 4]| Key {
         name: id.split_once('/').map_or(&**id, |(_, name)| name).into(),
         tables: [child.clone(), parent.clone()],
-        columns: [1, 2]
-            .map(|at| columns.chunks(3).filter(|it| it[0] == *id).map(|it| it[at].to_lowercase()).collect()),
+        columns: columns_of.get(id).cloned().unwrap_or_default(),
         actions: actions.parse().unwrap_or_default(),
-        has_namesake: id.len() >= LISTED_LENGTH && keys.chunks(4).filter(|it| it[0] == *id).count() > 1,
+        has_namesake: id.len() >= LISTED_LENGTH && counts[id] > 1,
     };
     Ok(keys.as_chunks().0.iter().map(key).collect())
 }
