@@ -13,3 +13,6 @@ The server gets InnoDB's first answer, so a statement with `ALGORITHM=NOCOPY` su
 
 **Still open.** InnoDB does not rebuild in place if the statement also adds or drops a virtual column, as two of fifteen kinds showed. `tests/known-bugs/fulltext-added-beside-a-virtual-column-hides-rows.py` has that.
 A copy would do, but it fails under `ALGORITHM=INPLACE`, and so would stop a replica whose primary has an earlier build.
+
+**An attack** gave 75 tables a first or a later index, after one replica had restarted. They were parents, children, compressed, or had virtual columns or spatial indexes, and the statements had `ALGORITHM` and `LOCK` clauses, renamed, or failed.
+All members found every row. With 250,000 rows the time limit undid the statement, and a kill of the primary during it or of a replica just after it did no harm.

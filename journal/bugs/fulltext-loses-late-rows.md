@@ -18,3 +18,5 @@ These ways to close that were thought through, and not built:
 - A start could read from a lower number. InnoDB would then save some words twice, under one key.
 - A start could add only the missing documents. To know which, it must read the whole index into a temporary table.
 - A commit could add the earlier documents of open transactions. It would read rows that are being written or rolled back.
+
+**An attack** had six clients commit out of order, and roll back to savepoints, while the index was dropped, added and optimized eight times each. No server crashed, and each member found all 17,085 rows.

@@ -18,3 +18,7 @@ and the rest are cleared. A restore that ends before the list locks them all, an
 The tests are `finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_replayed_them` and `a_statement_about_accounts_does_not_stand_in_for_the_list_that_ends_an_upgrade`.
 In a rolling upgrade from da5c29de, with one member rolled back for a while, a `GRANT` that made an account at each step, and a rebuild, no member lost a rightful account, and `verify` and `backup verify` passed.
 A restore of a point before the end of that upgrade locked all five rightful accounts, and printed the statement that unlocks each. That cost is kept: the other choice is a removed user who can log in.
+
+A second attack sent 14 statements, most about accounts, at each step of such an upgrade. It also rebuilt a member, restored a backup of da5c29de, adopted a server, and held `FLUSH TABLES WITH READ LOCK` and `BACKUP STAGE` on a replica.
+Nothing hung, and all members kept the same grants. One replica stopped, blamed its disk, and was rebuilt at its next start. Its machine's owner had locked `mysql.synod_doubtful_users` by name during a `GRANT`,
+for longer than the options file's `lock_wait_timeout` of 2 s. That was left as it is.
