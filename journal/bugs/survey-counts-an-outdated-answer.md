@@ -7,12 +7,17 @@ the first one's reach. Now the third disk was lost, and answered too. The first 
 it. No more than two disks were ever forgetful at once.
 
 The cause was that a survey kept its answers for as long as it lasted, while the argument for "everybody" needs them to hold at one moment. Now each disk in doubt must have known the boots of
-all the others when it answered. Requests and answers carry every witness for that, as promises did. [The argument](../../docs/old-disks.md#the-argument) has the rule.
+all the others when it answered. A request carries the witnesses of those that have answered, and its answer repeats them. [The argument](../../docs/old-disks.md#the-argument) has the rule.
 
 The test is `the_answers_of_everybody_do_not_suffice_if_one_disk_was_repaired_before_another_was_lost`, among the simulator's scripts. Before the fix, the oracle found the payment missing.
 `a_survey_ends_after_a_power_cut_to_all_that_cost_two_disks` shows that the wait ends.
+
+**The attack** cut the power to four and five voters, with a learner, a removed member, lost disks and repeated reboots. At first, requests and answers carried the whole table of witnesses. With
+full tables, those of former disks then pushed out the boots that were waited for, and surveys did not end though all were up. `every_survey_ends_after_a_power_cut_to_all` showed that. Only the
+answerers' witnesses travel now, whatever the table holds.
 
 **Cost.** With four or more voters, a survey after a power cut to several may take one more heartbeat. A member that answers and then goes down may have to be waited for, or vouched for.
 No message has a new field.
 
 **What is left.** An earlier build sends only its voters' witnesses, and would be waited for in vain. So the rule holds only once the highest log among the answers is at level 3.
+`nor_do_they_before_the_upgrade_is_finished` shows the loss below that level, and is expected to fail.

@@ -75,11 +75,20 @@ impl Local {
         let witnesses = match message {
             // A candidate counts the voters of the highest log, and this one may not name them all yet.
             Message::Promise { .. } => self.witnesses.0.clone(),
-            // An answer to a survey shows that it is recent by the boots that it knows of, with a vote or without.
-            Message::Survey | Message::Surveyed { .. } => self.witnesses.0.clone(),
             _ => self.witnesses.for_peer(to, self.log.membership()),
         };
         let envelope = Envelope { from: self.own_witness(), witnesses, message };
+        self.out.push(Output::Send { to, envelope });
+    }
+
+    /// Sends `message` with the usual witnesses, and with `more`, for which the table may have had no room.
+    pub fn send_passing_on(&mut self, to: MemberId, message: Message, more: &[Witness]) {
+        let membership = self.log.membership();
+        let mut witnesses = Witnesses(self.witnesses.for_peer(to, membership));
+        for &seen in more.iter().filter(|seen| ![to, self.member()].contains(&seen.node.member)) {
+            witnesses.record(seen, membership);
+        }
+        let envelope = Envelope { from: self.own_witness(), witnesses: witnesses.0, message };
         self.out.push(Output::Send { to, envelope });
     }
 

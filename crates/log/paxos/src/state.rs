@@ -50,8 +50,9 @@ pub struct Core {
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
     pub(crate) owed_promise: Option<OwedPromise>,
-    /// The members, with their nonces, whose surveys are answered once the given write is synced.
-    pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId)>,
+    /// The members, with their nonces, whose surveys are answered once the given write is synced, and
+    /// the witnesses that came with each request.
+    pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId, Vec<Witness>)>,
     pub(crate) state: State,
     pub(crate) follower: FollowerState,
     pub(crate) election_timer: ElectionTimer,
@@ -126,7 +127,7 @@ impl Core {
                 if self.local.log.membership().is_voter(from.node) {
                     self.handle_peer_down(now, peer);
                 }
-                self.handle_survey(now, from);
+                self.handle_survey(now, from, witnesses);
             }
             Message::Fetch { epoch, hint } => self.handle_fetch(now, from, epoch, hint),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {

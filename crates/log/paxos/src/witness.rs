@@ -46,7 +46,7 @@ fn merge(a: Witness, b: Witness) -> Witness {
 pub(crate) struct Witnesses(pub Vec<Witness>);
 
 impl Witnesses {
-    fn record(&mut self, seen: Witness, membership: &Membership) {
+    pub fn record(&mut self, seen: Witness, membership: &Membership) {
         if let Some(known) = self.0.iter_mut().find(|known| known.node == seen.node) {
             *known = merge(*known, seen);
             return;

@@ -30,7 +30,7 @@ use super::tally::{Count, Tally};
 use crate::state::State;
 use crate::{Core, Event, LogSummary, Message, Time};
 
-/// The level from which every member sends all its witnesses with an answer.
+/// The level from which every member repeats in its answer the witnesses of the request.
 const ECHO_LEVEL: Level = Level(3);
 
 /// For each member, the nonces of the boots that it knew of when it last answered.
@@ -101,11 +101,11 @@ impl Core {
     }
 
     /// A survey is answered in every state, or members that restart together would wait for each other.
-    pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
+    pub(crate) fn handle_survey(&mut self, now: Time, from: Witness, witnesses: Vec<Witness>) {
         let asker = (from.node.member, from.nonce);
-        if !self.owed_surveys.iter().any(|(owed, _)| *owed == asker) {
+        if !self.owed_surveys.iter().any(|(owed, ..)| *owed == asker) {
             let witnessed = self.local.save_witness_of(now, &from);
-            self.owed_surveys.push((asker, witnessed));
+            self.owed_surveys.push((asker, witnessed, witnesses));
         }
     }
 
@@ -119,11 +119,16 @@ impl Core {
 
     fn answer_surveys(&mut self) {
         let due: Vec<_> =
-            self.owed_surveys.extract_if(.., |(_, id)| self.local.disk.has_synced(*id)).collect();
-        for ((asker, nonce), _) in due {
+            self.owed_surveys.extract_if(.., |(_, id, _)| self.local.disk.has_synced(*id)).collect();
+        for ((asker, nonce), _, told) in due {
             let (promised, summary) = (self.local.promised, self.local.log.summary());
             let unverified = !self.verified;
-            self.local.send_with_witnesses(asker, Message::Surveyed { nonce, promised, summary, unverified });
+            // The answer shows that it is recent by the boots that it was told of, with a vote or without.
+            self.local.send_passing_on(
+                asker,
+                Message::Surveyed { nonce, promised, summary, unverified },
+                &told,
+            );
         }
     }
 
@@ -173,7 +178,11 @@ impl Core {
                 *resend_at = now + self.local.config.heartbeat();
                 let mut recipients = answers.recipients(self.local.log.membership());
                 recipients.extend(count.best.leaving);
-                self.local.broadcast(recipients, &Message::Survey);
+                recipients.remove(&self.local.member());
+                let answerers = answers.answerers();
+                for to in recipients {
+                    self.local.send_passing_on(to, Message::Survey, &answerers);
+                }
             }
         }
         // The adopted entries need not be synced yet, because every vote waits for all writes before

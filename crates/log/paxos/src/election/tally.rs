@@ -41,6 +41,11 @@ impl Tally {
         named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
+    /// The disks and the boots that have answered.
+    pub fn answerers(&self) -> Vec<Witness> {
+        self.0.iter().map(|(from, _)| *from).collect()
+    }
+
     /// The disk and the boot in which `member` has answered.
     pub fn answerer(&self, member: MemberId) -> Option<&Witness> {
         self.0.iter().map(|(from, _)| from).find(|from| from.node.member == member)
