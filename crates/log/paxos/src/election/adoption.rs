@@ -95,6 +95,10 @@ impl Core {
         if epoch != self.local.promised || !is_as_described || adoption.is_done(&self.local.log) {
             return;
         }
+        // This answers a fetch from before the chosen point moved, and its source may have cut those entries since.
+        if !slice.entries.is_empty() && slice.after < self.local.log.chosen() {
+            return;
+        }
         // Only this candidate can open its epoch, and it has not yet.
         let mut epochs = slice.entries.iter().map(|entry| entry.epoch).chain([slice.after_epoch]);
         if matches!(self.state, State::Candidate(_)) && epochs.any(|it| it == epoch) {

@@ -190,3 +190,55 @@ fn a_candidate_that_needs_no_fetch_after_all_still_waits_for_its_own_promise() {
     cluster.stall_disk(B, false);
     assert_eq!(cluster.role(B), Role::Leader);
 }
+
+/// C surveys, and takes `taken` of A's entries that are never chosen. The next slice is late by more than a lease
+/// period. Meanwhile A has cut those entries, and a second attempt has brought C the base in their place.
+fn a_slice_of_an_earlier_attempt_arrives(taken: usize) {
+    let mut cluster =
+        Cluster::led_by_a(5, Config { in_flight_bytes: 1, window_bytes: 0, ..Cluster::config() });
+    for _ in 0..=taken {
+        cluster.append(A);
+    }
+    cluster.in_flight.clear();
+    cluster.campaign(B);
+    [D, E].into_iter().for_each(|voter| cluster.round_trip(B, voter));
+    cluster.in_flight.clear();
+    cluster.machine(C).disk.verified = false;
+    cluster.restart(C);
+    [A, D, E].into_iter().for_each(|peer| cluster.round_trip(C, peer));
+    (0..taken).for_each(|_| cluster.round_trip(C, A));
+    cluster.deliver(C, A);
+    let late = cluster.intercept(A, C);
+    assert!(matches!(&late[..], [sent] if matches!(sent.message, Message::Fetched { .. })));
+
+    cluster.run_for(LEASE * 11 / 10, &[A, B, D, E]);
+    for _ in 0..3 {
+        cluster.append(B);
+    }
+    cluster.deliver(B, A);
+    for _ in 0..2 {
+        cluster.intercept(B, D);
+        cluster.round_trip(A, B);
+    }
+    cluster.in_flight.clear();
+    cluster.poll(C);
+    [A, D, E].into_iter().for_each(|peer| cluster.round_trip(C, peer));
+    cluster.round_trip(C, A);
+    assert_eq!(cluster.role(C), Role::Surveying);
+
+    cluster.receive(C, late);
+    cluster.run_for(2 * LEASE, &[A, B, C, D, E]);
+    assert_eq!(cluster.role(C), Role::Follower);
+}
+
+#[test]
+fn a_late_slice_that_starts_below_the_chosen_point_halts_nobody() {
+    a_slice_of_an_earlier_attempt_arrives(0);
+}
+
+/// An open bug. This slice looks just like that of a log which contradicts the last chosen entry.
+#[test]
+#[should_panic(expected = "contradicts its chosen log")]
+fn a_late_slice_that_starts_at_the_chosen_point_halts_nobody() {
+    a_slice_of_an_earlier_attempt_arrives(1);
+}
