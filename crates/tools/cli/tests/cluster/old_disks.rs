@@ -148,6 +148,37 @@ async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(
     payments.finish().await.check(&cluster).await;
 }
 
+/// Member 4 answers before member 5 is back, and so must answer again.
+#[tokio::test]
+async fn five_members_that_return_from_a_power_cut_at_different_times_go_on_unaided() {
+    let cluster = Cluster::of(5).start().await;
+    let payments = cluster.pay().await;
+    payments.wait_for_more(100).await;
+    for member in cluster.members() {
+        cluster.kill_member(member);
+        cluster.clear_memory(member);
+    }
+    let awaits = |awaited: u8| {
+        move |report: &ClusterReport| {
+            report.members[..3].iter().all(|member| member.awaited == Some(vec![MemberId::new(awaited)]))
+        }
+    };
+    for member in [4, 2, 1, 3] {
+        cluster.restart_member(member).await;
+    }
+    cluster.wait_for("all to wait for member 5", awaits(5)).await;
+
+    cluster.kill_member(4);
+    cluster.clear_memory(4);
+    cluster.restart_member(5).await;
+    let advice = cluster.wait_for("all to wait for member 4", awaits(4)).await.advice.join("\n");
+    assert!(advice.contains("heard from member 4") && advice.contains("synod member vouch"), "{advice}");
+
+    cluster.restart_member(4).await;
+    payments.wait_for_more(100).await;
+    payments.finish().await.check(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_chown_takes_no_votes_but_copying_every_folder_does_and_status_says_what_to_do() {
     let cluster = Cluster::start().await;
