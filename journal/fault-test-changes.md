@@ -1767,3 +1767,11 @@ It now sends a `DROP TABLE` of two tables that fails at the second, and makes th
 Its case is in `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, which demands that nothing is dropped. That has no member of da5c29de. CI never ran the script.
 
 *Check:* as strict for an upgraded primary. The script's statement is in the test, and what drops nothing is void, so no member of any build runs it. The test does not read the collation.
+
+### A pipe that holds up a `DROP TABLE` lets other readers go
+
+`a_sole_member_comes_back_unaided_from_half_a_drop_of_tables` waited in vain for its first table to go, in one run of CI and in 2 of about 11 by hand. In both of those the member's own reading of
+`information_schema` was stuck in the test's pipe, with a lock that the statement needed. While the first table is there, the pipe is now swapped for a new one, and whoever waits in the old one is let go.
+The statement, the moment of the kill and the assertions are the same, also for the other tests that share this code.
+
+*Check: pending*

@@ -365,7 +365,21 @@ async fn kill_between(cluster: &Cluster, statement: &str, first: &str, held: &st
     run("mkfifo", &[file(held, "TRG").to_str().unwrap()]).await.ok();
     session.send(statement);
     session.flush().await.unwrap();
-    wait_until("the first table to go", async || !file(first, "frm").exists()).await;
+    // One of the member's own readers may run into the pipe first, and keep the statement from its locks.
+    let [old, new] = ["old-pipe", "new-pipe"].map(|name| cluster.data(store(1)).join(name));
+    wait_until("the first table to go", async || {
+        run("mkfifo", &[new.to_str().unwrap()]).await.ok();
+        std::fs::hard_link(file(held, "TRG"), &old).unwrap();
+        std::fs::rename(&new, file(held, "TRG")).unwrap();
+        let has_gone = !file(first, "frm").exists();
+        if !has_gone {
+            // The statement has not come that far, so this lets only others go.
+            std::fs::File::options().read(true).write(true).open(&old).unwrap();
+        }
+        std::fs::remove_file(&old).unwrap();
+        has_gone
+    })
+    .await;
     cluster.kill(store(1));
     std::fs::remove_file(file(held, "TRG")).unwrap();
     // A kill can also come before InnoDB has removed a dropped table's file.
