@@ -14,3 +14,6 @@ A look at one running server's handlers found no such word.
 **Test.** `a_word_that_is_left_from_an_earlier_handler_is_not_taken_for_the_way` plants such a word. The tests in `mariadb::fulltext` show that the right one is found. The test that had crashed passed 56 runs of 56.
 
 **Cost.** Some 500 guarded reads, at a server's first opening of a table.
+
+**Attack.** Three members inserted, deleted their highest rows and altered two tables with `FULLTEXT` indexes beside two with partitions, and were stopped or killed after each of 39 rounds. None crashed or failed to find the counters,
+and `MATCH` found every row on each. The same was not run without the fix.
