@@ -325,6 +325,22 @@ async fn a_procedure_may_try_again_under_its_callers_id() {
     assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "unclear");
 }
 
+/// A known issue: a `BEGIN` ties the ID to that transaction, though it was asked for outside one.
+#[tokio::test]
+#[should_panic(expected = "a call that has paid reads aborted")]
+async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY);
+        CREATE PROCEDURE p() BEGIN INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (1); END";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    play(&mut session, "BEGIN | CALL p() | COMMIT").await;
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "1");
+    let status = ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await;
+    assert_ne!(status, "aborted", "a call that has paid reads aborted");
+}
+
 /// An abort between two statements does the same, but no test can aim at that moment.
 #[tokio::test]
 async fn an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear() {
