@@ -1774,4 +1774,5 @@ Its case is in `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfw
 `information_schema` was stuck in the test's pipe, with a lock that the statement needed. While the first table is there, the pipe is now swapped for a new one, and whoever waits in the old one is let go.
 The statement, the moment of the kill and the assertions are the same, also for the other tests that share this code.
 
-*Check: pending*
+*Check,* by reading: as strict for all four callers. The old pipe is opened only if the first table is still there after the swap, and the statement reads the triggers only once that has gone.
+The server's source was not reread for that order, on which the test relied before too. Three of these tests then passed 36 runs of 36.
