@@ -94,3 +94,16 @@ By reading, a successor that is still preparing grants a rival's probe, in code 
 **`Delay400`.** The successor had its lease 2.06 s after the fault, of the three allowed. The two cases with a delay send every link through the harness's relay, which shares the six cores.
 Before any fault they made about 12,500 commits a second, and took 24 and 27 s to touch the rate. Cases without the relay took about 4 s, and made up to 29,000 after a stall.
 So we think that these cores cannot carry 15,000 through the relay, and changed nothing. That was not shown by a run on more cores. **`sick-primary` has not passed on the row store.**
+
+## With all of those fixes, and nothing else running
+
+At f97f5b5e, with three members, one run of each. Three ran at a time, on separate cores and one disk: the row store's on 16, MariaDB's on 11, and `shrink` on 5. The load average was 5 to 47, all of it theirs.
+
+| scenario | row store, 30,000 a second | MariaDB, 1,000 a second |
+|---|---|---|
+| `slow-follower` | held: 0.37 and 0.35 s of 1, then 2.70 and 2.71 s of 3.4 | **failed:** 0.35, 0.45, **3.88** and 2.66 s |
+| `sick-primary` | held in all 16 cases | held in all 16 cases |
+| `no-better-primary` | held in all 12 cases | held in all 12 cases |
+| `shrink`, which has no rate | held | held |
+
+The failure is about three syncs over the usual gap, like the one above, and was not traced either. `outrun` was not run, nor `shrink` with five members.

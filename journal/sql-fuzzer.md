@@ -115,6 +115,8 @@ From 63018 on they had [the narrower excuses](fault-test-changes.md#the-sql-fuzz
 
 Scripts repeat 63021, 63026, 63035 and 63037 on c933f687 too, so those are not new. No excuse was added, and the documented ones will fail seeds again. There is still no clean hour.
 
+With the fixes of 63068 and 63021, seeds 63068 and 64000 to 64019 then ran with power cuts, and found nothing. That was some ten minutes, and still not the clean hour.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
