@@ -13,8 +13,8 @@ Tests: `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replic
 Cost: [those refusals](../../docs/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
 and each row costs a look-up. Neither was measured. If the keys cannot be read, rows pass unjudged for a second.
 
-A default from a sequence is not covered: the server does its harm before any row comes to us. Nor is the history of a system-versioned table under a cascade, since refusing that would stop deletions that work.
-`mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` and `a_cascade_leaves_the_same_history_on_all_members` show them, and are expected to fail.
+A default from a sequence is not covered: the server does its harm before any row comes to us. A cascade into a system-versioned table [was refused later](cascade-dates-history-otherwise.md).
+`mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` shows the default's harm, and is expected to fail.
 The second can also stop a replica: an update of the parent and then its deletion got 1761 there once in about 110 tries, probably since both cascades had one time. The test has one cascade, so that it always ends alike.
 
 An attack found that sound keys were taken for unfit. While a parent's column was renamed, InnoDB's list and the definition differed for a moment, and valid children got 1452 until that change had ended.

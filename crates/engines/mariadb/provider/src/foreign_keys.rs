@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use synod_mariadb_record::without_foreign_key_checks;
-use synod_mariadb_server::{Indexes, tokens};
+use synod_mariadb_server::{Definition, Indexes, tokens};
 use wsrep::{NewTable, Sql, Subject, Thread};
 
 use crate::children::Ways;
@@ -79,6 +79,12 @@ impl Key {
         })
     }
 
+    /// Whether it changes a system-versioned child. InnoDB dates that change by the thread's clock, which no write set has.
+    pub fn cascades_into_history(&self) -> bool {
+        let is_versioned = |file: Vec<u8>| Definition::parse(&file).is_some_and(|it| it.versioning.is_some());
+        self.actions & CASCADES != 0 && files_of(&self.tables[0]).any(is_versioned)
+    }
+
     /// Whether it is unfit, whichever tables its cut names stand for.
     pub fn is_unfit(&self) -> bool {
         let [children, parents] = self.tables.each_ref().map(|it| all_stored(it));
@@ -135,12 +141,16 @@ pub fn stored(name: &str) -> Option<Indexes> {
 
 /// Those of all tables that InnoDB lists under `name`.
 fn all_stored(name: &str) -> Vec<Indexes> {
+    files_of(name).filter_map(|file| Indexes::parse(&file)).collect()
+}
+
+fn files_of(name: &str) -> impl Iterator<Item = Vec<u8>> {
     let paths: Vec<PathBuf> = if name.len() < LISTED_LENGTH {
         vec![format!("{name}.frm").into()]
     } else {
         listed_as(name).collect()
     };
-    paths.iter().filter_map(|path| Indexes::parse(&std::fs::read(path).ok()?)).collect()
+    paths.into_iter().filter_map(|path| std::fs::read(path).ok())
 }
 
 /// The definitions' files of the tables whose names InnoDB's list cuts to `name`.

@@ -1,4 +1,4 @@
-//! Refuses the changes of rows that could stop a replica or crash a member, in a table that only an earlier build could make.
+//! Refuses the changes of rows that could stop a replica, crash a member or make members differ, in a table that only an earlier build could make.
 //!
 //! All else goes on: reads, dumps, the other changes of the same table, and the `ALTER TABLE` that mends it.
 
@@ -175,13 +175,16 @@ impl Known {
         }
         for danger in self.dangers.iter().filter(|it| is_listed_as(&path, &it.table)) {
             let key @ Key { name, tables: [child, _], .. } = &self.keys[danger.key];
-            let why = match key.is_unfit() {
-                true => {
-                    format!("the foreign key {name} of {child} does not fit its parent; drop that key first")
-                }
-                false => format!(
+            let why = if key.is_unfit() {
+                format!("the foreign key {name} of {child} does not fit its parent; drop that key first")
+            } else if key.cascades_into_history() {
+                format!(
+                    "a cascade would give {child} another history on each member; drop {name} and its other cascading keys in one ALTER TABLE"
+                )
+            } else {
+                format!(
                     "a cascade into an index on a virtual column of {child} can crash the server; drop that index first"
-                ),
+                )
             };
             match &danger.use_ {
                 Use::Deleting if is_versioned => {
@@ -216,6 +219,14 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
     for (key, overflowing) in keys.iter().enumerate().filter(|(_, it)| it.may_overflow_virtual_key()) {
         let use_ = Use::Updating(overflowing.columns[1].clone());
         found.push(Danger { table: overflowing.tables[1].clone(), use_, key });
+    }
+    for (key, dating) in keys.iter().enumerate().filter(|(_, it)| it.cascades_into_history()) {
+        let uses = [
+            (DELETES | CLEARS_ON_DELETE, Use::Deleting),
+            (FOLLOWS_UPDATE, Use::Updating(dating.columns[1].clone())),
+        ];
+        let uses = uses.into_iter().filter(|(actions, _)| dating.actions & actions != 0);
+        found.extend(uses.map(|(_, use_)| Danger { table: dating.tables[1].clone(), use_, key }));
     }
     let mut next = 0;
     while let Some(danger) = found.get(next).cloned() {

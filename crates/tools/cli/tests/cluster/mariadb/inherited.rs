@@ -222,16 +222,24 @@ async fn a_cascade_of_a_key_that_looks_unchanged_crashes_no_replica() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// A known issue. Each member ends the row at another time.
+/// Each member would end the child's row at another time.
 #[tokio::test]
-#[should_panic(expected = "the history differs")]
 async fn a_cascade_leaves_the_same_history_on_all_members() {
     let cluster = mariadb(2).not_comparing().start().await;
-    let tables = "CREATE TABLE p (id INT PRIMARY KEY);
-        CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING";
+    let tables = "CREATE TABLE top (id INT PRIMARY KEY); CREATE TABLE q (id INT PRIMARY KEY, n INT);
+        CREATE TABLE p (id INT PRIMARY KEY REFERENCES top (id) ON DELETE CASCADE, n INT);
+        CREATE TABLE c (id INT PRIMARY KEY, a INT, b INT, CONSTRAINT k FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE,
+            CONSTRAINT l FOREIGN KEY (b) REFERENCES q (id) ON UPDATE SET NULL) WITH SYSTEM VERSIONING";
     inherit(&cluster, tables).await;
-    cluster.write("INSERT p VALUES (1); INSERT c VALUES (1, 1); DELETE FROM p").await;
-    let history = "SELECT GROUP_CONCAT(a, ' ', row_end ORDER BY a) FROM c FOR SYSTEM_TIME ALL";
+    let script = "INSERT top VALUES (1) | INSERT p VALUES (1, 0) | INSERT q VALUES (1, 0), (2, 0) | INSERT c VALUES (1, 1, 1)
+        | 1451 DELETE FROM p | 1451 DELETE IGNORE FROM p | 1451 DELETE FROM top | 1451 REPLACE p VALUES (1, 1)
+        | 1451 UPDATE q SET id = 3 WHERE id = 1 | UPDATE p SET n = 1 | UPDATE q SET n = 1 | DELETE FROM q WHERE id = 2
+        | UPDATE c SET id = 2 | ALTER TABLE c DROP FOREIGN KEY k, DROP FOREIGN KEY l
+        | ALTER TABLE c ADD FOREIGN KEY (a) REFERENCES p (id)
+        | DELETE FROM c | DELETE FROM top | UPDATE q SET id = 3";
+    play(&mut cluster.connect_primary().await, script).await;
+    let history =
+        "SELECT GROUP_CONCAT(id, ' ', a, ' ', b, ' ', row_end ORDER BY id) FROM c FOR SYSTEM_TIME ALL";
     let first = ask(&mut cluster.connect(1).await, history).await;
     assert_eq!(first, ask(&mut cluster.connect(2).await, history).await, "the history differs");
 }
