@@ -11,8 +11,9 @@ The server gets InnoDB's first answer, so a statement with `ALGORITHM=NOCOPY` su
 
 **Cost.** That statement now copies the rows, as the first did, even with `NOCOPY`. It was not measured.
 
-**Still open.** InnoDB does not rebuild in place if the statement also adds or drops a virtual column, as two of fifteen kinds showed. `tests/known-bugs/fulltext-added-beside-a-virtual-column-hides-rows.py` has that.
-A copy would do, but it fails under `ALGORITHM=INPLACE`, and so would stop a replica whose primary has an earlier build.
+**A sibling,** which the author of that fix found: InnoDB does not rebuild in place if the statement also adds or drops a virtual column, as two of fifteen kinds showed, and so rows were hidden still.
+A copy would do, but it fails under `ALGORITHM=INPLACE`, and so would stop a replica whose primary has an earlier build. So the primary now refuses that statement with 1235, before it changes anything.
+It costs a second statement, or `ALGORITHM=COPY`, and only in a table that has lost its last such index. A replica still runs what an earlier build has let pass. The same test has both spellings.
 
 **An attack** gave 75 tables a first or a later index, after one replica had restarted. They were parents, children, compressed, or had virtual columns or spatial indexes, and the statements had `ALGORITHM` and `LOCK` clauses, renamed, or failed.
 All members found every row. With 250,000 rows the time limit undid the statement, and a kill of the primary during it or of a replica just after it did no harm.

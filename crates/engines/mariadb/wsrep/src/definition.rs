@@ -57,6 +57,8 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
+    /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
+    SkippingRebuild,
     /// Rename such a table, from the first path to the second.
     Renaming([&'a Path; 2]),
     /// Drop such a table, or any partitioned one.
@@ -283,7 +285,7 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl F
                 REBUILDER.set(statement);
             } else {
                 *operations = asked;
-                return own();
+                return if allows(Step::SkippingRebuild) { own() } else { ALTER_ERROR };
             }
         }
         answer

@@ -201,6 +201,17 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
             "PARTITION BY HASH (id) PARTITIONS 2",
             "ALTER TABLE $ ADD FULLTEXT k (t), ALGORITHM = NOCOPY",
         ),
+        (
+            "apart",
+            "",
+            "1235 ALTER TABLE $ ADD FULLTEXT k (t), ADD v INT AS (id) | ALTER TABLE $ ADD FULLTEXT k (t)",
+        ),
+        (
+            "copied",
+            "",
+            "ALTER TABLE $ ADD v INT AS (id) | 1235 ALTER TABLE $ DROP v, ADD FULLTEXT k (t)
+            | ALTER TABLE $ DROP v, ADD FULLTEXT k (t), ALGORITHM = COPY",
+        ),
     ];
     for (table, parts, _) in cases {
         let history = format!(
@@ -222,16 +233,16 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
     cluster.wait_until_settled().await;
     for (table, _, change) in cases {
         let sql = format!(
-            "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40; {change}; INSERT $ VALUES (41, 'fresh')"
+            "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40 | {change} | INSERT $ VALUES (41, 'fresh')"
         );
-        cluster.write(&sql.replace('$', table)).await;
+        play(&mut cluster.connect_primary().await, &sql.replace('$', table)).await;
     }
     for member in cluster.members() {
         let (mut session, mut found) = (cluster.connect(member).await, Vec::new());
         for (table, ..) in cases {
             found.push(ask(&mut session, &FRESH.replace("FROM a", &format!("FROM {table}"))).await);
         }
-        assert_eq!(found, ["21"; 4], "member {member}");
+        assert_eq!(found, ["21"; 6], "member {member}");
     }
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
