@@ -13,6 +13,7 @@ use wsrep::{ChangingRow, Thread};
 use crate::failure::{self, Failure};
 use crate::foreign_keys::{self, Key, is_listed_as, stored};
 use crate::member::Member;
+use crate::table_rules::may_vary_by_default;
 
 // The server's errors for a row that has children, and for one that has no parent.
 const HAS_CHILDREN: u32 = 1451;
@@ -165,6 +166,12 @@ impl Known {
         };
         if definition.has_period_key && !definition.partitioning.is_empty() {
             let why = "replicas would misjudge this table's key WITHOUT OVERLAPS; use ALTER TABLE ... REMOVE PARTITIONING";
+            ban(Rule::Writing, failure::NOT_SUPPORTED, why);
+        }
+        if may_vary_by_default(&definition)
+            && indexes.keys_on_virtual_columns().any(|(_, is_unique)| is_unique)
+        {
+            let why = "DEFAULT() in a virtual column may not be constant, so replicas could find other duplicates; drop its UNIQUE key first";
             ban(Rule::Writing, failure::NOT_SUPPORTED, why);
         }
         // An ordinary deletion is an update here.

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
-use wsrep::{NewTable, Sql, SqlError, Thread};
+use wsrep::{HarmOfDefaults, NewTable, Sql, SqlError, Thread};
 
 use crate::expressions::{is_listed, is_repeatable};
 use crate::failure::{self, Failure};
@@ -70,9 +70,7 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
-    // The server takes `DEFAULT(column)` for a constant. So a key would get entries that nothing finds again.
-    if !definition.defaults.is_empty()
-        && definition.virtual_columns.iter().any(|(_, text)| tokens(text).any(|token| token == b"default"))
+    if may_vary_by_default(&definition)
         && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
     {
         return Err(Failure::unrepeatable(
@@ -135,11 +133,26 @@ pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Whether an earlier build has given the table at `path` a default from a user variable. A temporary table's path is absolute.
-pub fn reads_user_variable(path: &Path) -> bool {
-    let file = path.is_relative().then(|| std::fs::read(path.with_extension("frm")).ok()).flatten();
-    let definition = file.and_then(|it| Definition::parse(&it));
-    definition.is_some_and(|it| it.defaults.iter().any(|(_, default)| names_user_variable(default)))
+/// Whether a virtual column may come out otherwise each time. The server takes `DEFAULT(column)` for a constant, so a key would
+/// get entries that nothing finds again.
+pub fn may_vary_by_default(definition: &Definition) -> bool {
+    !definition.defaults.is_empty()
+        && definition.virtual_columns.iter().any(|(_, text)| tokens(text).any(|token| token == b"default"))
+}
+
+/// What an earlier build may have given the table at `path`. A temporary table's path is absolute.
+pub fn harm_of_defaults(path: &Path) -> HarmOfDefaults {
+    let file = path
+        .is_relative()
+        .then(|| std::fs::read(path.with_extension("frm")).ok())
+        .flatten()
+        .unwrap_or_default();
+    let Some(definition) = Definition::parse(&file) else { return HarmOfDefaults::default() };
+    let indexes = Indexes::parse(&file).filter(|_| may_vary_by_default(&definition));
+    HarmOfDefaults {
+        is_tied: definition.defaults.iter().any(|(_, default)| names_user_variable(default)),
+        unsound_keys: indexes.iter().flat_map(Indexes::keys_on_virtual_columns).map(|(at, _)| 1 << at).sum(),
+    }
 }
 
 /// The server's own variables have two `@`.

@@ -9,6 +9,8 @@ use crate::frm::{
 const TYPE_NAMES: usize = 130;
 /// The server's `HA_SPATIAL`, among a key's flags.
 const SPATIAL: usize = 1024;
+/// The file has its `HA_NOSAME` the other way round.
+const NOT_UNIQUE: usize = 1;
 /// The kind of an expression that computes a virtual column.
 const VIRTUAL: usize = 0;
 // Two of a column's flags.
@@ -50,6 +52,7 @@ struct Key {
     parts: Vec<(usize, bool)>,
     is_hashed: bool,
     is_ordered: bool,
+    is_unique: bool,
 }
 
 impl Indexes {
@@ -100,7 +103,8 @@ impl Indexes {
             });
             let is_hashed = number(rest, 5, 1)? == LONG_HASH;
             let is_ordered = !is_hashed && number(rest, 0, 2)? & (FULLTEXT | SPATIAL) == 0;
-            keys.push(Key { parts: parts.collect::<Option<_>>()?, is_hashed, is_ordered });
+            let is_unique = is_hashed || number(rest, 0, 2)? & NOT_UNIQUE == 0;
+            keys.push(Key { parts: parts.collect::<Option<_>>()?, is_hashed, is_ordered, is_unique });
             rest = &rest[8 + records.len()..];
         }
         Some(Self { columns, keys, has_primary_key: rest.starts_with(b"\xffPRIMARY\xff") })
@@ -115,6 +119,16 @@ impl Indexes {
     pub fn has_virtual_key(&self) -> bool {
         let is_virtual = |&(place, _): &(usize, bool)| self.columns[place].is_virtual;
         self.keys.iter().any(|key| key.is_hashed || key.parts.iter().any(is_virtual))
+    }
+
+    /// The place of each key that names a virtual column, and whether it is unique.
+    pub fn keys_on_virtual_columns(&self) -> impl Iterator<Item = (usize, bool)> {
+        let names_one = |key: &Key| key.parts.iter().any(|&(place, _)| self.columns[place].is_virtual);
+        self.keys
+            .iter()
+            .enumerate()
+            .filter(move |(_, key)| names_one(key))
+            .map(|(at, key)| (at, key.is_unique))
     }
 
     /// The parts of each ordered index. InnoDB ends each with the rest of the primary key.

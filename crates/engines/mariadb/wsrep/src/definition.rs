@@ -80,9 +80,18 @@ pub enum Step<'a> {
     PreparingDefaults {
         /// That of its files, without an extension.
         path: &'a Path,
-        /// Set this to have the table closed when the statement has done with it.
-        is_tied: &'a Cell<bool>,
+        /// Set this if there is any.
+        harm: &'a Cell<HarmOfDefaults>,
     },
+}
+
+/// What the expressions in a table's defaults have done to it.
+#[derive(Clone, Copy, Default)]
+pub struct HarmOfDefaults {
+    /// It must be closed when the statement has done with it.
+    pub is_tied: bool,
+    /// A bit for each key, by its place, from which no row may be read.
+    pub unsound_keys: u64,
 }
 
 /// A table as a statement would leave it.

@@ -55,12 +55,14 @@ pub(crate) unsafe fn note_opening(table: Opaque) {
     if unsafe { field::<Opaque>(table, TABLE_DEFAULTS) }.is_null() || Thread::current_if_any().is_none() {
         return;
     }
-    let is_tied = Cell::new(false);
+    let harm = Cell::default();
     // SAFETY: as above.
-    allows(Step::PreparingDefaults { path: &unsafe { path_of(table) }, is_tied: &is_tied });
+    allows(Step::PreparingDefaults { path: &unsafe { path_of(table) }, harm: &harm });
+    // SAFETY: as above.
+    unsafe { crate::unsound_keys::disable(table, harm.get().unsound_keys) };
     let mut tied = TIED.write().expect("a panic ends the process");
     tied.retain(|&it| it != table.addr());
-    tied.extend(is_tied.get().then_some(table.addr()));
+    tied.extend(harm.get().is_tied.then_some(table.addr()));
 }
 
 /// Whether `table` is tied to its session. It is forgotten then.

@@ -271,18 +271,32 @@ async fn no_key_is_computed_from_a_default_that_is_an_expression() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the key shows a row twice")]
 async fn such_a_key_from_an_earlier_build_shows_each_row_once() {
-    let cluster = mariadb(1).not_comparing().start().await;
-    let table = "CREATE TABLE t (id INT KEY, n INT, r VARCHAR(40) DEFAULT NOW(6), q VARCHAR(50) AS (CONCAT(DEFAULT(r), n)), KEY (q))";
-    super::behind_the_logs_back(&cluster, 1, table).await;
-    let mut session = cluster.connect_primary().await;
-    for change in ["INSERT t (id, n) VALUES (1, 1)", "UPDATE t SET n = 2"] {
-        session.query(change).await.unwrap();
-    }
-    assert_eq!(
-        ask(&mut session, "SELECT COUNT(q) FROM t FORCE INDEX (q)").await,
-        "1",
-        "the key shows a row twice"
+    let cluster = mariadb(2).not_comparing().start().await;
+    let columns = "id INT KEY, n INT, r VARCHAR(40) DEFAULT NOW(6), q VARCHAR(50) AS (CONCAT(DEFAULT(r), n))";
+    let tables = format!(
+        "CREATE TABLE t ({columns}, KEY (q), KEY (n)); CREATE TABLE p LIKE t; ALTER TABLE p PARTITION BY HASH (id) PARTITIONS 2;
+        CREATE TABLE u ({columns}, UNIQUE (q)); INSERT u (id, n, r) VALUES (1, 1, ''), (2, 2, '')"
     );
+    super::foreign_keys::inherit(&cluster, &tables).await;
+    for table in ["t", "p"] {
+        cluster.write(&format!("INSERT {table} (id, n) VALUES (1, 1); UPDATE {table} SET n = 2")).await;
+        for member in cluster.members() {
+            for read in
+                ["COUNT(q) FROM $ FORCE INDEX (q)", "COUNT(*) FROM $ WHERE q > ''", "MIN(q) = MAX(q) FROM $"]
+            {
+                let read = format!("SELECT {}", read.replace('$', table));
+                assert_eq!(
+                    ask(&mut cluster.connect(member).await, &read).await,
+                    "1",
+                    "the key shows a row twice"
+                );
+            }
+        }
+    }
+    let script = "HANDLER t OPEN | HANDLER t READ n FIRST | 1235 HANDLER t READ q FIRST | HANDLER t CLOSE
+        | 1235 INSERT u (id, n) VALUES (3, 3) | 1235 UPDATE u SET n = n + 2 | DELETE FROM u WHERE id = 1
+        | ALTER TABLE u DROP KEY q | INSERT u (id, n) VALUES (3, 3) | ALTER TABLE t DROP KEY q | SELECT * FROM t";
+    super::write_sets::play(&mut cluster.connect_primary().await, script).await;
+    cluster.wait_until_settled().await;
 }
