@@ -9,8 +9,7 @@ The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
 
 **Test.** `mariadb::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too`.
 
-**Cost.** InnoDB saves more often while transactions overlap. That load committed as much as before, but it pauses. [A search can miss rows during a saving](../../tests/known-bugs/fulltext-misses-rows-for-a-moment.py),
-as it can at da5c29de. That now hit 13 of 26,099 searches, and 6 of 28,031 before. It is kept all the same, since those rows come back at once. No fix was built for that miss.
+**Cost.** InnoDB saves more often while transactions overlap. That load committed as much as before, but it pauses. A search could miss rows during a saving, which [has since been mended](search-misses-words-that-are-being-saved.md).
 
 **Still open,** with `tests/known-bugs/fulltext-hides-rows-after-a-crash.py`. The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
 These ways to close that were thought through, and not built:

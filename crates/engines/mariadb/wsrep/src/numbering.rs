@@ -33,7 +33,7 @@ struct Places {
     fulltext: usize,
     cache: usize,
     next: usize,
-    /// That of `total_size_at_sync`, if the words before `sync` are three lists and two sizes.
+    /// That of `total_size_at_sync`, if the words before `sync` are three lists and two sizes, and `sync` is as expected.
     size_at_saving: Option<usize>,
 }
 
@@ -114,8 +114,6 @@ pub(crate) unsafe fn note_deletion(table: Opaque, highest: u64) {
 /// # Safety
 /// `table` must be a `dict_table_t` that the transaction has changed.
 pub(crate) unsafe fn note_addition(table: Opaque, lowest: u64) {
-    /// InnoDB subtracts this from the present size, without a sign.
-    const FAR_OFF: u64 = 1 << 62;
     // SAFETY: the caller vouches for the table, and the search has shown the way. InnoDB uses that size for nothing else.
     unsafe {
         let Some(places) = find(&PLACES, |memory| search(memory, table.addr())) else { return };
@@ -124,8 +122,22 @@ pub(crate) unsafe fn note_addition(table: Opaque, lowest: u64) {
         };
         let word = |place| AtomicU64::from_ptr(cache.cast::<u64>().add(place));
         if let Some(size) = places.size_at_saving.filter(|_| lowest <= word(places.next + 1).load(SeqCst)) {
-            word(size).store(FAR_OFF, SeqCst);
+            crate::searches::ask_for_saving(word(size));
         }
+    }
+}
+
+/// The `fts_cache_t` of a table, and its word `total_size_at_sync`, which the pointer to its `fts_sync_t` follows.
+///
+/// # Safety
+/// `handler` must be an open table of InnoDB's that has a `FULLTEXT` index, and this thread's.
+pub(crate) unsafe fn cache_of(handler: Opaque) -> Option<(Opaque, *mut u64)> {
+    // SAFETY: the searches have shown the way, and these objects last while the table is open.
+    unsafe {
+        let table = follow(follow(handler, *PREBUILT_PLACE.get()?)?, 1)?;
+        let places = find(&PLACES, |memory| search(memory, table.addr()))?;
+        let cache = follow(follow(table, places.fulltext)?, places.cache)?;
+        Some((cache, cache.cast::<u64>().add(places.size_at_saving?)))
     }
 }
 
@@ -169,14 +181,16 @@ fn search(memory: &Memory, table: usize) -> Option<Places> {
     let mut found = Vec::new();
     for (fulltext, object) in words(table, WORDS[1]) {
         for (cache, object) in words(object, WORDS[2]) {
-            for (sync, _) in
+            for (sync, saving) in
                 words(object, WORDS[3]).into_iter().filter(|it| memory.word(it.1, 1) == Some(table))
             {
                 let next = sync + NEXT_AFTER_SYNC;
                 let is_heap = |at| memory.word(object, at).and_then(|it| memory.word(it, 0)).is_some();
                 if (sync + 1..next).all(is_heap) && !(next..next + 3).any(is_heap) {
-                    let has_sizes =
-                        sync >= 5 && (sync - 5..sync - 3).all(is_heap) && !(sync - 2..sync).any(is_heap);
+                    let has_sizes = sync >= 5
+                        && (sync - 5..sync - 3).all(is_heap)
+                        && !(sync - 2..sync).any(is_heap)
+                        && crate::searches::is_saving(|at| memory.word(saving, at));
                     found.push(Places { fulltext, cache, next, size_at_saving: has_sizes.then(|| sync - 1) });
                 }
             }

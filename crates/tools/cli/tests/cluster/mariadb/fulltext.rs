@@ -1,5 +1,7 @@
 //! A `FULLTEXT` index finds the same rows on every member, whatever was rolled back on the way.
 
+use std::cell::Cell;
+
 use super::write_sets::{assert_agreement, play};
 use super::{as_owner, ask, mariadb};
 use crate::support::{Cluster, store, wait_until};
@@ -272,4 +274,40 @@ async fn a_row_that_commits_after_later_ones_were_saved_is_saved_too() {
     cluster.restart(store(1)).await;
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect_primary().await, FRESH).await, "1");
+}
+
+/// A saving empties InnoDB's cache of words before it commits them.
+#[tokio::test]
+async fn no_search_misses_a_row_whose_words_are_being_saved() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE a (id INT AUTO_INCREMENT KEY, t MEDIUMTEXT, FULLTEXT (t))").await;
+    let (committed, is_done) = (Cell::new(0), Cell::new(false));
+    let write = async {
+        let number = "SET GLOBAL innodb_ft_aux_table = 'synod/a';
+            SELECT VALUE FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'";
+        let saved = async || as_owner(&cluster, 1, number).await.ok();
+        for _ in 0..12 {
+            let before = saved().await;
+            cluster
+                .write("INSERT a (t) SELECT CONCAT('fresh ', GROUP_CONCAT(MD5(seq))) FROM seq_1_to_10000")
+                .await;
+            committed.set(committed.get() + 1);
+            wait_until("InnoDB to save", async || {
+                // If it was still ending the last saving, it begins the next at another row.
+                cluster.write("INSERT a (t) VALUES ('')").await;
+                saved().await != before
+            })
+            .await;
+        }
+        is_done.set(true);
+    };
+    let search = async || {
+        let mut session = cluster.connect_primary().await;
+        while !is_done.get() {
+            let least = committed.get();
+            let found: u32 = ask(&mut session, FRESH).await.parse().unwrap();
+            assert!(found >= least, "a search has found {found} of {least} rows");
+        }
+    };
+    tokio::join!(write, search(), search(), search(), search());
 }
