@@ -1776,3 +1776,10 @@ The statement, the moment of the kill and the assertions are the same, also for 
 
 *Check,* by reading: as strict for all four callers. The old pipe is opened only if the first table is still there after the swap, and the statement reads the triggers only once that has gone.
 The server's source was not reread for that order, on which the test relied before too. Three of these tests then passed 36 runs of 36.
+
+### A replacement on a full disk waits, so its script has another fault
+
+`failed-replacement-loses-the-table.py` failed the making of a file with `ENOSPC` for good, and such a statement now waits for room. It gives `EIO` instead, and is still expected to fail.
+The full disk is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`, for which the shim has a new knob.
+
+*Check:* pending.

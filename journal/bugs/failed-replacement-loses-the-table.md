@@ -17,7 +17,11 @@ drops the table, as a stock server does. Test: the second half of `mariadb::priv
 Of about 100 statements, three got past the trial and lost the table: a `LIKE` of a partitioned table under a name too long for its files, foreign keys whose names InnoDB takes for the same
 (it compares their bytes as `latin1`), and partitions by time under `SET timestamp`. The trial now finds these. Test: `mariadb::replacements::a_trial_has_the_real_names_and_the_sessions_clock`.
 
-**What is left.** Without a running replica that has rows, as in a cluster of one, the table is still lost. The member's rows may be the last copy there, and giving them up could cost every table.
+**Without a running replica, or during an upgrade,** a replacement that meets a full disk after its drop now waits for room, says so, and then succeeds. InnoDB is asked again, and the definition's files get their room
+as they are opened (`room.rs`). Test: `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`. It costs all writes for as long as the disk is full, unless a replica comes that can take over.
+No `KILL` ends that wait. A store that is killed in it has half a schema change, so the last copy must then be put back by hand. Each replacement takes up to 4 MiB for a moment.
+
+**What is left.** After another fault of the machine, such as an I/O error, no wait need help. Without a running replica that has rows, as in a cluster of one, the table is still lost then. The member's rows may be the last copy there, and giving them up could cost every table.
 Replicas that start later succeed with the statement, and all writes stop for a dispute. That was seen in a cluster of three, just after its start.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
 the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.

@@ -10,6 +10,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,7 +24,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, failure_in, removals_held, operations_left, message_delay_ms;
+        clock_ahead_h, failure_in, removals_held, operations_left, starved, message_delay_ms;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -114,6 +115,17 @@ ssize_t pwrite(int file, const void *data, size_t size, off_t offset) {
     return write_fails(file) ? -1 : REAL(pwrite)(file, data, size, offset);
 }
 ssize_t pwrite64(int file, const void *data, size_t size, off64_t offset) { return pwrite(file, data, size, offset); }
+
+// MariaDB opens its files with this, by way of Synod's library.
+int openat64(int folder, const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    int is_starved = knobs->starved && (flags & O_CREAT) && strstr(path, "/starved")
+        && strstr(path, knobs->starved == 1 ? ".frm" : ".ibd");
+    return is_starved && fails_with(ENOSPC) ? -1 : REAL(openat64)(folder, path, flags, mode);
+}
 
 int ftruncate(int file, off_t size) { return crash_point(), REAL(ftruncate)(file, size); }
 int ftruncate64(int file, off64_t size) { return ftruncate(file, size); }

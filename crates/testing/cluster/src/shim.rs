@@ -39,6 +39,8 @@ pub enum Knob {
     RemovalsHeld,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
+    /// No file can be made for a table named `starved`: 1 stands for its definition, and 2 for its rows.
+    Starved,
     /// How long each of MariaDB's own messages takes.
     MessageDelayMs,
 }

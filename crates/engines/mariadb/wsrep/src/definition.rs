@@ -57,6 +57,8 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
+    /// Fail since the disk has no room for such a table. Set the flag to have it try again instead.
+    LackingRoom(&'a Cell<bool>),
     /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
     SkippingRebuild,
     /// Rename such a table, from the first path to the second.
@@ -249,6 +251,9 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
         if !is_scratch && !allows(Step::Dropping) {
             return GENERIC_ERROR;
         }
+        if !is_scratch {
+            crate::room::note_drop();
+        }
         // SAFETY: the server's own function gets the server's arguments.
         unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
     })
@@ -258,9 +263,13 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
 ///
 /// # Safety
 /// The arguments must be that method's `TABLE` and `HA_CREATE_INFO`.
-pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl FnOnce() -> c_int) -> c_int {
+pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -> c_int) -> c_int {
     // SAFETY: the caller vouches for them.
-    if unsafe { may_define(table, create_info, None) } { own() } else { GENERIC_ERROR }
+    if !unsafe { may_define(table, create_info, None) } {
+        return GENERIC_ERROR;
+    }
+    // SAFETY: as above.
+    crate::room::create(&unsafe { path_of(table) }, own)
 }
 
 /// Has InnoDB make the table of the current [`Step::Defining`] anew, if it would add a `FULLTEXT` index to the present one.

@@ -35,8 +35,9 @@ pub fn prove_preloading() -> Result<(), String> {
 unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
     // SAFETY: the arguments are those of the original.
     unsafe {
-        let is_log = !path.is_null() && CStr::from_ptr(path) == SCHEMA_CHANGE_LOG;
-        libc::openat64(AT_FDCWD, path, if is_log { flags | libc::O_DSYNC } else { flags }, mode)
+        let name = if path.is_null() { c"" } else { CStr::from_ptr(path) };
+        let flags = if name == SCHEMA_CHANGE_LOG { flags | libc::O_DSYNC } else { flags };
+        crate::room::open(name, flags, || libc::openat64(AT_FDCWD, path, flags, mode))
     }
 }
 

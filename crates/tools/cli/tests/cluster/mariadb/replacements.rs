@@ -1,8 +1,10 @@
 //! Only what was named is removed, and only by a statement that succeeds.
 
+use synod_cluster::{Knob, Process, Shim};
+
 use super::write_sets::{assert_agreement, play};
 use super::{ask, error_of, mariadb};
-use crate::support::store;
+use crate::support::{store, wait_until};
 
 /// The server's recovery drops whatever its own log says was about to be dropped.
 #[tokio::test]
@@ -180,6 +182,40 @@ async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
     }
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     cluster.synod("verify").await.ok();
+}
+
+/// The disk fills after the trial. No replica could take over with the old table, and none would keep it during an upgrade.
+#[tokio::test]
+async fn a_replacement_that_no_replica_can_undo_waits_for_room() {
+    for cluster in [mariadb(1).start().await, super::configured_users::at_level_two(2).await] {
+        let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+        for member in cluster.members() {
+            cluster.stop(store(member)).await;
+            cluster
+                .spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
+            cluster.wait_until_settled().await;
+        }
+        cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
+        let primary = cluster.primary().await;
+        let waits = || cluster.output(store(primary)).matches("and waits for room").count();
+        for (file, rest) in
+            [(2, ", t TEXT, FULLTEXT (t))"), (1, ")"), (2, ") PARTITION BY HASH (id) PARTITIONS 2")]
+        {
+            let (before, mut session) = (waits(), cluster.connect(primary).await);
+            shim.set(Process::Store(primary), Knob::Starved, file).unwrap();
+            let script = format!(
+                "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest} | INSERT starved (id) VALUES (1)"
+            );
+            let make_room = async {
+                wait_until("the statement to wait", async || waits() > before).await;
+                shim.set(Process::Store(primary), Knob::Starved, 0).unwrap();
+            };
+            tokio::join!(play(&mut session, &script), make_room);
+        }
+        cluster.wait_until_settled().await;
+        super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+        cluster.synod("verify").await.ok();
+    }
 }
 
 /// Each of these once passed its trial, and failed after the drop.
