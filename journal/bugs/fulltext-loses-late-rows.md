@@ -12,9 +12,11 @@ The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
 **Cost.** InnoDB saves more often while transactions overlap. That load committed as much as before, but it pauses. A search could miss rows during a saving, which [has since been mended](search-misses-words-that-are-being-saved.md).
 
 **Still open,** with `tests/known-bugs/fulltext-hides-rows-after-a-crash.py`. The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
-These ways to close that were thought through, and not built:
+One way to close that was tried on a stock server, with a debugger: a saving recorded a number below the open transaction's, so that a start read from there. The late row was found after a kill.
+But the start had also read rows that were saved, and **each later saving failed** with "(Duplicate key) writing word node". These ways were thought through, and not built:
 
-- A start could read from a lower number. InnoDB would then save some words twice, under one key.
+- No saving could run while an open transaction has a lower number than a cached row. Under steady overlap none ever would, and the cache would grow without a limit.
+- A start could make each table anew that may have such a row. After a power cut every member would, and no write would be taken meanwhile.
 - A start could add only the missing documents. To know which, it must read the whole index into a temporary table.
 - A commit could add the earlier documents of open transactions. It would read rows that are being written or rolled back.
 

@@ -311,3 +311,17 @@ async fn no_search_misses_a_row_whose_words_are_being_saved() {
     };
     tokio::join!(write, search(), search(), search(), search());
 }
+
+/// A known issue, which a stock server has too.
+#[tokio::test]
+#[should_panic(expected = "the phrase is not found")]
+async fn a_phrase_is_found_in_a_row_that_has_committed_after_a_later_one() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE a (id INT KEY, t TEXT, FULLTEXT (t))").await;
+    let mut late = cluster.connect_primary().await;
+    play(&mut late, "BEGIN | INSERT a VALUES (1, 'common fresh')").await;
+    cluster.write("INSERT a VALUES (2, 'common other')").await;
+    play(&mut late, "COMMIT").await;
+    let phrase = FRESH.replace("'fresh'", r#"'"common fresh"' IN BOOLEAN MODE"#);
+    assert_eq!(ask(&mut late, &phrase).await, "1", "the phrase is not found");
+}
