@@ -21,6 +21,9 @@ Of about 100 statements, three got past the trial and lost the table: a `LIKE` o
 as they are opened (`room.rs`). Test: `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`. It costs all writes for as long as the disk is full, unless a replica comes that can take over.
 No `KILL` ends that wait. A store that is killed in it has half a schema change, so the last copy must then be put back by hand. Each replacement takes up to 4 MiB for a moment.
 
+A tester of this fix found, on a small file system, that a new table with a `FULLTEXT` index still cost the old one: InnoDB gives a general error if that index's files find no room.
+So `room.rs` now notes itself that the disk has refused a file, for which it takes the place of `fallocate64`. The same test has that case.
+
 **What is left.** After another fault of the machine, such as an I/O error, no wait need help. Without a running replica that has rows, as in a cluster of one, the table is still lost then. The member's rows may be the last copy there, and giving them up could cost every table.
 Replicas that start later succeed with the statement, and all writes stop for a dispute. That was seen in a cluster of three, just after its start.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of

@@ -122,9 +122,17 @@ int openat64(int folder, const char *path, int flags, ...) {
     va_start(rest, flags);
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
-    int is_starved = knobs->starved && (flags & O_CREAT) && strstr(path, "/starved")
+    int is_starved = knobs->starved && knobs->starved < 3 && (flags & O_CREAT) && strstr(path, "/starved")
         && strstr(path, knobs->starved == 1 ? ".frm" : ".ibd");
     return is_starved && fails_with(ENOSPC) ? -1 : REAL(openat64)(folder, path, flags, mode);
+}
+
+// And grows them with this.
+int fallocate(int file, int mode, off_t offset, off_t length) {
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    int is_starved = knobs->starved == 3 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/synod/FTS_");
+    return is_starved && fails_with(ENOSPC) ? -1 : REAL(fallocate)(file, mode, offset, length);
 }
 
 int ftruncate(int file, off_t size) { return crash_point(), REAL(ftruncate)(file, size); }

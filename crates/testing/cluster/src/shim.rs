@@ -40,6 +40,7 @@ pub enum Knob {
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
     /// No file can be made for a table named `starved`: 1 stands for its definition, and 2 for its rows.
+    /// With 3, no file of a `FULLTEXT` index in the database `synod` can grow.
     Starved,
     /// How long each of MariaDB's own messages takes.
     MessageDelayMs,

@@ -20,6 +20,30 @@ const DEFINITION_BYTES: i64 = 2 << 20;
 thread_local! {
     /// The last statement that has dropped a table.
     static DROPPER: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Whether a file could not be made or grown for want of room. InnoDB does not say so for those of a `FULLTEXT` index.
+    static HAS_LACKED_ROOM: Cell<bool> = const { Cell::new(false) };
+}
+
+fn errno() -> c_int {
+    std::io::Error::last_os_error().raw_os_error().unwrap_or(0)
+}
+
+fn is_full(error: c_int) -> bool {
+    [libc::ENOSPC, libc::EDQUOT].contains(&error)
+}
+
+/// Passes on the `result` of a call of the C library.
+fn noted(result: c_int) -> c_int {
+    if result < 0 && is_full(errno()) {
+        HAS_LACKED_ROOM.set(true);
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fallocate64(file: c_int, mode: c_int, offset: i64, length: i64) -> c_int {
+    // SAFETY: the arguments are those of the original, which has this second name.
+    noted(unsafe { libc::fallocate(file, mode, offset, length) })
 }
 
 pub(crate) fn note_drop() {
@@ -39,10 +63,8 @@ fn waits() -> bool {
 pub(crate) fn open(path: &CStr, flags: c_int, own: impl Fn() -> c_int) -> c_int {
     let is_definition = || DEFINITIONS.iter().any(|it| path.to_bytes().ends_with(it.as_bytes()));
     if flags & libc::O_CREAT == 0 || !is_definition() || !has_dropped() {
-        return own();
+        return noted(own());
     }
-    let errno = || std::io::Error::last_os_error().raw_os_error().unwrap_or(0);
-    let is_full = |error| [libc::ENOSPC, libc::EDQUOT].contains(&error);
     loop {
         let (file, error) = (own(), errno());
         // SAFETY: the file is open, and `errno` is this thread's.
@@ -73,8 +95,10 @@ pub(crate) fn create(path: &Path, own: impl Fn() -> c_int) -> c_int {
         let _ = file.and_then(|file| file.set_len(file.metadata()?.len()));
     }
     loop {
+        HAS_LACKED_ROOM.set(false);
         let error = own();
-        if error != DISK_FULL || !waits() {
+        let lacks_room = error == DISK_FULL || (error != 0 && HAS_LACKED_ROOM.get());
+        if !lacks_room || !waits() {
             return error;
         }
     }

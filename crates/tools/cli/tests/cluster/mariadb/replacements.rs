@@ -198,9 +198,12 @@ async fn a_replacement_that_no_replica_can_undo_waits_for_room() {
         cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
         let primary = cluster.primary().await;
         let waits = || cluster.output(store(primary)).matches("and waits for room").count();
-        for (file, rest) in
-            [(2, ", t TEXT, FULLTEXT (t))"), (1, ")"), (2, ") PARTITION BY HASH (id) PARTITIONS 2")]
-        {
+        for (file, rest) in [
+            (2, ", t TEXT, FULLTEXT (t))"),
+            (3, ", t TEXT, FULLTEXT (t))"),
+            (1, ")"),
+            (2, ") PARTITION BY HASH (id) PARTITIONS 2"),
+        ] {
             let (before, mut session) = (waits(), cluster.connect(primary).await);
             shim.set(Process::Store(primary), Knob::Starved, file).unwrap();
             let script = format!(
