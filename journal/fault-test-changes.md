@@ -1782,4 +1782,5 @@ The server's source was not reread for that order, on which the test relied befo
 `failed-replacement-loses-the-table.py` failed the making of a file with `ENOSPC` for good, and such a statement now waits for room. It gives `EIO` instead, and is still expected to fail.
 The full disk is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`, for which the shim has a new knob.
 
-*Check:* pending.
+*Check,* by reading: as strict. Only the error's number differs; the file that fails, the statement and the verdict are the same. The new test asks more of the full disk than the script did:
+the statement must succeed, and the members must agree. It did not fail the files of a `FULLTEXT` index, and now has that case too.
