@@ -325,3 +325,29 @@ async fn a_phrase_is_found_in_a_row_that_has_committed_after_a_later_one() {
     let phrase = FRESH.replace("'fresh'", r#"'"common fresh"' IN BOOLEAN MODE"#);
     assert_eq!(ask(&mut late, &phrase).await, "1", "the phrase is not found");
 }
+
+/// A stock server crashes if the search that gives the rows is not the statement's last.
+#[tokio::test]
+async fn two_searches_of_partitions_find_what_they_do_in_a_plain_table() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let tables = "CREATE TABLE plain (id INT KEY, t TEXT, u TEXT, FULLTEXT (t), FULLTEXT (u));
+        INSERT plain SELECT seq, IF(seq % 3, 'fresh', 'stale'), IF(seq % 5, 'stale', 'fresh') FROM seq_1_to_30;
+        CREATE TABLE parted LIKE plain; ALTER TABLE parted PARTITION BY HASH (id) PARTITIONS 4;
+        INSERT parted SELECT * FROM plain";
+    cluster.write(tables).await;
+    let mut session = cluster.connect_primary().await;
+    for (condition, ids) in [
+        ("$t AND $u", "5,10,20,25"),
+        ("$u AND NOT $t", "15,30"),
+        ("$t AND $u AND id IN (5, 7, 10, 15)", "5,10"),
+        ("$u AND MATCH (t) AGAINST ('stale' IN BOOLEAN MODE)", "15,30"),
+    ] {
+        let condition = condition
+            .replace("$t", "MATCH (t) AGAINST ('fresh')")
+            .replace("$u", "MATCH (u) AGAINST ('fresh')");
+        for table in ["plain", "parted"] {
+            let query = format!("SELECT GROUP_CONCAT(id ORDER BY id) FROM {table} WHERE {condition}");
+            assert_eq!(ask(&mut session, &query).await, ids, "{query}");
+        }
+    }
+}
