@@ -15,7 +15,6 @@ and each row costs a look-up. Neither was measured. If the keys cannot be read, 
 
 A default from a sequence is not covered: the server does its harm before any row comes to us. A cascade into a system-versioned table [was refused later](cascade-dates-history-otherwise.md).
 `mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` shows the default's harm, and is expected to fail.
-The second can also stop a replica: an update of the parent and then its deletion got 1761 there once in about 110 tries, probably since both cascades had one time. The test has one cascade, so that it always ends alike.
 
 An attack found that sound keys were taken for unfit. While a parent's column was renamed, InnoDB's list and the definition differed for a moment, and valid children got 1452 until that change had ended.
 A refusal now counts only if no schema change was under way. Such a row waits for up to 2 s, and then gets 1205 (`a_key_is_not_taken_for_unfit_while_its_column_is_renamed`).
