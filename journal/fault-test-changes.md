@@ -1784,3 +1784,8 @@ The full disk is in `mariadb::replacements::a_replacement_that_no_replica_can_un
 
 *Check,* by reading: as strict. Only the error's number differs; the file that fails, the statement and the verdict are the same. The new test asks more of the full disk than the script did:
 the statement must succeed, and the members must agree. It did not fail the files of a `FULLTEXT` index, and now has that case too.
+
+### A late slice at the chosen point
+
+`fetches::a_late_slice_that_starts_at_the_chosen_point_halts_nobody` is no longer expected to fail. Its sibling below the chosen point is also played without the echo in `Fetched`,
+as an earlier build answers. The messages and their order are the same. Check: pending.

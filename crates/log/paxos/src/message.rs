@@ -37,9 +37,22 @@ pub enum Message {
     /// Paxos's phase 1b: the promise is on disk, and `summary` describes the sender's log.
     Promise { epoch: Epoch, nonce: u64, summary: LogSummary },
     /// Asks for the next slice of the receiver's log, unless it has promised above `epoch`.
-    Fetch { epoch: Epoch, hint: MatchHint },
+    Fetch {
+        epoch: Epoch,
+        hint: MatchHint,
+        /// The sender's chosen point. An earlier build sends none.
+        #[serde(default, with = "Added::<483>")]
+        chosen: Option<Slot>,
+    },
     /// Answers a `Fetch`.
-    Fetched { epoch: Epoch, nonce: u64, slice: LogSlice },
+    Fetched {
+        epoch: Epoch,
+        nonce: u64,
+        slice: LogSlice,
+        /// Echoes the `chosen` of that fetch. An earlier build sends none.
+        #[serde(default, with = "Added::<484>")]
+        asked_at: Option<Slot>,
+    },
     /// Asks for the receiver's promise and log, because the sender's own disk may be old.
     Survey,
     /// Answers a survey. `unverified` is set if the sender's own survey is not over.

@@ -65,7 +65,7 @@ fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
         Message::Promise { epoch, summary, .. } | Message::Surveyed { promised: epoch, summary, .. } => {
             count(*epoch).max(in_summary(summary))
         }
-        Message::Fetch { epoch, hint } | Message::Reject { epoch, hint, .. } => {
+        Message::Fetch { epoch, hint, .. } | Message::Reject { epoch, hint, .. } => {
             count(*epoch).max(in_hint(hint))
         }
         Message::Fetched { epoch, slice, .. } => count(*epoch).max(largest_in_slice(slice)),

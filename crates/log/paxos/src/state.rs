@@ -129,12 +129,12 @@ impl Core {
                 }
                 self.handle_survey(now, from, witnesses);
             }
-            Message::Fetch { epoch, hint } => self.handle_fetch(now, from, epoch, hint),
+            Message::Fetch { epoch, hint, chosen } => self.handle_fetch(now, from, epoch, hint, chosen),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
                 self.handle_surveyed(from, &witnesses, promised, summary, unverified);
             }
-            Message::Fetched { epoch, nonce, slice } if nonce == my_nonce => {
-                self.handle_fetched(now, from, epoch, slice);
+            Message::Fetched { epoch, nonce, slice, asked_at } if nonce == my_nonce => {
+                self.handle_fetched(now, from, epoch, slice, asked_at);
             }
             Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {

@@ -37,8 +37,8 @@ impl Adoption {
 
     fn fetch_next(&self, local: &mut Local) {
         if !self.is_done(&local.log) {
-            let hint = local.log.match_hint(self.matched);
-            local.send(self.source.member, Message::Fetch { epoch: local.promised, hint });
+            let (hint, chosen) = (local.log.match_hint(self.matched), Some(local.log.chosen()));
+            local.send(self.source.member, Message::Fetch { epoch: local.promised, hint, chosen });
         }
     }
 
@@ -52,7 +52,14 @@ impl Adoption {
 }
 
 impl Core {
-    pub(crate) fn handle_fetch(&mut self, now: Time, from: Witness, epoch: Epoch, hint: MatchHint) {
+    pub(crate) fn handle_fetch(
+        &mut self,
+        now: Time,
+        from: Witness,
+        epoch: Epoch,
+        hint: MatchHint,
+        asked_at: Option<Slot>,
+    ) {
         // After a higher promise this may no longer be the log that was described.
         if self.local.promised <= epoch && self.local.may_send_entries() {
             let Local { log, config, .. } = &self.local;
@@ -70,7 +77,7 @@ impl Core {
             if is_candidate && (lacks_many || is_large) && self.would_rather_lead() {
                 return self.campaign(now);
             }
-            self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
+            self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice, asked_at });
         }
     }
 
@@ -86,7 +93,14 @@ impl Core {
             && self.election_timer.stood_in_at.replace(log.chosen()) != Some(log.chosen())
     }
 
-    pub(crate) fn handle_fetched(&mut self, now: Time, from: Witness, epoch: Epoch, slice: LogSlice) {
+    pub(crate) fn handle_fetched(
+        &mut self,
+        now: Time,
+        from: Witness,
+        epoch: Epoch,
+        slice: LogSlice,
+        asked_at: Option<Slot>,
+    ) {
         let source = from.node.member;
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
         // A source that has started again may have lost the log that it described, and no witness need accuse it.
@@ -96,7 +110,9 @@ impl Core {
             return;
         }
         // This answers a fetch from before the chosen point moved, and its source may have cut those entries since.
-        if !slice.entries.is_empty() && slice.after < self.local.log.chosen() {
+        // If the source is of an earlier build, only the slice's start can show that.
+        let chosen = self.local.log.chosen();
+        if asked_at.is_some_and(|it| it < chosen) || (!slice.entries.is_empty() && slice.after < chosen) {
             return;
         }
         // Only this candidate can open its epoch, and it has not yet.

@@ -350,7 +350,7 @@ fn a_sole_voter_shows_nobody_a_second_vote_before_it_has_saved_that() {
             let mut fetch = ack_of(&mut cluster, B);
             let (end, last_epoch) = (cluster.core(B).base().slot, cluster.core(B).base().epoch());
             let hint = MatchHint { agreed: end, end, last_epoch };
-            fetch.message = Message::Fetch { epoch: last_epoch, hint };
+            fetch.message = Message::Fetch { epoch: last_epoch, hint, chosen: None };
             cluster.receive(A, [fetch]);
             let has_entries = |sent: &Envelope| matches!(&sent.message, Message::Fetched { slice, .. } if !slice.entries.is_empty());
             assert!(!cluster.intercept(A, B).iter().any(has_entries));

@@ -1,6 +1,6 @@
 //! What may happen to a candidate while it fetches the highest log.
 
-use synod_paxos::{Change, Config, Message, Role};
+use synod_paxos::{Change, Config, Envelope, Message, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::{MemberId, Position, Recovered};
 
@@ -193,7 +193,7 @@ fn a_candidate_that_needs_no_fetch_after_all_still_waits_for_its_own_promise() {
 
 /// C surveys, and takes `taken` of A's entries that are never chosen. The next slice is late by more than a lease
 /// period. Meanwhile A has cut those entries, and a second attempt has brought C the base in their place.
-fn a_slice_of_an_earlier_attempt_arrives(taken: usize) {
+fn a_slice_of_an_earlier_attempt_arrives(taken: usize, has_echo: bool) {
     let mut cluster =
         Cluster::led_by_a(5, Config { in_flight_bytes: 1, window_bytes: 0, ..Cluster::config() });
     for _ in 0..=taken {
@@ -208,8 +208,11 @@ fn a_slice_of_an_earlier_attempt_arrives(taken: usize) {
     [A, D, E].into_iter().for_each(|peer| cluster.round_trip(C, peer));
     (0..taken).for_each(|_| cluster.round_trip(C, A));
     cluster.deliver(C, A);
-    let late = cluster.intercept(A, C);
-    assert!(matches!(&late[..], [sent] if matches!(sent.message, Message::Fetched { .. })));
+    let mut late = cluster.intercept(A, C);
+    let [Envelope { message: Message::Fetched { asked_at, .. }, .. }] = &mut late[..] else {
+        panic!("{late:?}")
+    };
+    asked_at.take_if(|_| !has_echo);
 
     cluster.run_for(LEASE * 11 / 10, &[A, B, D, E]);
     for _ in 0..3 {
@@ -233,12 +236,12 @@ fn a_slice_of_an_earlier_attempt_arrives(taken: usize) {
 
 #[test]
 fn a_late_slice_that_starts_below_the_chosen_point_halts_nobody() {
-    a_slice_of_an_earlier_attempt_arrives(0);
+    a_slice_of_an_earlier_attempt_arrives(0, true);
+    a_slice_of_an_earlier_attempt_arrives(0, false);
 }
 
-/// An open bug. This slice looks just like that of a log which contradicts the last chosen entry.
+/// But for its echo, this slice looks just like that of a log which contradicts the last chosen entry.
 #[test]
-#[should_panic(expected = "contradicts its chosen log")]
 fn a_late_slice_that_starts_at_the_chosen_point_halts_nobody() {
-    a_slice_of_an_earlier_attempt_arrives(1);
+    a_slice_of_an_earlier_attempt_arrives(1, true);
 }

@@ -65,7 +65,8 @@ fn a_slice_that_no_log_could_hold_is_refused_from_a_leader_and_from_a_voter() {
     let verdicts = |alter: fn(&mut LogSlice)| {
         let mut accept = accept.clone();
         alter(&mut accept.slice);
-        let fetched = Message::Fetched { epoch: accept.epoch, nonce: 0, slice: accept.slice.clone() };
+        let fetched =
+            Message::Fetched { epoch: accept.epoch, nonce: 0, slice: accept.slice.clone(), asked_at: None };
         [Message::Accept(accept), fetched]
             .map(|message| is_refused(&cluster, C, Envelope { message, ..envelope.clone() }))
     };
