@@ -1789,3 +1789,7 @@ the statement must succeed, and the members must agree. It did not fail the file
 
 `fetches::a_late_slice_that_starts_at_the_chosen_point_halts_nobody` is no longer expected to fail. Its sibling below the chosen point is also played without the echo in `Fetched`,
 as an earlier build answers. The messages and their order are the same. Check: pending.
+
+### A temporary table in a listing
+
+`a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown` is no longer expected to fail. Its listing now gets 1235, which is asserted after the stop, and it has more ways to make the table. Check: pending.

@@ -108,7 +108,7 @@ From 63018 on they had [the narrower excuses](fault-test-changes.md#the-sql-fuzz
 |---|---|---|
 | 63068 | A replica crashed in Synod's `numbering::raise` | [Fixed](bugs/search-for-a-counter-crashes-a-replica.md). It came with another fix |
 | 63021 | A `CALL` that had committed lost its connection at a switchover | [Fixed](bugs/call-loses-its-answer-at-a-switchover.md). Nothing false was said |
-| 63037 | A member crashed as it stopped | [Open](bugs/temporary-table-of-a-listing-crashes-the-shutdown.md), and a stock server's too. It came again in three replays of three, and in two of three on c933f687 |
+| 63037 | A member crashed as it stopped | [Fixed](bugs/temporary-table-of-a-listing-crashes-the-shutdown.md), and a stock server's too. It came again in three replays of three, and in two of three on c933f687 |
 | 63035 | A commit got 1213, as the server was about to make it without the log | As documented: at `READ COMMITTED` a handler had swallowed a duplicate under a key `WITHOUT OVERLAPS` |
 | 63020 | A commit got 1213, as InnoDB had an update that the server had not recorded | By reading, the same, in a trigger. It was not repeated |
 | 63026 | A replica closed a session that held rows by `CREATE TEMPORARY TABLE ... SELECT`, with autocommit off | As documented. An applier often fails to abort such a session, as one that has run `SET @variable` |

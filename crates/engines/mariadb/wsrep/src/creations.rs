@@ -9,8 +9,8 @@ use std::sync::OnceLock;
 
 use crate::abi::Opaque;
 use crate::definition::{Step, allows};
-use crate::guarded;
 use crate::snapshot::{place_in, replace_method, words_of};
+use crate::{Thread, guarded, hazards};
 
 type Execute = unsafe extern "C" fn(Opaque, Opaque) -> bool;
 
@@ -30,6 +30,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 
 /// Returns whether the statement has failed.
 unsafe extern "C" fn execute(statement: Opaque, thread: Opaque) -> bool {
+    let is_refused = guarded(|| hazards::refuse_creation(&Thread::current()) || !allows(Step::Creating));
     // SAFETY: the server's own method gets the server's arguments.
-    !guarded(|| allows(Step::Creating)) || unsafe { OWN.get().expect("it was set first")(statement, thread) }
+    is_refused || unsafe { OWN.get().expect("it was set first")(statement, thread) }
 }

@@ -1,15 +1,21 @@
-//! Refuses two things on which a stock server crashes.
+//! Refuses three things on which a stock server crashes.
 
 use std::cell::Cell;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
+use crate::definition::field;
 use crate::fields::Fields;
 use crate::snapshot::{place_in, replace_method, words_of};
+use crate::symbols::symbols;
 use crate::{Subject, Thread, generated, guarded};
 
 const NOT_SUPPORTED: u32 = 1235;
+
+/// The place of a session's `state_flags`, which `install` tries out, and the flag that says that its tables are put aside.
+const THREAD_TABLE_FLAGS: usize = 304;
+const PUT_ASIDE: u32 = 1;
 
 /// The server's `check_vcol_func_processor`, which it calls for each part of an expression in a table's definition.
 type Check = unsafe extern "C" fn(Opaque, Opaque) -> bool;
@@ -25,6 +31,17 @@ thread_local! {
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
+    let [mut thread, mut aside] = [(); 2].map(|()| vec![0usize; 8192]);
+    // SAFETY: the function only copies and sets fields, and both made-up objects have room to spare.
+    let flags: u32 = unsafe {
+        (symbols().put_tables_aside)(thread.as_mut_ptr().cast(), aside.as_mut_ptr().cast());
+        field(thread.as_mut_ptr().cast(), THREAD_TABLE_FLAGS)
+    };
+    if flags != PUT_ASIDE {
+        return Err(
+            "its sessions put their tables aside otherwise than in the releases that Synod knows".into()
+        );
+    }
     for class in ["_ZTV17Item_func_nextval", "_ZTV17Item_func_lastval", "_ZTV16Item_func_setval"] {
         let table = words_of(class)?;
         let place = place_in(table, "_ZN17Item_func_nextval25check_vcol_func_processorEPv")?;
@@ -83,6 +100,20 @@ pub(crate) unsafe fn refuse_lock(thread: &Thread, handler: Opaque) -> bool {
         return false;
     }
     let why = "under LOCK TABLES, a function in a condition of SHOW or on information_schema may use no table; UNLOCK TABLES first";
+    thread.raise(NOT_SUPPORTED, why);
+    true
+}
+
+/// The thread is about to make a table. Fails its statement, and returns true, if that is a function's in a listing.
+///
+/// The server puts the temporary tables aside too for a condition on `information_schema`. When it puts them back, it loses any
+/// new one, which stays open in its engine for good.
+pub(crate) fn refuse_creation(thread: &Thread) -> bool {
+    // SAFETY: only this thread uses that field.
+    if unsafe { field::<u32>(thread.0, THREAD_TABLE_FLAGS) } & PUT_ASIDE == 0 {
+        return false;
+    }
+    let why = "a function in a condition of SHOW or on information_schema may make no temporary table; call it in another statement";
     thread.raise(NOT_SUPPORTED, why);
     true
 }

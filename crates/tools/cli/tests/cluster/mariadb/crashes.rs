@@ -248,18 +248,28 @@ async fn a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server() {
     play(&mut session, &script).await;
 }
 
-/// A known issue: the server leaves that table open in InnoDB, as a stock one does.
+/// A stock server leaves that table open in InnoDB.
 #[tokio::test]
-#[should_panic(expected = "the server has crashed as it stopped")]
 async fn a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown() {
     let cluster = mariadb(1).not_comparing().start().await;
     let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
         | CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE IF NOT EXISTS s (id INT) ENGINE = InnoDB; RETURN 1; END
-        | SHOW TABLES WHERE f()";
-    play(&mut cluster.connect_primary().await, script).await;
+        | CREATE FUNCTION h() RETURNS INT BEGIN CREATE OR REPLACE TEMPORARY TABLE a ENGINE = Aria SELECT 1; RETURN 1; END
+        | CREATE FUNCTION i() RETURNS INT BEGIN DECLARE CONTINUE HANDLER FOR 1235 DO 0; DO f(); RETURN 1; END
+        | SHOW TABLES WHERE i()";
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, script).await;
+    let mut errors = Vec::new();
+    for call in ["f()", "h()"] {
+        for listing in ["SHOW TABLES", "SELECT table_name FROM information_schema.tables"] {
+            errors.push(error_of(&mut session, &format!("{listing} WHERE {call}")).await);
+        }
+    }
+    play(&mut session, "SELECT f(), h() | SELECT * FROM s, a").await;
     cluster.stop(store(1)).await;
     let has_crashed = cluster.output(store(1)).contains("get_ref_count() == 0");
     cluster.restart(store(1)).await;
     assert_eq!(cluster.write("SELECT id FROM t").await.text(), [["1"]]);
     assert!(!has_crashed, "the server has crashed as it stopped");
+    assert_eq!(errors, [Some(1235); 4]);
 }
