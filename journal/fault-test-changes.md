@@ -1793,3 +1793,9 @@ as an earlier build answers. The messages and their order are the same. Check: p
 ### A temporary table in a listing
 
 `a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown` is no longer expected to fail. Its listing now gets 1235, which is asserted after the stop, and it has more ways to make the table. Check: pending.
+
+### A primary that has replayed old passwords
+
+`finishing_the_upgrade_takes_old_passwords_from_a_primary_that_has_replayed_them` was expected to fail, and could never pass: it had a sole member keep `app` and lose `gone`, which one `GRANT` had made alike.
+`an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords` has its scene, and demands a refusal. `a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another` has it with three members,
+and demands the same passwords on each with no operator's SQL. Check: pending.

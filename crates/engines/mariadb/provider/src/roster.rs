@@ -3,34 +3,61 @@
 //! A replay cannot tell a user that was removed and added again from one that has stayed, and would give it its former grants.
 //! Nor does an earlier build's log say under which entry a password was set. A later record with
 //! [the users' rows](crate::configured) mends both. It is the result of no schema change, so an earlier build passes over it.
+//!
+//! Only a primary that has [replayed](REPLAYED) no such statement may log that record. Any other leaves it to its successor.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use synod_mariadb_server::LOGGED_USERS;
+use synod_mariadb_server::{LOGGED_USERS, tokens};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::configured;
+use crate::context::split_settings;
+use crate::expressions::is_listed;
 use crate::member::Member;
 use crate::schema;
 use crate::sequencer::Sequencer;
 use crate::table_rules::look;
 
-/// Stands in place of the sum on a member that has applied a change from below level 3 under later entries, for all it knows.
+/// Stands in place of the sum on a member that has applied a statement about accounts from below level 3 under later entries, for
+/// all it knows. An operator who has checked its accounts may blank it.
 const REPLAYED: &str = "replayed";
 
-/// The term that has yet to see whether the log has its entries.
 #[derive(Default)]
-pub struct Roster(Mutex<Weak<Sequencer>>);
+pub struct Roster {
+    /// The term that has yet to see whether the log has its entries.
+    term: Mutex<Weak<Sequencer>>,
+    is_in_doubt: AtomicBool,
+    /// Keeps a reading from overwriting a later one.
+    reading: Mutex<()>,
+}
 
 impl Roster {
     pub fn begin_term(&self, sequencer: &Arc<Sequencer>) {
-        *self.0.lock() = Arc::downgrade(sequencer);
+        *self.term.lock() = Arc::downgrade(sequencer);
     }
 
-    /// Call this now and then. It does nothing while the level is too low, or a schema change runs.
+    /// Whether this member has [replayed](REPLAYED), as of the last [`read_doubts`](Self::read_doubts).
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(SeqCst)
+    }
+
+    /// Call this at the start, and whenever a record may have changed that. A failure counts as a doubt until the next reading.
+    pub fn read_doubts(&self, member: &Member) {
+        let _reading = self.reading.lock();
+        let logged = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
+        self.is_in_doubt.store(logged.is_none_or(|it| it == [REPLAYED]), SeqCst);
+    }
+
+    /// Call this now and then. It logs nothing while the level is too low, or a schema change runs.
     pub fn update(&self, member: &Member) {
-        let Some(sequencer) = self.0.lock().upgrade() else { return };
+        if self.is_in_doubt() {
+            self.read_doubts(member);
+        }
+        let Some(sequencer) = self.term.lock().upgrade() else { return };
         if !schema::knows_provisional(member) {
             return;
         }
@@ -39,6 +66,9 @@ impl Roster {
         else {
             return;
         };
+        if logged == [REPLAYED] {
+            return;
+        }
         // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
         if let Some(logged) = logged.first() {
             let Some(users) = configured::describe(member, None) else { return };
@@ -49,7 +79,7 @@ impl Roster {
                 tracing::info!("logging the configured users, since the log has other entries");
             }
         }
-        let mut term = self.0.lock();
+        let mut term = self.term.lock();
         if term.as_ptr() == Arc::as_ptr(&sequencer) {
             *term = Weak::new();
         }
@@ -62,6 +92,14 @@ pub fn note_old_change(member: &Member, is_replayed: bool) {
     look(member, move |sql| {
         sql.query(&format!("{verb} INTO {LOGGED_USERS} (id, entries) VALUES (1, '{sum}')"))
     });
+}
+
+/// Is true of `SET`, which is logged only for passwords and roles.
+pub fn is_about_accounts(statement: &[u8]) -> bool {
+    let all = Vec::from_iter(tokens(statement));
+    let words = split_settings(&all).map_or(&all[..], |(_, words)| words);
+    let kind = words.iter().find(|word| !is_listed("create or replace alter drop rename", word));
+    kind.is_some_and(|word| is_listed("grant revoke set user role", word))
 }
 
 /// Whether such a change may have undone here what an entry has done, so that the primary's rows are needed.
@@ -79,6 +117,9 @@ pub fn note(member: &Member, users: &[u8], by_themselves: bool) {
         sum_of_entries(users)
     );
     look(member, move |sql| sql.query(&statement));
+    if member.schema.roster.is_in_doubt() {
+        member.schema.roster.read_doubts(member);
+    }
 }
 
 fn sum_of_entries(users: &[u8]) -> String {

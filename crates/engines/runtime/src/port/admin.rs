@@ -84,6 +84,9 @@ pub struct StoreStatus {
     /// See [`Engine::void_changes`](crate::Engine::void_changes).
     #[serde(default, with = "Added::<225>")]
     pub void_changes: Vec<TxnId>,
+    /// See [`Engine::doubts_its_accounts`](crate::Engine::doubts_its_accounts).
+    #[serde(default, with = "Added::<485>")]
+    pub doubts_its_accounts: bool,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

@@ -147,6 +147,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         is_changing_schema: engine.is_changing_schema(),
         unreadable: engine.unreadable_tables(),
         void_changes: engine.void_changes(),
+        doubts_its_accounts: engine.doubts_its_accounts(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         catch_up_bytes: lag.catch_up_bytes,

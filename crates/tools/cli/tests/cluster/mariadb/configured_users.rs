@@ -406,13 +406,51 @@ async fn a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgra
     assert!(log_in(&cluster, 1, "gone", "leaked").await.is_none(), "the removed user is back");
 }
 
-/// A known issue. The rows that it logs are its own.
 #[tokio::test]
-#[should_panic(expected = "the old password is back")]
-async fn finishing_the_upgrade_takes_old_passwords_from_a_primary_that_has_replayed_them() {
+async fn a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another() {
+    let (cluster, primary) = with_old_passwords(3).await;
+    let member = cluster.others(primary)[0];
+    rebuild_from_the_log(&cluster, member).await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    cluster.synod("finish-upgrade").await.fails(1, "run `synod switchover --to");
+
+    // So it is if that member takes over just after the command has looked.
+    cluster.admin(member).raise_level(synod_types::Level(3)).await.unwrap();
+    // The keeper looks once a second.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert!(!cluster.output(store(member)).contains("logging the configured users"), "they were logged");
+    cluster.synod("finish-upgrade").await.fails(1, "run `synod switchover --to");
+
+    cluster.synod(&format!("switchover --to {primary}")).await.ok();
+    let is_logged = async || cluster.output(store(primary)).contains("logging the configured users");
+    wait_until("the users to be logged", is_logged).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_only_present_passwords_work(&cluster, member).await;
+    }
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    cluster.synod("finish-upgrade").await.ok();
+}
+
+/// Nothing in the log or on this member tells `gone` from `app`.
+#[tokio::test]
+async fn an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords() {
     let (cluster, _) = with_old_passwords(1).await;
     rebuild_from_the_log(&cluster, 1).await;
-    wait_until_users_are_logged(&cluster, async { cluster.synod("finish-upgrade").await.ok() }).await;
+    configure_one(&cluster, 1, |_| ()).await;
+    cluster.synod("finish-upgrade").await.fails(1, "check its accounts");
+
+    as_owner(&cluster, 1, "DROP USER gone; SET PASSWORD FOR ann = PASSWORD('last')").await.ok();
+    as_owner(
+        &cluster,
+        1,
+        "SET wsrep_on = OFF, sql_log_bin = OFF; UPDATE mysql.synod_logged_users SET entries = ''",
+    )
+    .await
+    .ok();
+    let is_finished = async || cluster.synod("finish-upgrade").await.code == Some(0);
+    wait_until_users_are_logged(&cluster, wait_until("the upgrade to be finished", is_finished)).await;
     assert_only_present_passwords_work(&cluster, 1).await;
 }
 
