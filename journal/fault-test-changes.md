@@ -1799,3 +1799,7 @@ as an earlier build answers. The messages and their order are the same. Check: p
 `finishing_the_upgrade_takes_old_passwords_from_a_primary_that_has_replayed_them` was expected to fail, and could never pass: it had a sole member keep `app` and lose `gone`, which one `GRANT` had made alike.
 `an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords` has its scene, and demands a refusal. `a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another` has it with three members,
 and demands the same passwords on each with no operator's SQL. Check: pending.
+
+### A removed user before the end of an upgrade
+
+`a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished` is no longer expected to fail. It also tries the replaced password, a plain account that must still work, and all three after a restart. Check: pending.

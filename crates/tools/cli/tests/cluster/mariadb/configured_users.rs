@@ -397,13 +397,22 @@ async fn a_statement_about_accounts_does_not_stand_in_for_the_list_that_ends_an_
     assert_only_present_passwords_work(&cluster, 1).await;
 }
 
-/// A known issue. Until the upgrade is finished, nothing in the log tells this account from `app`.
+/// Until the upgrade is finished, nothing in the log tells this account from `app`.
 #[tokio::test]
-#[should_panic(expected = "the removed user is back")]
 async fn a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished() {
     let (cluster, _) = with_old_passwords(1).await;
+    as_owner(&cluster, 1, "CREATE USER clerk IDENTIFIED BY 'own'").await.ok();
+    let assert_shut_out = async || {
+        assert!(log_in(&cluster, 1, "gone", "leaked").await.is_none(), "the removed user is back");
+        assert!(log_in(&cluster, 1, "ann", "leaked").await.is_none(), "the old password is back");
+        let login =
+            Options { user: "clerk".into(), password: "own".into(), database: None, ..cluster.options(1) };
+        Connection::open(&login).await.unwrap();
+    };
     rebuild_from_the_log(&cluster, 1).await;
-    assert!(log_in(&cluster, 1, "gone", "leaked").await.is_none(), "the removed user is back");
+    assert_shut_out().await;
+    configure_one(&cluster, 1, |_| ()).await;
+    assert_shut_out().await;
 }
 
 #[tokio::test]
