@@ -22,3 +22,16 @@ So only `CREATE TABLE` has the group now, which a replica runs as `CREATE OR REP
 The first gives out rights on another's server, and the second gives it another view than the cluster has. The first was tried by hand, with a stock source that sent
 such statements before the outer view. With a locked account alone, the replica stopped with 1356. With `SELECT` granted too it went on, and kept that account. But with the guide's filter it passed over both statements, and stopped with 1449 as before.
 So that was not built. The second was not tried.
+
+**Later attempts** failed too, each against a stock replica of 10.11.19.
+
+| what the replica was sent | what it did |
+|---|---|
+| `SET innodb_strict_mode = 0` as an event before the GTID, so that the `ALTER TABLE` could stand alone | stopped reading with 1595: a group must start with a GTID |
+| the `SET` and the `ALTER TABLE` in one event | 1064 |
+| `EXECUTE IMMEDIATE` of the whole `SET STATEMENT` | kept to its filter, but passed over the setting as before: 1478 |
+| a block with the `SET` and an `EXECUTE IMMEDIATE`, in the hope that the filter holds there | 1312, also for a table that the filter leaves out |
+| `ALTER IGNORE TABLE` | 1005 |
+| the outer view with `SQL SECURITY INVOKER`, or with a definer that the replica has | 1449 for the inner view's definer, as before |
+
+What is left is to change the inner view, which gives every replica other rights than the cluster has, or to refuse both statements in the cluster, where they work.

@@ -16,3 +16,10 @@ for over a minute. It now waits in vain only once (`a_change_of_many_tables_wait
 **Cost.** Each such change stops writes for four seconds, and fails, also behind a long rollback. A replica that restarts loses all of its sessions, and is rebuilt if the change is one that a crash could have split. A user who may lock rows can have it restart at will. Nothing was measured.
 
 The restart is still open. `REPLACE`, `LIKE` and `SUBSTRING_INDEX` on such texts outlasted a `KILL` by four seconds too, so a guard on `LOCATE` alone would mend nothing. None was built.
+
+**Later attempts** failed too. `REGEXP_REPLACE` and `EXTRACTVALUE` outlast a `KILL` as well, so there are at least six such functions.
+
+- Bounding the texts: with `max_allowed_packet` at 128 KiB and a time limit of a second, `LIKE` and `EXTRACTVALUE` still ran six seconds after a `KILL`. The latter needed 8 KB of text.
+- Looking for a `KILL` in something that the loops call: stack samples show such a call in four of the six. `REPLACE` and `SUBSTRING_INDEX` spin within their own methods, so any user could still choose those.
+- Abandoning the function from outside, as a signal handler would: a debugger made each of the six threads return from its innermost expression. Five queries then ended, but with 0 or NULL as their result in place of an error.
+  `EXTRACTVALUE` went on in its outer loops. Unwinding further would pass frames that may own memory or locks, which only the end of the process frees safely. So that was not built.
