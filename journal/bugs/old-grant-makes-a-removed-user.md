@@ -16,7 +16,7 @@ and the rest are cleared. A restore that ends before the list locks them all, an
 It now also refuses, with 1040, the login of each noted account, and of each configured user whose password is not its entry's. Its rows stay as they are, since a lock would make it differ from the others.
 The test is `a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished`.
 The cost is that a rightful account of that kind is refused too, on a member that has replayed any statement about accounts, until the upgrade is finished. If that member becomes the primary, its application waits for an operator.
-An account from a plain `CREATE USER` is not touched. A replaced grant to a configured user is still back meanwhile.
+An account from a plain `CREATE USER` is not touched. A replaced grant to a configured user is still back meanwhile, and has a test that is expected to fail. Shutting out every configured user that a replayed statement names would end that, but would also stop the usual application's user. It was not tried.
 
 **An attack** found that a restart lost the notes, which are now in `mysql.synod_doubtful_users` too. And a statement about accounts just after `finish-upgrade` counted as the logging of the users, so that no list came.
 The tests are `finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_replayed_them` and `a_statement_about_accounts_does_not_stand_in_for_the_list_that_ends_an_upgrade`.

@@ -415,6 +415,21 @@ async fn a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgra
     assert_shut_out().await;
 }
 
+/// A known issue. Until the upgrade is finished, nothing in the log says that the user was removed in between.
+#[tokio::test]
+#[should_panic(expected = "the former grant is back")]
+async fn a_member_that_replays_an_old_grant_has_no_former_right_before_the_upgrade_is_finished() {
+    let cluster = start_at_level_two(mariadb(1).not_comparing().create()).await;
+    configure(&cluster, |users| users.push(User::new("ann", "first"))).await;
+    as_owner(&cluster, 1, "GRANT RELOAD ON *.* TO ann").await.ok();
+    configure(&cluster, |users| drop(users.pop())).await;
+    configure(&cluster, |users| users.push(User::new("ann", "last"))).await;
+    let has_right = async || as_owner(&cluster, 1, "SHOW GRANTS FOR ann").await.ok().contains("RELOAD");
+    assert!(!has_right().await);
+    rebuild_from_the_log(&cluster, 1).await;
+    assert!(!has_right().await, "the former grant is back");
+}
+
 #[tokio::test]
 async fn a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another() {
     let (cluster, primary) = with_old_passwords(3).await;
