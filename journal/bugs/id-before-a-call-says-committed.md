@@ -38,5 +38,5 @@ A lookup right behind the refusal closed the caller's session, 8 times in 4,000,
 **Attack, on the abort between two statements.** 25 calls were aborted at a read or a pause, with handlers that try again, make a note, swallow the refusal in a loop, change the schema, step a sequence or ask for an ID,
 after an earlier commit, in a batch, and left open for the client. None looped, none got 1213 for what it had committed, and later calls of the session were unharmed. Fifteen calls that met only a deadlock, a lock wait
 or another error were not refused. In 2,383 calls beside schema changes, no ID contradicted the rows. One older gap showed, which da5c29de has too: if an ID is asked for *before* a `BEGIN`, and the call after that rolls back
-and pays again, the ID reads `aborted`. It counts as one from inside a transaction, which the table in `docs/lost-answers.md` does not say.
-That is open, and `an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later` is expected to fail.
+and pays again, the ID reads `aborted`. It counted as one from inside a transaction.
+That [is fixed too](id-before-a-begin-says-aborted.md).

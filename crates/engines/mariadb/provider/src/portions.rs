@@ -8,8 +8,7 @@ use crate::failure::{self, Failure};
 
 /// The thread is about to run a request, or a statement of a stored program.
 pub fn check(thread: &Thread) -> Result<(), Failure> {
-    let is_in_program = thread.is_nested() && thread.prepared_statement().is_none();
-    if is_in_program && thread.with_query(changes_portion) {
+    if thread.is_in_program() && thread.with_query(changes_portion) {
         let why = "FOR PORTION OF in a stored program can crash the server; send the statement by itself, or use EXECUTE IMMEDIATE";
         return Err(Failure::new(failure::NOT_SUPPORTED, why));
     }

@@ -80,6 +80,11 @@ impl Tries {
         self.was_stopped && !self.has_given_up
     }
 
+    /// The transaction has done something before the program began.
+    pub fn note_unseen_work(&mut self) {
+        (self.current.is_vague, self.has_lost_work) = (true, true);
+    }
+
     pub fn note_lost_work(&mut self) {
         self.has_lost_work = true;
     }

@@ -325,20 +325,105 @@ async fn a_procedure_may_try_again_under_its_callers_id() {
     assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "unclear");
 }
 
-/// A known issue: a `BEGIN` ties the ID to that transaction, though it was asked for outside one.
+/// A client cannot see that a procedure has ended its transaction, and would pay twice if the ID read `aborted`.
 #[tokio::test]
-#[should_panic(expected = "a call that has paid reads aborted")]
 async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
     let cluster = mariadb(1).start().await;
-    let schema = "CREATE TABLE t (id INT PRIMARY KEY);
-        CREATE PROCEDURE p() BEGIN INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (1); END";
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0)); INSERT t VALUES (1, 0);
+        CREATE TABLE other (id SERIAL PRIMARY KEY); CREATE TRIGGER look BEFORE INSERT ON other FOR EACH ROW DO 0";
     cluster.write(schema).await;
-    let mut session = cluster.connect_primary().await;
-    let id = ask(&mut session, "SELECT synod_txn_id()").await;
-    play(&mut session, "BEGIN | CALL p() | COMMIT").await;
-    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "1");
-    let status = ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await;
-    assert_ne!(status, "aborted", "a call that has paid reads aborted");
+    let mut wrong = Vec::new();
+    for (script, body, outcome) in [
+        ("CALL p() | COMMIT", "PAY; ROLLBACK; PAY", "unclear 1"),
+        ("CALL p() | COMMIT", "PAY; ROLLBACK AND CHAIN; PAY", "unclear 1"),
+        ("CALL p() | COMMIT", "EXECUTE IMMEDIATE 'ROLLBACK'; PAY", "unclear 1"),
+        ("EXECUTE IMMEDIATE 'CALL p()' | COMMIT", "PAY; ROLLBACK; PAY", "unclear 1"),
+        ("BEGIN NOT ATOMIC PAY; ROLLBACK; PAY; END | COMMIT", "DO 0", "unclear 1"),
+        ("CALL p() | COMMIT", "DECLINE; TRUNCATE other; PAY", "unclear 1"),
+        ("CALL p() | COMMIT", "START TRANSACTION; TRUNCATE other; PAY", "unclear 1"),
+        ("CALL p() | COMMIT", "START TRANSACTION; PAY; COMMIT", "committed 1"),
+        // What the client itself has done in its transaction is not done again.
+        ("PAY | CALL p() | COMMIT", "PAY; ROLLBACK; START TRANSACTION; PAY; PAY; COMMIT", "unclear 2"),
+        ("DECLINE | CALL p() | COMMIT", "START TRANSACTION; PAY; COMMIT", "unclear 1"),
+        ("PAY | CALL p() | COMMIT", "COMMIT; PAY", "committed 2"),
+        // The client goes on in what it takes for its transaction, until it ends that or asks again.
+        ("DECLINE | CALL p() | PAY | COMMIT", "COMMIT", "unclear 1"),
+        ("PAY | CALL p() | DO 0 | 4025 FAIL | PAY | COMMIT", "ROLLBACK", "unclear 1"),
+        ("PAY | 1644 CALL p() | PAY | COMMIT", "ROLLBACK; SIGNAL SQLSTATE '45000'", "unclear 1"),
+        ("PAY | CALL p() | COMMIT", "ROLLBACK", "aborted 0"),
+        ("PAY | CALL p() | ROLLBACK | PAY | COMMIT", "ROLLBACK", "aborted 1"),
+        ("PAY | CALL p() | BEGIN | PAY | COMMIT", "ROLLBACK", "aborted 1"),
+        ("PAY | CALL p() | DO synod_txn_id() | PAY | COMMIT", "ROLLBACK", "aborted 1"),
+        ("PAY | CALL p() | ID | PAY | COMMIT", "ROLLBACK", "committed 1"),
+        ("PAY | CALL p() | EXECUTE IMMEDIATE 'ID' | PAY | COMMIT", "ROLLBACK", "committed 1"),
+        ("PAY | CALL p() | COMMIT", "ROLLBACK; EXECUTE IMMEDIATE 'DO synod_txn_id()'; PAY", "unclear 1"),
+        (
+            "PAY | 1213 CALL p() | PAY | COMMIT",
+            "ROLLBACK; SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213",
+            "aborted 1",
+        ),
+        // These programs leave the transaction to the client.
+        ("CALL p() | PAY | COMMIT", "SAVEPOINT s; PAY; ROLLBACK TO s", "committed 1"),
+        ("PAY | 4025 CALL p() | COMMIT", "FAIL", "committed 1"),
+        ("CALL p() | ROLLBACK | PAY | COMMIT", "PAY", "aborted 1"),
+        ("INSERT other VALUES () | PAY | COMMIT", "DO 0", "committed 1"),
+        ("INSERT other VALUES () | EXECUTE IMMEDIATE 'ROLLBACK' | PAY | COMMIT", "DO 0", "aborted 1"),
+    ] {
+        let spell = |text: &str| {
+            let text = text.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
+            let text = text.replace("PAY", "UPDATE t SET n = n + 1").replace("FAIL", "UPDATE t SET n = -1");
+            text.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999")
+        };
+        cluster.write(&format!("CREATE OR REPLACE PROCEDURE p() BEGIN {}; END", spell(body))).await;
+        for opening in ["ID | BEGIN", "BEGIN | ID", "MANUAL | BEGIN | ID"] {
+            let mut session = cluster.connect_primary().await;
+            play(&mut session, &spell(&format!("UPDATE t SET n = 0 | {opening} | {script}"))).await;
+            // An ID that is still held by mistake would go to this commit.
+            play(&mut session, "INSERT other VALUES () | COMMIT").await;
+            let found = ask(&mut session, "SELECT CONCAT(synod_txn_status(@id), ' ', n) FROM t").await;
+            if found != outcome {
+                wrong.push(format!("{opening} | {script}, {body}: {found}"));
+            }
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
+/// If the client hears of the deadlock, its next transaction has nothing to do with the ID.
+#[tokio::test]
+async fn a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_handler_pays() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t SELECT seq, 0 FROM seq_1_to_50;
+        CREATE TABLE other (id SERIAL PRIMARY KEY);
+        CREATE TRIGGER pay BEFORE INSERT ON other FOR EACH ROW UPDATE t SET n = 7 WHERE id = 2;
+        CREATE PROCEDURE pay() UPDATE t SET n = 7 WHERE id = 2;
+        CREATE PROCEDURE insist() BEGIN
+            DECLARE x INT;
+            DECLARE EXIT HANDLER FOR 1213 INSERT t VALUES (0, 0);
+            SET x = (SELECT n FROM t WHERE id = 2 FOR UPDATE);
+        END";
+    cluster.write(schema).await;
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        for (step, status) in [
+            ("1213 INSERT other VALUES ()", "aborted"),
+            ("1213 CALL pay()", "aborted"),
+            ("CALL insist()", "unclear"),
+        ] {
+            let (mut payer, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+            // InnoDB gives up the smaller transaction, whichever of the two comes last.
+            play(&mut other, "DELETE FROM t WHERE id = 0 | BEGIN | UPDATE t SET n = n + 1 WHERE id > 1")
+                .await;
+            let id = ask(&mut payer, "SELECT synod_txn_id()").await;
+            play(&mut payer, &format!("{opening} | UPDATE t SET n = n + 1 WHERE id = 1")).await;
+            tokio::join!(
+                play(&mut payer, step),
+                play(&mut other, "UPDATE t SET n = 0 WHERE id = 1 | ROLLBACK")
+            );
+            play(&mut payer, "UPDATE t SET n = n + 1 WHERE id = 1 | COMMIT").await;
+            let found = ask(&mut payer, &format!("SELECT synod_txn_status('{id}')")).await;
+            assert_eq!(found, status, "{opening}, {step}");
+        }
+    }
 }
 
 /// An abort between two statements does the same, but no test can aim at that moment.

@@ -1,0 +1,18 @@
+# An ID read `aborted` though a CALL in its transaction had paid
+
+Found by a reviewer of [another fix](id-before-a-call-says-committed.md). The siblings were found while fixing it.
+
+**How it showed.** On MariaDB, a client took an ID, began a transaction and called a procedure, which rolled back and paid in another. The ID read `aborted`, so a retry paid twice. It was the same with an ID from after the `BEGIN`,
+with a procedure that only has its own `START TRANSACTION` or a `TRUNCATE`, and if the client itself paid after the procedure had ended its transaction.
+
+**Cause.** An ID was kept through a stored program only if no transaction was open at the call. Any other was spent with its transaction, though the client could not see that end.
+
+**Fix.** An ID reads `aborted` only if nothing was committed before its client could know that the transaction was over. As soon as a program runs in the client's transaction, the ID is kept as for any call, and a later commit goes
+under its sequel, so that it reads `unclear`. It is kept after the call too, until the client ends the transaction, gets an error that means "no", or asks again. If the transaction had not used a table, the program's first one gets the ID.
+
+A deadlock in a `SET` of a procedure ends no statement, so a handler's first write would have had the ID itself. The rollback now counts at once.
+
+**Tests.** In `mariadb::id_owners`: `an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later` and `a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_handler_pays`.
+
+**Cost.** Some IDs that read `aborted` now read `unclear`, though the later commit may be only a note. Until `synod finish-upgrade` such a commit gets 1235 or 1213, as it does after an ID from outside a transaction.
+A lookup between such a call and the client's `ROLLBACK` closes the session, as it does for any open transaction. Speed was not measured.
