@@ -1803,3 +1803,9 @@ and demands the same passwords on each with no operator's SQL. Check: pending.
 ### A removed user before the end of an upgrade
 
 `a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished` is no longer expected to fail. It also tries the replaced password, a plain account that must still work, and all three after a restart. Check: pending.
+
+### The script on the row store's collations shows a key's order
+
+Its three cases are fixed, and are in `sql::oracle::collations`, which demands MariaDB's own answers for the first two and 1235 for the third. It now shows what is left.
+
+Check: pending

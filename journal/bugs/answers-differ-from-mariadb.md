@@ -10,8 +10,7 @@
 The other two were keys that the store keeps apart and MariaDB takes for one, under `CHARSET=utf8mb4` or `COLLATE=utf8mb4_bin`. A new table with such a key now gets 1235, which names `utf8mb4_nopad_bin`.
 That refuses a statement that da5c29de accepts. Tables that exist keep their rows, and their `CREATE TABLE IF NOT EXISTS` passes. No format changes, since the log has no such clause.
 
-**Still open.** Under those clauses other columns still compare as bytes, and so do the keys of older tables, and of those that have the clause from their database. To refuse these would stop most definitions that programs send.
-Keeping the collations takes them in the catalog and in the stored keys, which was not tried. [The script](../../tests/known-bugs/answers-differ-from-mariadb.py) has three such cases.
+Other columns, and a database's clause, are [another bug](row-store-ignores-collations.md).
 
 **Tests.** `like_mariadb`, among the row store's session tests.
 

@@ -7,19 +7,14 @@ root without a password.
 import pymysql
 from lib import CONTROL, PORT, Cluster, verdict
 
-TEXT = "CREATE TABLE c (id INT PRIMARY KEY, v VARCHAR(4))"
-FILL = "INSERT INTO c VALUES (1, 'a')"
 CASES = [
-    ([f"{TEXT} COLLATE=utf8mb4_bin", FILL, "SELECT id FROM c WHERE v = 'a '"], "1"),
-    ([f"{TEXT} CHARSET=utf8mb4", FILL, "SELECT id FROM c WHERE v = 'A'"], "1"),
     (
         [
-            "DROP DATABASE differences",
-            "CREATE DATABASE differences CHARSET=utf8mb4",
-            "CREATE TABLE differences.c (k VARCHAR(4) PRIMARY KEY)",
-            "INSERT INTO differences.c VALUES ('a'), ('A')",
+            "CREATE TABLE c (k CHAR(4) PRIMARY KEY) COLLATE=utf8mb4_bin",
+            "INSERT INTO c VALUES ('a'), ('a\t')",
+            "SELECT LENGTH(k) FROM c ORDER BY k",
         ],
-        1062,
+        "2 1",
     ),
 ]
 

@@ -114,7 +114,11 @@ impl<E: Engine> Runtime<E> {
 
     /// The cluster's format level, if the local log node has been heard. It never falls.
     pub fn level(&self) -> Option<Level> {
-        self.state.view.borrow().as_ref().map(|view| view.membership.level())
+        match &self.log {
+            Log::Node(_) => self.state.view.borrow().as_ref().map(|view| view.membership.level()),
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => Some(Level::NEWEST),
+        }
     }
 
     /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.

@@ -28,7 +28,13 @@ struct Bank {
 
 impl Bank {
     async fn create(primary: Primary) -> Result<Self> {
-        let column = |name: &str, kind| Column { name: name.into(), kind, nullable: false, default: None };
+        let column = |name: &str, kind| Column {
+            name: name.into(),
+            kind,
+            nullable: false,
+            default: None,
+            collation: Default::default(),
+        };
         let numbers =
             |names: &[&str]| names.iter().map(|name| column(name, ColumnType::BigInt)).collect::<Vec<_>>();
         let table = |name: &str, columns, key| {
@@ -36,7 +42,7 @@ impl Bank {
         };
         let memo = vec![column("memo", ColumnType::VarChar(100))];
         for change in [
-            SchemaChange::CreateDatabase("bank".into()),
+            SchemaChange::CreateDatabase("bank".into(), Default::default()),
             table("accounts", numbers(&["id", "balance"]), vec![0]),
             table("payments", [numbers(&["id", "payer", "payee", "amount"]), memo].concat(), vec![0]),
             table("entries", numbers(&["payment", "line", "account", "amount"]), vec![0, 1]),

@@ -37,8 +37,8 @@ mod watermark;
 
 pub use chosen::{Digest, Scan, Snapshot, Stats, Store};
 pub use data::{
-    BadValue, Catalog, Column, ColumnType, Decimal, Direction, Increment, Key, KeyRange, Row, Schema,
-    SchemaChange, Table, TableId, Value,
+    BadValue, Catalog, Collation, Column, ColumnType, Decimal, Direction, Increment, Key, KeyRange, Row,
+    Schema, SchemaChange, Table, TableId, Value,
 };
 pub use engine::scrub_checkpoint;
 pub use error::{Error, Fault, Result};

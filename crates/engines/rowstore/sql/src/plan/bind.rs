@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use synod_transactions::Table;
+use synod_transactions::{Collation, Table};
 
 use super::expr::{Written, order_of_like};
 use super::types::{Class, Typed};
@@ -26,8 +26,8 @@ pub enum Register<'q> {
     /// A function call, which the session evaluates before any row is read. The argument uses earlier
     /// registers only.
     Call(Function, Option<Expr<'q>>),
-    /// An aggregate, whose value is known after the last row.
-    Aggregate(Aggregate, Option<Expr<'q>>),
+    /// An aggregate, whose value is known after the last row, and the collation of its argument.
+    Aggregate(Aggregate, Option<Expr<'q>>, Collation),
 }
 
 pub struct Binder<'c, 'q> {
@@ -105,9 +105,10 @@ impl<'c, 'q> Binder<'c, 'q> {
                 Err(Error::unsupported("arithmetic on the literal NULL inside COALESCE; write NULL alone"))
             }
             ExprKind::List(operator, list) => {
-                let list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+                let mut list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
                 if matches!(operator, Listed::In | Listed::Between) {
                     list[1..].iter().try_for_each(|item| self.check_constants(&list[0], item))?;
+                    self.collate(&mut list)?;
                 }
                 listed(*operator, list)
             }
@@ -149,9 +150,10 @@ impl<'c, 'q> Binder<'c, 'q> {
         left: &'q ast::Expr<'q>,
         right: &'q ast::Expr<'q>,
     ) -> Result<Typed<'q>> {
-        let pair = [self.bind(left)?, self.bind(right)?];
+        let mut pair = [self.bind(left)?, self.bind(right)?];
         pair[0].kind.meets(pair[1].kind)?;
         self.check_constants(&pair[0], &pair[1])?;
+        self.collate(&mut pair)?;
         // Only exact numbers are compared without a quotient's spare digits.
         let is_approximate = pair.iter().any(|it| it.kind.class() == Class::Double);
         let compared = |typed: Typed<'q>| match typed.expr {
@@ -160,6 +162,65 @@ impl<'c, 'q> Binder<'c, 'q> {
             _ => typed.shown(),
         };
         Ok(logical(Expr::Compare(comparison, Box::new(pair.map(compared)))))
+    }
+
+    /// Has the first operand compare with the others by the collation of their columns.
+    fn collate(&self, operands: &mut [Typed<'q>]) -> Result<()> {
+        if operands.iter().any(|typed| typed.kind.class().is_number()) {
+            return Ok(());
+        }
+        let collation = self.collation(operands)?;
+        if collation == Collation::Bytes {
+            return Ok(());
+        }
+        if operands.len() > 1 + MAX_UNSORTED && matches!(self.context.parameters, Binding::TypesOf(_)) {
+            return Err(needs_values());
+        }
+        // A key can only be a padded `CHAR`, which has no last blanks. It stays as it is, so that its rows can be sought.
+        let is_key = |typed: &Typed<'_>| matches!((&typed.expr, self.source), (Expr::Column(index), Some((table, _))) if table.key.contains(index));
+        let has_key = operands.iter().any(is_key);
+        for typed in operands.iter_mut().filter(|typed| !is_key(typed)) {
+            typed.expr = match std::mem::replace(&mut typed.expr, Expr::Constant(Value::Null)) {
+                Expr::Constant(value) if has_key => Expr::Constant(value.trimmed()?),
+                Expr::Constant(value) => Expr::Constant(value.sort_key(collation)?.into_owned()),
+                expr if has_key => Expr::Trim(Box::new(expr)),
+                expr => Expr::SortKey(collation, Box::new(expr)),
+            };
+        }
+        Ok(())
+    }
+
+    /// The collation of the columns whose strings make up these values. A literal yields to a column, and text to binary.
+    fn collation(&self, operands: &[Typed<'q>]) -> Result<Collation> {
+        let Some((table, _)) = self.source else { return Ok(Collation::Bytes) };
+        let mut open = Vec::from_iter(operands.iter().map(|typed| &typed.expr));
+        let (mut found, mut is_mixed) = (None, false);
+        while let Some(expr) = open.pop() {
+            match expr {
+                Expr::Column(index) => match (
+                    ColumnType::stored(table.columns[*index].kind).class(),
+                    table.columns[*index].collation,
+                ) {
+                    (Class::Binary, _) => return Ok(Collation::Bytes),
+                    (Class::Text, collation) => is_mixed |= *found.get_or_insert(collation) != collation,
+                    _ => {}
+                },
+                Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
+                Expr::Widen(_, operand) => open.push(operand),
+                Expr::Register(index) => {
+                    if let Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) =
+                        &self.registers[*index]
+                    {
+                        open.extend(argument);
+                    }
+                }
+                _ => {}
+            }
+        }
+        if is_mixed {
+            return Err(Error::unsupported("comparing columns of different collations; give them the same"));
+        }
+        Ok(found.unwrap_or_default())
     }
 
     /// Refuses a comparison that MariaDB, with no column to go by, would make by other rules than the store's.
@@ -269,7 +330,9 @@ impl<'c, 'q> Binder<'c, 'q> {
                 ColumnType::computed(typed.kind.numeric()?.class().max(Class::Decimal), typed.kind.scale())
             }
         };
-        Ok(self.register(Register::Aggregate(aggregate, argument.map(|typed| typed.expr)), kind))
+        let collation =
+            if kind.class() >= Class::Text { self.collation(argument.as_slice())? } else { Collation::Bytes };
+        Ok(self.register(Register::Aggregate(aggregate, argument.map(|typed| typed.expr), collation), kind))
     }
 
     fn register(&mut self, register: Register<'q>, kind: ColumnType) -> Typed<'q> {

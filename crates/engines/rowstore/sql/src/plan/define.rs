@@ -1,12 +1,12 @@
 //! Checks a `CREATE` statement and turns it into the store's terms.
 
-use synod_transactions::{Column, ColumnType, Decimal, Schema, Value as Stored};
+use synod_transactions::{Collation, Column, ColumnType, Decimal, Schema, Value as Stored};
 
 use super::rows::MAX_COLUMNS;
 use super::{NAME_COMPARISON, same_column};
 use crate::error::{Error, Result};
 use crate::limits::work;
-use crate::syntax::ast::{Collation, ColumnDefinition, CreateTable, Name, TypeName};
+use crate::syntax::ast::{ColumnDefinition, CreateTable, Name, TypeName};
 use crate::value::cast;
 
 // These limits are those of MySQL's InnoDB with utf8mb4.
@@ -52,14 +52,18 @@ pub fn schema(database: &str, create: &CreateTable<'_>) -> Result<Schema> {
     Ok(Schema { database: database.to_owned(), name: create.name.table.to_string(), columns, key })
 }
 
-/// Refuses a key whose collation would have MariaDB take two values for one, which the store keeps apart.
-pub fn check_key_collation(create: &CreateTable<'_>, schema: &Schema) -> Result<()> {
-    for column in schema.key.iter().map(|&index| &create.columns[index]) {
-        let collation =
-            if column.collation == Collation::Unnamed { create.collation } else { column.collation };
+/// Gives each column of text the collation that it names, or its table's, or else `inherited`. Refuses a key whose
+/// collation would have MariaDB take two values for one, which the store keeps apart.
+pub fn collate(create: &CreateTable<'_>, inherited: Collation, schema: &mut Schema) -> Result<()> {
+    for (column, definition) in schema.columns.iter_mut().zip(&create.columns) {
+        if let ColumnType::Char(_) | ColumnType::VarChar(_) | ColumnType::Text(_) = column.kind {
+            column.collation = definition.collation.or(create.collation).unwrap_or(inherited);
+        }
+    }
+    for column in schema.key.iter().map(|&index| &schema.columns[index]) {
         // A `CHAR` has no trailing blanks.
-        if let (TypeName::VarChar(_), Collation::Usual | Collation::Padded)
-        | (TypeName::Char(_), Collation::Usual) = (column.kind, collation)
+        if let (ColumnType::VarChar(_), Collation::Usual | Collation::Padded)
+        | (ColumnType::Char(_), Collation::Usual) = (column.kind, column.collation)
         {
             return Err(Error::unsupported(
                 "a key of text that is not compared as bytes; say COLLATE utf8mb4_nopad_bin",
@@ -75,7 +79,13 @@ fn column(definition: &ColumnDefinition<'_>) -> Result<Column> {
         return Err(Error::bad_column_name(name));
     }
     let kind = column_type(name, definition.kind)?;
-    let column = Column { name: name.to_string(), kind, nullable: !definition.not_null, default: None };
+    let column = Column {
+        name: name.to_string(),
+        kind,
+        nullable: !definition.not_null,
+        default: None,
+        collation: Collation::Bytes,
+    };
     let Some(given) = &definition.default else { return Ok(column) };
     // A row's value may lose its surplus blanks, but a default may not.
     let is_whole = |stored: &Stored| match (kind, stored) {

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use synod_transactions::Value as Stored;
+use synod_transactions::{Collation, Value as Stored};
 
 use super::types::Class;
 use crate::error::{Error, Result};
@@ -31,6 +31,10 @@ pub enum Expr<'q> {
     Widen(Class, Box<Expr<'q>>),
     /// Gives a decimal exactly this many digits after its point.
     Round(u8, Box<Expr<'q>>),
+    /// Turns a string into bytes that compare as it does in this collation.
+    SortKey(Collation, Box<Expr<'q>>),
+    /// Drops a string's last blanks.
+    Trim(Box<Expr<'q>>),
 }
 
 /// An expression's text, for error messages.
@@ -130,6 +134,10 @@ impl Expr<'_> {
             }
             Self::Widen(class, operand) => Ok(widen(operand.evaluate(scope)?, *class)),
             Self::Round(scale, operand) => round(operand.evaluate(scope)?, *scale),
+            Self::SortKey(collation, operand) => {
+                Ok(operand.evaluate(scope)?.sort_key(*collation)?.into_owned())
+            }
+            Self::Trim(operand) => operand.evaluate(scope)?.trimmed(),
         }
     }
 
@@ -145,6 +153,8 @@ impl Expr<'_> {
             Self::Unary(_, operand)
             | Self::Among(operand, _)
             | Self::Widen(_, operand)
+            | Self::SortKey(_, operand)
+            | Self::Trim(operand)
             | Self::Round(_, operand) => operand.is_constant(),
             Self::Arithmetic(_, pair, _) | Self::Compare(_, pair) => pair.iter().all(Self::is_constant),
             Self::List(_, list) => list.iter().all(Self::is_constant),

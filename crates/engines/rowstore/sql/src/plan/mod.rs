@@ -18,7 +18,7 @@ use synod_transactions::{Catalog, Table};
 
 pub use bind::Register;
 pub use cache::{MAX_CACHED_REQUEST_BYTES, PlanCache, Planned, Template};
-pub use define::{check_database_name, check_key_collation, schema};
+pub use define::{check_database_name, collate, schema};
 pub use expr::{Expr, Scope, order_of_like};
 pub use increments::increments;
 pub use rows::{Change, RowSelection, Select, Write, change, constant, select};

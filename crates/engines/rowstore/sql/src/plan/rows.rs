@@ -97,8 +97,8 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
 fn extreme(registers: &[Register<'_>]) -> Option<(usize, bool)> {
     let mut orders = registers.iter().filter_map(|register| match register {
         Register::Call(..) => None,
-        Register::Aggregate(Aggregate::Min, Some(Expr::Column(column))) => Some(Some((*column, false))),
-        Register::Aggregate(Aggregate::Max, Some(Expr::Column(column))) => Some(Some((*column, true))),
+        Register::Aggregate(Aggregate::Min, Some(Expr::Column(column)), _) => Some(Some((*column, false))),
+        Register::Aggregate(Aggregate::Max, Some(Expr::Column(column)), _) => Some(Some((*column, true))),
         Register::Aggregate(..) => Some(None),
     });
     let first = orders.next()?;

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use synod_transactions::Collation;
 use tokio::task::coop::consume_budget;
 
 use crate::error::{Error, Result};
@@ -37,7 +38,7 @@ impl<'o, S: Sink> Output<'o, S> {
         sink: &'o mut S,
     ) -> Self {
         let start = |(register, value): (&Register<'_>, &Value<'static>)| match register {
-            Register::Aggregate(Aggregate::Count, _) => Value::Int(0),
+            Register::Aggregate(Aggregate::Count, ..) => Value::Int(0),
             _ => value.clone(),
         };
         let totals = if select.aggregated {
@@ -110,8 +111,9 @@ impl<'o, S: Sink> Output<'o, S> {
 
     async fn accumulate(&mut self, scope: Scope<'_>) -> Result<()> {
         for (register, total) in self.select.registers.iter().zip(&mut self.totals) {
-            let Register::Aggregate(aggregate, argument) = register else { continue };
-            if let Some(next) = work::step(|| next_total(*aggregate, argument.as_ref(), total, scope)).await?
+            let Register::Aggregate(aggregate, argument, collation) = register else { continue };
+            if let Some(next) =
+                work::step(|| next_total(*aggregate, argument.as_ref(), *collation, total, scope)).await?
             {
                 self.total_bytes = self.total_bytes - total.string_bytes() + next.string_bytes();
                 self.charge.resize(self.total_bytes)?;
@@ -141,6 +143,7 @@ fn evaluate_row<'v>(outputs: &'v [Expr<'_>], scope: Scope<'v>) -> Result<Vec<Val
 fn next_total(
     aggregate: Aggregate,
     argument: Option<&Expr<'_>>,
+    collation: Collation,
     total: &Value<'_>,
     scope: Scope<'_>,
 ) -> Result<Option<Value<'static>>> {
@@ -152,8 +155,10 @@ fn next_total(
     let add = |sum: &Value<'_>, term| {
         calculate(Arithmetic::Add, [sum, term], scope.strictness, || b"an aggregate".into())
     };
-    let beats =
-        |wanted| Ok::<_, Error>(value.compare(total, scope.strictness)?.is_none_or(|order| order == wanted));
+    let beats = |wanted| {
+        let order = value.sort_key(collation)?.compare(&total.sort_key(collation)?, scope.strictness)?;
+        Ok::<_, Error>(order.is_none_or(|order| order == wanted))
+    };
     Ok(Some(match aggregate {
         Aggregate::Count => add(total, &Value::Int(1))?,
         // Starting from a decimal makes a sum of integers one too, so it cannot overflow.

@@ -1,6 +1,6 @@
 //! Statements that change rows or the schema.
 
-use synod_transactions::{Error as StoreError, SchemaChange};
+use synod_transactions::{Collation, Error as StoreError, SchemaChange};
 use synod_types::Position;
 
 use super::transaction::{Open, State};
@@ -125,20 +125,27 @@ impl Session {
     /// The change that `define` asks for, and whether it is tolerant.
     fn schema_change(&self, define: &Define<'_>) -> Result<(SchemaChange, bool)> {
         Ok(match define {
-            Define::CreateDatabase { name, if_not_exists } => {
+            Define::CreateDatabase { name, if_not_exists, collation } => {
                 plan::check_database_name(name)?;
-                (SchemaChange::CreateDatabase(name.to_string()), *if_not_exists)
+                let collation = self.storable(collation.unwrap_or_default())?;
+                (SchemaChange::CreateDatabase(name.to_string(), collation), *if_not_exists)
             }
             Define::DropDatabase { name, if_exists } => {
                 (SchemaChange::DropDatabase(name.to_string()), *if_exists)
             }
             Define::CreateTable(create) => {
-                let schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
+                let mut schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
                 // Earlier builds have made such tables, and a program may send their statements at each start.
-                let exists =
-                    self.admission.engine().catalog().table(&schema.database, &schema.name).is_some();
-                if !exists {
-                    plan::check_key_collation(create, &schema)?;
+                let catalog = self.admission.engine().catalog();
+                if catalog.table(&schema.database, &schema.name).is_none() {
+                    plan::collate(
+                        create,
+                        catalog.collation(&schema.database).unwrap_or_default(),
+                        &mut schema,
+                    )?;
+                    for column in &mut schema.columns {
+                        column.collation = self.storable(column.collation)?;
+                    }
                 }
                 (SchemaChange::CreateTable(schema), create.if_not_exists)
             }
@@ -146,6 +153,17 @@ impl Session {
                 (SchemaChange::DropTables(self.distinct(names)?), *if_exists)
             }
         })
+    }
+
+    /// An earlier build would stop at a collation, so until the upgrade is finished the log gets none.
+    fn storable(&self, collation: Collation) -> Result<Collation> {
+        match self.runtime.level() {
+            Some(level) if level >= Collation::LEVEL => Ok(collation),
+            None if collation != Collation::Bytes => {
+                Err(Error::not_primary("its log node has not been heard"))
+            }
+            _ => Ok(Collation::Bytes),
+        }
     }
 
     /// If `tolerant`, finding the schema already as the change would leave it is no error.

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use synod_transactions::Collation;
+
 use crate::Value;
 
 /// A name, without its backticks.
@@ -210,7 +212,7 @@ pub enum Aggregate {
 /// A statement that changes the schema.
 #[derive(Debug, PartialEq)]
 pub enum Define<'a> {
-    CreateDatabase { name: Name<'a>, if_not_exists: bool },
+    CreateDatabase { name: Name<'a>, if_not_exists: bool, collation: Option<Collation> },
     DropDatabase { name: Name<'a>, if_exists: bool },
     CreateTable(CreateTable<'a>),
     DropTables { names: Vec<TableName<'a>>, if_exists: bool },
@@ -223,18 +225,7 @@ pub struct CreateTable<'a> {
     pub columns: Vec<ColumnDefinition<'a>>,
     /// Every `PRIMARY KEY` that was given; a table needs exactly one.
     pub keys: Vec<Vec<Name<'a>>>,
-    pub collation: Collation,
-}
-
-/// How MariaDB would compare the text of a table or a column. Of two clauses, the later of these holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Collation {
-    Unnamed,
-    /// A character set alone stands for its usual collation, which ignores case.
-    Usual,
-    /// As bytes, but without trailing blanks.
-    Padded,
-    Bytes,
+    pub collation: Option<Collation>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -243,7 +234,7 @@ pub struct ColumnDefinition<'a> {
     pub kind: TypeName,
     pub not_null: bool,
     pub default: Option<Value<'a>>,
-    pub collation: Collation,
+    pub collation: Option<Collation>,
 }
 
 /// A type as written; its sizes are not checked yet.

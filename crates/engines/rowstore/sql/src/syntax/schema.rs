@@ -1,6 +1,8 @@
 //! `CREATE` and `DROP`. Each rule starts after its first keyword.
 
-use super::ast::{Collation, ColumnDefinition, CreateTable, Define, ExprKind, Name, Statement, TypeName};
+use synod_transactions::Collation;
+
+use super::ast::{ColumnDefinition, CreateTable, Define, ExprKind, Name, Statement, TypeName};
 use super::keyword::Keyword::*;
 use super::lexer::TokenKind;
 use super::parser::Parser;
@@ -15,8 +17,9 @@ impl<'a> Parser<'a> {
         let define = if self.eat(DATABASE) || self.eat(SCHEMA) {
             let if_not_exists = self.eat_phrase(&[IF, NOT, EXISTS])?;
             let name = self.name()?;
-            while self.text_option(&mut Collation::Unnamed)? {}
-            Define::CreateDatabase { name, if_not_exists }
+            let mut collation = None;
+            while self.text_option(&mut collation)? {}
+            Define::CreateDatabase { name, if_not_exists, collation }
         } else if self.eat(TABLE) {
             Define::CreateTable(self.create_table()?)
         } else {
@@ -46,7 +49,7 @@ impl<'a> Parser<'a> {
             if_not_exists,
             columns: Vec::new(),
             keys: Vec::new(),
-            collation: Collation::Unnamed,
+            collation: None,
         };
         if self.at(AS) {
             return Err(self.unsupported());
@@ -78,7 +81,7 @@ impl<'a> Parser<'a> {
             kind: self.type_name()?,
             not_null: false,
             default: None,
-            collation: Collation::Unnamed,
+            collation: None,
         };
         loop {
             if self.eat_phrase(&[NOT, NULL])? {
@@ -156,7 +159,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Takes one table option, if it asks for what the store does anyway.
-    fn table_option(&mut self, collation: &mut Collation) -> Result<bool> {
+    fn table_option(&mut self, collation: &mut Option<Collation>) -> Result<bool> {
         if !self.eat(ENGINE) {
             return self.text_option(collation);
         }
@@ -169,7 +172,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Takes a comment, or a character set or collation of UTF-8, which it notes in `collation`.
-    fn text_option(&mut self, collation: &mut Collation) -> Result<bool> {
+    fn text_option(&mut self, collation: &mut Option<Collation>) -> Result<bool> {
         if self.eat(COMMENT) {
             self.eat_mark(b'=');
             return self.expect_string().map(|_| true);
@@ -187,10 +190,10 @@ impl<'a> Parser<'a> {
         let value = self.option_value()?.to_ascii_lowercase();
         let suffix = ["utf8mb4", "utf8mb3", "utf8"].iter().find_map(|charset| value.strip_prefix(charset));
         if let Some(&(_, named)) = suffixes.iter().find(|(it, _)| Some(*it) == suffix) {
-            *collation = named.max(*collation);
+            *collation = Some(named).max(*collation);
             Ok(true)
         } else {
-            Err(Error::unsupported(format_args!("{value}: text is utf8mb4, compared as bytes")))
+            Err(Error::unsupported(format_args!("{value}: say utf8mb4, utf8mb4_bin or utf8mb4_nopad_bin")))
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod cast;
+mod collation;
 mod decimal;
 mod number;
 

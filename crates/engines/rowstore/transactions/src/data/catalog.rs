@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Added;
 use synod_types::{Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::table::validate_name;
-use super::{Schema, Table, TableId};
+use super::{Collation, Schema, Table, TableId};
 use crate::{Error, Result};
 
 /// The most databases and tables, counted together. The engine stores the whole catalog as one value.
@@ -25,8 +26,8 @@ const MAX_BYTES: usize = 64 << 20;
 /// A transaction that changes the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaChange {
-    /// Adds an empty database.
-    CreateDatabase(String),
+    /// Adds an empty database, with the collation for its tables that name none.
+    CreateDatabase(String, #[serde(default, with = "Added::<541, 3>")] Collation),
     /// Removes a database with its tables.
     DropDatabase(String),
     /// Adds an empty table.
@@ -40,13 +41,18 @@ pub enum SchemaChange {
 pub struct Catalog {
     position: Position,
     databases: Map<String, Map<String, Arc<Table>>>,
+    /// Each database's.
+    collations: Map<String, Collation>,
     ids: Set<TableId>,
     /// The memory that the tables take.
     bytes: usize,
 }
 
 /// The stored form: the position, the databases, and the tables.
-type Stored = (Position, Vec<String>, Vec<(TableId, Schema)>);
+type Stored = (Position, Vec<StoredDatabase>, Vec<(TableId, Schema)>);
+
+#[derive(Serialize, Deserialize)]
+struct StoredDatabase(String, #[serde(default, with = "Added::<542, 3>")] Collation);
 
 impl Catalog {
     /// The position of the last schema change.
@@ -57,6 +63,11 @@ impl Catalog {
     /// Whether there is a database of this name.
     pub fn has_database(&self, name: &str) -> bool {
         self.databases.contains_key(name)
+    }
+
+    /// The collation of a database, if it exists.
+    pub fn collation(&self, database: &str) -> Option<Collation> {
+        self.collations.get(database).copied()
     }
 
     /// The databases' names, in order.
@@ -102,7 +113,7 @@ impl Catalog {
             SchemaChange::DropTables(names) => {
                 names.iter().filter_map(|(database, name)| self.table(database, name)).collect()
             }
-            SchemaChange::CreateDatabase(_) | SchemaChange::CreateTable(_) => Vec::new(),
+            SchemaChange::CreateDatabase(..) | SchemaChange::CreateTable(_) => Vec::new(),
         }
     }
 
@@ -110,14 +121,15 @@ impl Catalog {
     pub(crate) fn with(&self, change: &SchemaChange, position: Position) -> Result<Self> {
         let mut next = Self { position, ..self.clone() };
         match change {
-            SchemaChange::CreateDatabase(name) => {
+            SchemaChange::CreateDatabase(name, collation) => {
                 validate_name(name)?;
                 if self.has_database(name) {
                     return Err(Error::DatabaseExists(name.clone()));
                 }
-                next.databases.insert_mut(name.clone(), Map::default());
+                next.add_database(name.clone(), *collation);
             }
             SchemaChange::DropDatabase(name) => {
+                next.collations.remove_mut(name);
                 if !next.databases.remove_mut(name) {
                     return Err(Error::NoSuchDatabase(name.clone()));
                 }
@@ -158,6 +170,11 @@ impl Catalog {
         Ok(())
     }
 
+    fn add_database(&mut self, name: String, collation: Collation) {
+        self.collations.insert_mut(name.clone(), collation);
+        self.databases.insert_mut(name, Map::default());
+    }
+
     fn add(&mut self, table: Table) -> Result<()> {
         let missing = || Error::NoSuchDatabase(table.database.clone());
         let tables = self.databases.get_mut(&table.database).ok_or_else(missing)?;
@@ -172,7 +189,9 @@ impl Catalog {
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let tables = self.all_tables().map(|table| (table.id(), Schema::clone(table))).collect();
-        let stored: Stored = (self.position, self.databases.keys().cloned().collect(), tables);
+        let databases =
+            self.collations.iter().map(|(name, collation)| StoredDatabase(name.clone(), *collation));
+        let stored: Stored = (self.position, databases.collect(), tables);
         codec::encode(&stored)
     }
 
@@ -181,9 +200,11 @@ impl Catalog {
         Ok(codec::decode_stored(bytes)?.and_then(Self::from_stored))
     }
 
-    fn from_stored((position, names, tables): Stored) -> Option<Self> {
-        let databases = names.into_iter().map(|name| (name, Map::default())).collect();
-        let mut catalog = Self { position, databases, ids: Set::default(), bytes: 0 };
+    fn from_stored((position, databases, tables): Stored) -> Option<Self> {
+        let mut catalog = Self { position, ..Self::default() };
+        for StoredDatabase(name, collation) in databases {
+            catalog.add_database(name, collation);
+        }
         for (id, schema) in tables {
             catalog.add(Table::new(id, schema)).ok()?;
         }
@@ -198,14 +219,20 @@ mod tests {
 
     #[test]
     fn a_schema_change_does_not_copy_the_tables_that_it_leaves_alone() {
-        let id = Column { name: "id".into(), kind: ColumnType::Int, nullable: false, default: None };
+        let id = Column {
+            name: "id".into(),
+            kind: ColumnType::Int,
+            nullable: false,
+            default: None,
+            collation: Default::default(),
+        };
         let table = |n| Schema {
             database: "d".into(),
             name: format!("t{n}"),
             columns: vec![id.clone()],
             key: vec![0],
         };
-        let mut changes = vec![SchemaChange::CreateDatabase("d".into())];
+        let mut changes = vec![SchemaChange::CreateDatabase("d".into(), Default::default())];
         changes.extend((0..1000).map(table).map(SchemaChange::CreateTable));
         let mut catalogs = vec![Catalog::default()];
         for (change, position) in changes.iter().zip(1..) {

@@ -15,4 +15,4 @@ pub use row::Row;
 pub(crate) use row::{Field, Version};
 pub(crate) use table::TableMap;
 pub use table::{Schema, Table, TableId};
-pub use value::{BadValue, Column, ColumnType, Decimal, Value};
+pub use value::{BadValue, Collation, Column, ColumnType, Decimal, Value};

@@ -4,6 +4,8 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use synod_types::Level;
+use synod_types::codec::Added;
 
 /// The content of one column of one row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +16,7 @@ pub enum Value {
     Int(i64),
     /// A `DECIMAL`.
     Decimal(Decimal),
-    /// Any string, text or binary. Strings compare as bytes.
+    /// Any string, text or binary. The store compares strings as bytes.
     Bytes(Bytes),
 }
 
@@ -95,6 +97,23 @@ impl ColumnType {
     }
 }
 
+/// How statements compare a column's text. The store only keeps this, and orders its keys as bytes. Of two clauses, the later of these holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Collation {
+    /// That of a character set which is named alone: like [`Padded`](Self::Padded), and without case or accents.
+    Usual,
+    /// As bytes, and as if the shorter text were filled up with blanks.
+    Padded,
+    /// As bytes.
+    #[default]
+    Bytes,
+}
+
+impl Collation {
+    /// The format level from which the catalog can hold any but the default.
+    pub const LEVEL: Level = Level(3);
+}
+
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
@@ -106,6 +125,9 @@ pub struct Column {
     pub nullable: bool,
     /// What an insert that leaves it out should use.
     pub default: Option<Value>,
+    /// How it compares, if it is text.
+    #[serde(default, with = "Added::<540, 3>")]
+    pub collation: Collation,
 }
 
 impl Column {
@@ -184,8 +206,10 @@ mod tests {
 
     #[test]
     fn columns_take_values_up_to_their_limit_and_no_further() {
-        let check =
-            |kind, value| Column { name: "c".into(), kind, nullable: false, default: None }.check(&value);
+        let check = |kind, value| {
+            Column { name: "c".into(), kind, nullable: false, default: None, collation: Default::default() }
+                .check(&value)
+        };
         let money = ColumnType::Decimal { precision: 4, scale: 2 };
         let decimal = |units, scale| Value::Decimal(Decimal { units, scale });
         let text = |text: &'static str| Value::Bytes(text.into());

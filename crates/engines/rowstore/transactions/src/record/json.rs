@@ -28,7 +28,7 @@ pub(super) fn row_change(table: &TableMap, change: &Change<'_>) -> Option<Json> 
 
 pub(super) fn schema_change(change: &SchemaChange) -> Json {
     match change {
-        SchemaChange::CreateDatabase(name) => json!({ "op": "create database", "database": name }),
+        SchemaChange::CreateDatabase(name, _) => json!({ "op": "create database", "database": name }),
         SchemaChange::DropDatabase(name) => json!({ "op": "drop database", "database": name }),
         SchemaChange::CreateTable(schema) => {
             let key = schema.key.iter().filter_map(|&index| schema.columns.get(index));

@@ -11,7 +11,7 @@ use synod_transactions::*;
 use synod_types::{Batch, Position};
 
 pub fn column(name: &str, kind: ColumnType) -> Column {
-    Column { name: name.into(), kind, nullable: false, default: None }
+    Column { name: name.into(), kind, nullable: false, default: None, collation: Default::default() }
 }
 
 pub fn create_table(name: &str, second: ColumnType) -> SchemaChange {
@@ -114,9 +114,10 @@ impl Bank {
 
     pub async fn open_with(options: Options) -> Self {
         let standalone = Standalone::manual_with(options);
-        for change in
-            [SchemaChange::CreateDatabase("bank".into()), create_table("accounts", ColumnType::BigInt)]
-        {
+        for change in [
+            SchemaChange::CreateDatabase("bank".into(), Default::default()),
+            create_table("accounts", ColumnType::BigInt),
+        ] {
             let _ = standalone.primary().begin().commit_schema(change, &mut None).await.unwrap();
         }
         let log = standalone.choose_all();

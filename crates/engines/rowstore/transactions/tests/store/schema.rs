@@ -46,7 +46,7 @@ async fn an_invalid_schema_change_reaches_neither_the_log_nor_the_catalog() {
     let bank = Bank::open().await;
     let both = ["accounts", "missing"].map(|name| ("bank".into(), name.into()));
     for change in [
-        SchemaChange::CreateDatabase("bank".into()),
+        SchemaChange::CreateDatabase("bank".into(), Default::default()),
         SchemaChange::DropDatabase("missing".into()),
         SchemaChange::DropTables(both.into()),
         create_table("accounts", ColumnType::Int),

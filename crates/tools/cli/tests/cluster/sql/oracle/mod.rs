@@ -4,6 +4,7 @@
 //!
 //! `SYNOD_SQL_SEEDS=100..2000` runs other seeds.
 
+mod collations;
 mod compare;
 mod random;
 mod statement;

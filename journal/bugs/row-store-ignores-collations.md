@@ -1,0 +1,19 @@
+# The row store ignored a column's collation
+
+Found by a tester who sent the same statements to the row store and to MariaDB. It was left over from [that bug](answers-differ-from-mariadb.md).
+
+**How it showed.** In a table with `CHARSET=utf8mb4`, `WHERE v = 'A'` missed a row with `'a'`, and under `COLLATE=utf8mb4_bin` so did `'a '`. In a database with such a clause, a key held both `'a'` and `'A'`.
+
+**Cause.** The clauses were parsed and dropped.
+
+**Fix.** The catalog keeps the collation of each database and each column of text. Comparisons, `IN`, `BETWEEN`, `MIN` and `MAX` go by a sort key in the collation of their columns. The groups of characters that
+`utf8mb4_general_ci` takes for one were read off a server's answers to `WEIGHT_STRING()`. Keys are still stored as bytes, so one that would need more is refused, now also if the clause is its database's.
+
+**Test.** `sql::oracle::collations::text_compares_by_its_collation_as_in_mariadb` sends the same statements to both, and holds the order of every character up to U+10040 against MariaDB's.
+
+**Cost.** Three added fields, at format level 3. In a database with `CHARSET=utf8mb4`, a new table with a key of text gets 1235 unless it says `COLLATE=utf8mb4_nopad_bin`. So does a comparison of columns of two collations,
+or of bytes that are not UTF-8 with a column that ignores case. Such a column's value is copied for each comparison. Speed was not measured.
+
+**Still open.** The log and the catalog have nothing of the clauses of older tables and databases, so no fix is possible for those. Nor can they get any while an earlier build may read them, until `synod finish-upgrade`.
+A `CHAR` key in `utf8mb4_bin` is equal to the right values, but is ordered as bytes, which differs only for characters below the blank. That needs sort keys in the stored keys, which was not tried.
+[The script](../../tests/known-bugs/answers-differ-from-mariadb.py) shows it.
