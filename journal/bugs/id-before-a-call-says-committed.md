@@ -20,6 +20,10 @@ That commit now gets 1213, and the ID reads `aborted`. The same goes for an abor
 **Still open.** A handler that does just that, and then declines, reads `committed`. It differs from a second try only in the meaning of its rows. Calling all of those `unclear` would break the promises' check, whose
 procedure updates a row, signals, and then pays. `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is expected to fail. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` too.
 
+No narrower rule can be right. The check's procedure appends to list `a`, signals, rolls back, and appends to `a` and `b`. Another application could run the same text on the same rows, with `a` as its attempts and `b` as its refusals,
+and the server would see no difference. So a build was made in which every later transaction reads `unclear`. It passed that test, but `tests/promises` then found B15, D22, D23 and D25 broken, and it was undone:
+it took the answer from every procedure that retries after a deadlock, and D25 promises of `committed` only that the call has committed something.
+
 **Attempts that failed.** The first fix refused every later commit of the call, with 1235, or 1213 after a deadlock. That broke procedures that try again in a handler, which had worked. It remains only
 below format level 3, where an older log node would call the ID `aborted`, and there it spares second tries. An earlier form also counted nested statements, and the server reports their beginnings unevenly.
 
