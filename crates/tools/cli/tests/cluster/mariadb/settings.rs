@@ -41,6 +41,19 @@ async fn an_operators_settings_count_unless_they_would_break_a_promise() {
 }
 
 #[tokio::test]
+async fn a_member_serves_with_its_logs_in_tables() {
+    let cluster = mariadb(1).start().await;
+    let file = cluster.folder.path().join("own.cnf");
+    let options = "general_log = 1\nslow_query_log = 1\nlong_query_time = 0\nlog_output = TABLE";
+    std::fs::write(&file, format!("[mysqld]\n{options}\n")).unwrap();
+    cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
+    cluster.restart(store(1)).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let logged = "SELECT COUNT(*) > 0 FROM mysql.general_log WHERE argument LIKE '%INSERT INTO t %'";
+    assert_eq!(as_owner(&cluster, 1, logged).await.ok(), "1\n");
+}
+
+#[tokio::test]
 async fn a_server_of_another_series_is_never_run_on_the_rows() {
     let cluster = mariadb(1).start().await;
     let server = cluster.folder.path().join("mariadbd");
