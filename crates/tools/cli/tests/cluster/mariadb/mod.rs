@@ -23,6 +23,7 @@ mod foreign_keys;
 mod freshness;
 mod fulltext;
 mod generated;
+mod hidden_aborts;
 mod holdups;
 mod hostile;
 mod id_owners;

@@ -1,0 +1,28 @@
+//! Which requests can tell a client that its transaction was aborted.
+//!
+//! On a stock server only a statement that uses rows can lose a transaction. So drivers hide the errors of pings,
+//! preparations and their own queries, and would go on to commit the rest. And the server drops the request that finds the
+//! abort, so what a driver has sent before or behind that one would go to another statement.
+
+use synod_mariadb_server::tokens;
+
+use crate::expressions::is_listed;
+
+const TEXT: u8 = 3;
+/// `COM_STMT_EXECUTE` and `COM_STMT_BULK_EXECUTE`.
+const EXECUTIONS: [u8; 2] = [23, 250];
+
+/// Whether an error in answer to this request reaches the program, and leaves nothing behind.
+pub fn is_heard(command: u8, text: &[u8], has_sent_values: bool) -> bool {
+    const VERBS: &str =
+        "begin call commit delete execute insert load replace rollback savepoint start update with";
+    if command != TEXT {
+        return EXECUTIONS.contains(&command) && !has_sent_values;
+    }
+    let is_programs =
+        |word: &[u8]| is_listed("from", word) || word.to_ascii_lowercase().starts_with(b"synod_");
+    let mut words = tokens(text).skip_while(|word| word == b"(");
+    words
+        .next()
+        .is_some_and(|verb| is_listed(VERBS, verb) || (is_listed("select", verb) && words.any(is_programs)))
+}

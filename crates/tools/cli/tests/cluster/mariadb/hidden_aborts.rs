@@ -1,0 +1,106 @@
+//! A schema change aborts an idle transaction, and the client's next request is one that its driver makes by itself.
+
+use synod_mysql_protocol::client::Connection;
+
+use super::{ask, error_of, mariadb};
+use crate::support::Cluster;
+
+const TEXT: u8 = 3;
+const PREPARE: u8 = 22;
+const EXECUTE: u8 = 23;
+const VALUE_AHEAD: u8 = 24;
+/// Executes the statement that was prepared last, once and without a cursor.
+const THE_LAST: &[u8] = b"\xff\xff\xff\xff\0\x01\0\0\0";
+const DEBIT: &str = "UPDATE account SET balance = balance - 10 WHERE id = 1";
+const CREDIT: &str = "UPDATE account SET balance = balance + 10 WHERE id = 2";
+
+async fn bank() -> Cluster {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE account (id INT PRIMARY KEY, balance INT, note TEXT)").await;
+    cluster.write("INSERT account VALUES (1, 100, ''), (2, 100, '')").await;
+    cluster
+}
+
+async fn lose_a_debit(cluster: &Cluster, session: &mut Connection, opening: &str) {
+    session.query(format!("{opening}; {DEBIT}")).await.unwrap();
+    cluster.write("ALTER TABLE account FORCE").await;
+}
+
+async fn rows(cluster: &Cluster) -> String {
+    ask(&mut cluster.connect(1).await, "SELECT GROUP_CONCAT(balance, note ORDER BY id) FROM account").await
+}
+
+#[tokio::test]
+async fn half_a_payment_does_not_commit_after_an_error_that_drivers_hide() {
+    let cluster = bank().await;
+    let requests = [
+        (PREPARE, CREDIT),
+        (2, "synod"),
+        (9, ""),
+        (14, ""),
+        (TEXT, "SHOW WARNINGS"),
+        (TEXT, "RELEASE SAVEPOINT a"),
+        (TEXT, "/* ping */ SELECT 1"),
+        (TEXT, "SELECT DATABASE()"),
+        (TEXT, "SET max_statement_time = 0"),
+    ];
+    for (opening, (command, text)) in
+        ["BEGIN", "SET autocommit = 0"].iter().flat_map(|it| requests.map(|to| (it, to)))
+    {
+        let mut session = cluster.connect(1).await;
+        let used = session.prepare(DEBIT).await.unwrap();
+        lose_a_debit(&cluster, &mut session, opening).await;
+        session.close_statement(used);
+        session.send_command(command, text.as_bytes());
+        let _ = (session.flush().await, session.read_packet().await);
+        let answer = session.query(format!("{CREDIT}; COMMIT")).await;
+        assert!(answer.is_err(), "{opening}, then {command} {text}");
+        assert_eq!(rows(&cluster).await, "100,100");
+    }
+}
+
+#[tokio::test]
+async fn a_programs_own_statement_hears_of_the_abort_and_keeps_its_session() {
+    let cluster = bank().await;
+    let mut session = cluster.connect(1).await;
+    let credit = session.prepare(CREDIT).await.unwrap();
+    for next in
+        [CREDIT, "/* why */ select id\nfrom account", "(SELECT 1 FROM account)", "SAVEPOINT a", "COMMIT"]
+    {
+        lose_a_debit(&cluster, &mut session, "BEGIN").await;
+        assert_eq!(error_of(&mut session, next).await, Some(1213), "{next}");
+    }
+    lose_a_debit(&cluster, &mut session, "BEGIN").await;
+    assert_eq!(session.execute(credit, &[]).await.err().and_then(|it| it.code()), Some(1213));
+    session.query(format!("BEGIN; {DEBIT}; {CREDIT}; COMMIT")).await.unwrap();
+    assert_eq!(rows(&cluster).await, "90,110");
+}
+
+#[tokio::test]
+async fn an_execution_behind_a_dropped_preparation_does_not_run_the_statement_before() {
+    let cluster = bank().await;
+    let mut session = cluster.connect(1).await;
+    session.prepare(DEBIT).await.unwrap();
+    lose_a_debit(&cluster, &mut session, "BEGIN").await;
+    session.send_command(PREPARE, CREDIT.as_bytes());
+    session.send_command(EXECUTE, THE_LAST);
+    let _ = (session.flush().await, session.read_packet().await, session.read_packet().await);
+    assert_eq!(rows(&cluster).await, "100,100");
+}
+
+#[tokio::test]
+async fn a_value_that_was_sent_ahead_of_a_dropped_execution_is_not_stored_twice() {
+    let cluster = bank().await;
+    let mut session = cluster.connect(1).await;
+    session.prepare("UPDATE account SET note = ? WHERE id = 2").await.unwrap();
+    lose_a_debit(&cluster, &mut session, "BEGIN").await;
+    let mut is_stored = false;
+    for _ in 0..2 {
+        session.send_command(VALUE_AHEAD, b"\xff\xff\xff\xff\0\0paid");
+        // The one parameter is not NULL, and is a BLOB.
+        session.send_command(EXECUTE, &[THE_LAST, b"\0\x01\xfc\0"].concat());
+        let _ = session.flush().await;
+        is_stored = session.read_packet().await.is_ok_and(|answer| answer[0] == 0);
+    }
+    assert_eq!(rows(&cluster).await, if is_stored { "100,100paid" } else { "100,100" });
+}
