@@ -100,7 +100,7 @@ impl Failure {
     pub fn ended_by_kill() -> Self {
         Self::new(
             ABORTED,
-            "the transaction was rolled back, since KILL would commit it; send KILL outside a transaction",
+            "the transaction was rolled back, since KILL or a refresh would commit it; send those outside a transaction",
         )
     }
 

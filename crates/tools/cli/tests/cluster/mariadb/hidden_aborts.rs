@@ -104,3 +104,18 @@ async fn a_value_that_was_sent_ahead_of_a_dropped_execution_is_not_stored_twice(
     }
     assert_eq!(rows(&cluster).await, if is_stored { "100,100paid" } else { "100,100" });
 }
+
+#[tokio::test]
+async fn a_refresh_inside_a_transaction_commits_nothing_and_crashes_nobody() {
+    const REFRESH: u8 = 7;
+    const TABLES: u8 = 4;
+    let cluster = bank().await;
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        let mut session = cluster.connect(1).await;
+        session.query(format!("{opening}; {DEBIT}")).await.unwrap();
+        session.send_command(REFRESH, &[TABLES]);
+        let _ = (session.flush().await, session.read_packet().await);
+        assert!(session.query(format!("{CREDIT}; COMMIT")).await.is_err(), "{opening}");
+        assert_eq!(rows(&cluster).await, "100,100");
+    }
+}
