@@ -309,10 +309,12 @@ impl Session {
             Statement::Commit => {
                 self.variables.next_read_only = None;
                 position = self.commit().await?;
+                self.end_attempt();
             }
             Statement::Rollback => {
                 self.variables.next_read_only = None;
                 self.roll_back();
+                self.end_attempt();
             }
             Statement::Set(settings) => position = Box::pin(self.set(settings, call.parameters)).await?,
             Statement::Define(define) => {

@@ -167,6 +167,14 @@ impl Session {
         }
     }
 
+    /// The client has said `COMMIT` or `ROLLBACK`. With autocommit off that ends an attempt, even one that got no
+    /// statement through. A pool's next user must not be given its ID.
+    pub(super) fn end_attempt(&mut self) {
+        if !self.variables.autocommit {
+            self.reservation = None;
+        }
+    }
+
     pub(super) fn spend_id(&mut self) {
         self.notice_fence();
         self.reservation = None;

@@ -37,6 +37,21 @@ async fn a_retry_never_commits_under_the_id_of_the_attempt_that_failed() {
 }
 
 #[tokio::test]
+async fn without_autocommit_an_attempt_that_got_no_statement_through_spends_its_id() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    client.ok("SET autocommit = 0").await;
+    for end in ["ROLLBACK", "COMMIT"] {
+        let id = client.ok("SELECT synod_txn_id()").await;
+        client.ask("SELECT nothing FROM nowhere").await;
+        client.ok(end).await;
+        assert_ne!(client.ok("SELECT synod_txn_id()").await, id, "{end}");
+        client.ok(&format!("{PAY}; COMMIT")).await;
+        assert_eq!(status(&mut client, &id).await, "aborted", "{end}");
+    }
+}
+
+#[tokio::test]
 async fn statements_delayed_behind_a_lookup_commit_under_no_id_at_all() {
     let server = Server::start().await;
     let (mut late, mut asker) = (server.client().await, server.client().await);
