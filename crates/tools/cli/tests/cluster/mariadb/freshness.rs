@@ -324,3 +324,14 @@ async fn a_replica_that_is_behind_denies_no_account() {
         wait_until("a denial", async || matches!(error(login).await, Some(1045 | 1698))).await;
     }
 }
+
+#[tokio::test]
+async fn a_first_read_at_read_committed_has_its_own_position_after_a_consistent_start() {
+    let cluster = mariadb(1).start().await;
+    let (mut reader, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+    writer.query("CREATE TABLE t (id INT PRIMARY KEY)").await.unwrap();
+    reader.query("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED").await.unwrap();
+    reader.query("START TRANSACTION WITH CONSISTENT SNAPSHOT").await.unwrap();
+    let paid = ask(&mut writer, "INSERT t VALUES (1); SELECT synod_last_commit()").await;
+    assert_eq!(ask(&mut reader, "SELECT synod_position() FROM t").await, paid);
+}
