@@ -143,7 +143,7 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
     })
 }
 
-/// Returns the position that the member has reached.
+/// Returns the position that the member has reached. It fails if the session would still read older rows.
 fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         let &[Value::Integer(position @ 0..), Value::Integer(limit @ 0..)] = arguments else {
@@ -158,6 +158,13 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
                 .or_else(|| Failure::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
         })?;
+        let is_too_old = |snapshot| snapshot < position as u64 || snapshot == UNKNOWN_POSITION;
+        if position > 0 && thread.snapshot_position().is_some_and(is_too_old) {
+            let why = format!(
+                "this transaction's snapshot may be older than position {position}; roll back, and wait before reading"
+            );
+            return Err(Failure::new(failure::TIMED_OUT, why));
+        }
         Ok(member.order.position().0)
     })
 }

@@ -335,3 +335,16 @@ async fn a_first_read_at_read_committed_has_its_own_position_after_a_consistent_
     let paid = ask(&mut writer, "INSERT t VALUES (1); SELECT synod_last_commit()").await;
     assert_eq!(ask(&mut reader, "SELECT synod_position() FROM t").await, paid);
 }
+
+#[tokio::test]
+async fn a_wait_fails_if_the_session_would_still_read_older_rows() {
+    let cluster = mariadb(1).start().await;
+    let (mut reader, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+    let seen = ask(&mut writer, "CREATE TABLE t (id INT PRIMARY KEY); SELECT synod_position()").await;
+    reader.query("SET autocommit = 0; SELECT * FROM t").await.unwrap();
+    let paid = ask(&mut writer, "INSERT t VALUES (1); SELECT synod_last_commit()").await;
+    reader.query(format!("SELECT synod_wait({seen}, 0)")).await.unwrap();
+    let wait_and_read = format!("SELECT synod_wait({paid}, 5000); SELECT COUNT(*) FROM t");
+    assert_eq!(reader.query(&wait_and_read).await.err().and_then(|it| it.code()), Some(1205));
+    assert_eq!(ask(&mut reader, &format!("ROLLBACK; {wait_and_read}")).await, "1");
+}
