@@ -9,15 +9,15 @@ use synod_mariadb_server::tokens;
 use crate::expressions::is_listed;
 
 const TEXT: u8 = 3;
-/// `COM_STMT_EXECUTE` and `COM_STMT_BULK_EXECUTE`.
-const EXECUTIONS: [u8; 2] = [23, 250];
+/// The server notes the types of its values even if it drops it. It does not for a batch, whose retry leaves them out.
+const EXECUTION: u8 = 23;
 
 /// Whether an error in answer to this request reaches the program, and leaves nothing behind.
 pub fn is_heard(command: u8, text: &[u8], has_sent_values: bool) -> bool {
     const VERBS: &str =
         "begin call commit delete execute insert load replace rollback savepoint start update with";
     if command != TEXT {
-        return EXECUTIONS.contains(&command) && !has_sent_values;
+        return command == EXECUTION && !has_sent_values;
     }
     let is_programs =
         |word: &[u8]| is_listed("from", word) || word.to_ascii_lowercase().starts_with(b"synod_");

@@ -38,6 +38,8 @@ async fn half_a_payment_does_not_commit_after_an_error_that_drivers_hide() {
         (2, "synod"),
         (9, ""),
         (14, ""),
+        // A batch, whose types would be lost.
+        (250, ""),
         (TEXT, "SHOW WARNINGS"),
         (TEXT, "RELEASE SAVEPOINT a"),
         (TEXT, "/* ping */ SELECT 1"),
