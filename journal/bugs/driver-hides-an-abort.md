@@ -9,6 +9,8 @@ can lose a transaction, so drivers hide their errors.
 **Fix.** Only a request whose error reaches the program may tell of an abort: an execution, a statement that uses rows or ends the transaction, or a call of
 Synod's functions. `hearing.rs` lists them. Any other gets no answer, and its session is closed.
 
+A tester of this fix found that `SELECT 1 FROM DUAL`, queries of `information_schema` and `ROLLBACK TO` still used up the one error. Pools, drivers and frameworks send those by themselves, so they close the session too.
+
 Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through. And a ping's OK says that no
 transaction is open, on which a driver may skip its `COMMIT` and report success.
 

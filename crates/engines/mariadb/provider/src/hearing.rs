@@ -14,15 +14,26 @@ const EXECUTION: u8 = 23;
 
 /// Whether an error in answer to this request reaches the program, and leaves nothing behind.
 pub fn is_heard(command: u8, text: &[u8], has_sent_values: bool) -> bool {
-    const VERBS: &str =
-        "begin call commit delete execute insert load replace rollback savepoint start update with";
+    const VERBS: &str = "begin call commit delete execute insert load replace savepoint start update with";
+    const DRIVERS_TABLES: &str = "dual information_schema `information_schema`";
     if command != TEXT {
         return command == EXECUTION && !has_sent_values;
     }
-    let is_programs =
-        |word: &[u8]| is_listed("from", word) || word.to_ascii_lowercase().starts_with(b"synod_");
     let mut words = tokens(text).skip_while(|word| word == b"(");
-    words
-        .next()
-        .is_some_and(|verb| is_listed(VERBS, verb) || (is_listed("select", verb) && words.any(is_programs)))
+    let verb = words.next().unwrap_or_default();
+    let mut words = words.take_while(|word| word != b";").peekable();
+    if is_listed("rollback", verb) {
+        // On its way back to a savepoint a framework has another error to pass on, which the program may handle.
+        return !words.any(|word| is_listed("to", word));
+    }
+    while is_listed("select", verb)
+        && let Some(word) = words.next()
+    {
+        let is_table =
+            is_listed("from", word) && words.peek().is_some_and(|it| !is_listed(DRIVERS_TABLES, it));
+        if is_table || word.to_ascii_lowercase().starts_with(b"synod_") {
+            return true;
+        }
+    }
+    is_listed(VERBS, verb)
 }

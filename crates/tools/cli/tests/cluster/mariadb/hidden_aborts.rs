@@ -44,6 +44,9 @@ async fn half_a_payment_does_not_commit_after_an_error_that_drivers_hide() {
         (TEXT, "RELEASE SAVEPOINT a"),
         (TEXT, "/* ping */ SELECT 1"),
         (TEXT, "SELECT DATABASE()"),
+        (TEXT, "SELECT 1 FROM DUAL"),
+        (TEXT, "SELECT 1 FROM information_schema.engines"),
+        (TEXT, "ROLLBACK TO SAVEPOINT a"),
         (TEXT, "SET max_statement_time = 0"),
     ];
     for (opening, (command, text)) in
