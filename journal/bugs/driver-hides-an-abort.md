@@ -11,10 +11,11 @@ Synod's functions. `hearing.rs` lists them. Any other gets no answer, and its se
 
 A tester of this fix found that `SELECT 1 FROM DUAL`, queries of `information_schema` and `ROLLBACK TO` still used up the one error. Pools, drivers and frameworks send those by themselves, so they close the session too.
 
-Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through. And a ping's OK says that no
-transaction is open, on which a driver may skip its `COMMIT` and report success.
+Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.
+
+A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag
+of an open transaction, and the next statement gets 1213: `a_ping_succeeds_as_before_the_abort_and_the_next_statement_hears_of_that`.
 
 **Test.** `mariadb::hidden_aborts::half_a_payment_does_not_commit_after_an_error_that_drivers_hide`.
 
-**Cost.** Such a client loses its connection where it got 1213. A client that reconnects in silence, as PyMySQL's `ping()` does after any error unless it is told `reconnect=False`,
-still goes on without its transaction, as it would after a failover. The server drops that ping before Synod sees it, so it cannot be made to succeed.
+**Cost.** Such a client loses its connection where it got 1213. With compression, so does one that pings. A client that reconnects in silence goes on without its transaction, as it would after a failover.

@@ -9,6 +9,7 @@ use synod_mariadb_server::tokens;
 use crate::expressions::is_listed;
 
 const TEXT: u8 = 3;
+pub const PING: u8 = 14;
 /// The server notes the types of its values even if it drops it. It does not for a batch, whose retry leaves them out.
 const EXECUTION: u8 = 23;
 

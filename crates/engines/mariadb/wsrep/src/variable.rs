@@ -94,6 +94,11 @@ impl Thread {
             .map(|it| String::from_utf8_lossy(&it.read(self, SESSION)).into())
     }
 
+    /// Whether the session's `sql_mode` has this word.
+    pub(crate) fn has_sql_mode(&self, word: &[u8]) -> bool {
+        Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == word)
+    }
+
     /// The server's own `sql_mode`.
     pub fn global_mode(&self) -> String {
         String::from_utf8_lossy(&Variable::SQL_MODE.read(self, GLOBAL)).into()

@@ -81,6 +81,34 @@ async fn a_programs_own_statement_hears_of_the_abort_and_keeps_its_session() {
     assert_eq!(rows(&cluster).await, "90,110");
 }
 
+/// PyMySQL reconnects in silence if its ping fails in any way, and would commit the rest.
+#[tokio::test]
+async fn a_ping_succeeds_as_before_the_abort_and_the_next_statement_hears_of_that() {
+    async fn ping(session: &mut Connection) -> Vec<u8> {
+        session.send_command(14, b"");
+        session.flush().await.unwrap();
+        let mut answer = session.read_packet().await.unwrap().to_vec();
+        // The server's flags for how the last statement has used indexes.
+        answer[3] &= !0x30;
+        answer
+    }
+    let cluster = bank().await;
+    for opening in ["BEGIN", "SET autocommit = 0", "SET sql_mode = 'ANSI,NO_BACKSLASH_ESCAPES'; BEGIN"] {
+        let mut session = cluster.connect(1).await;
+        for next in [CREDIT, "COMMIT"] {
+            session.query(format!("{opening}; {DEBIT}")).await.unwrap();
+            let usual = ping(&mut session).await;
+            cluster.write("ALTER TABLE account FORCE").await;
+            for _ in 0..2 {
+                assert_eq!(ping(&mut session).await, usual, "{opening}");
+            }
+            assert_eq!(error_of(&mut session, next).await, Some(1213), "{opening}, then {next}");
+            session.query("ROLLBACK").await.unwrap();
+        }
+    }
+    assert_eq!(rows(&cluster).await, "100,100");
+}
+
 #[tokio::test]
 async fn an_execution_behind_a_dropped_preparation_does_not_run_the_statement_before() {
     let cluster = bank().await;
