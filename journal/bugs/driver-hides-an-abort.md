@@ -11,6 +11,9 @@ Synod's functions. `hearing.rs` lists them. Any other gets no answer, and its se
 
 A tester of this fix found that `SELECT 1 FROM DUAL`, queries of `information_schema` and `ROLLBACK TO` still used up the one error. Pools, drivers and frameworks send those by themselves, so they close the session too.
 
+A tester of this fix found that it closed sessions needlessly when a stored function lost its transaction in a `SELECT`, a `SET` or a `DO`. A request that has got as far as a table is told again, as
+`mariadb::answers::a_deadlock_that_a_statement_swallows_is_reported` expects.
+
 Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.
 
 A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag
