@@ -6,8 +6,8 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::write_sets::{assert_agreement, play};
-use super::{ask, error_of, mariadb};
-use crate::support::PATIENCE;
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::{PATIENCE, store};
 
 #[tokio::test]
 async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary() {
@@ -133,5 +133,29 @@ async fn the_statement_that_opens_a_sequence_commits_even_if_it_takes_no_step() 
     cluster.write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY, v INT)").await;
     let script = "RENAME TABLE s TO unopened | INSERT t VALUES (1, LASTVAL(unopened))";
     play(&mut cluster.connect_primary().await, script).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+const FLUSH: &str =
+    "SET wsrep_sync_wait = 0, GLOBAL innodb_flush_log_at_trx_commit = 1; FLUSH LOCAL ENGINE LOGS";
+
+/// The log is trimmed up to what a member has flushed, and a crash in a schema change must find the position before it.
+#[tokio::test]
+async fn every_member_recovers_the_position_of_a_step() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE").await;
+    let primary = cluster.primary().await;
+    let position = "SELECT synod_position()";
+    for member in [cluster.others(primary)[0], primary] {
+        cluster.write("DO NEXTVAL(s), NEXTVAL(s)").await;
+        let flushed: u64 = ask(&mut cluster.connect(member).await, position).await.parse().unwrap();
+        as_owner(&cluster, member, FLUSH).await.ok();
+        cluster.restart(store(member)).await;
+        cluster.wait_until_settled().await;
+        let output = cluster.output(store(member));
+        let start = output.rsplit_once("initial position: ").unwrap().1.lines().next().unwrap();
+        let recovered: u64 = start.rsplit_once(':').unwrap().1.trim().parse().unwrap();
+        assert!(recovered >= flushed, "member {member} has flushed {flushed}, and starts at {recovered}");
+    }
     assert_agreement(&cluster, 0).await;
 }
