@@ -1,7 +1,7 @@
 //! The commit order: transactions commit one at a time, in the order of the log, whether a session or an applier
 //! runs them. So InnoDB's crash recovery finds a prefix of the log, and so do readers, with the help of `snapshots`.
 //!
-//! The order can be *held* at a position, for a backup or a comparison. Whoever is about to commit *claims* its
+//! The order can be *held* at a position, for a backup, a comparison or a step of a sequence. Whoever is about to commit *claims* its
 //! positions first. A claim beyond a hold has to wait, and a hold below a claim is refused.
 
 use std::collections::BTreeMap;

@@ -12,13 +12,19 @@ use wsrep::Thread;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 
-/// Returns once the log has chosen `image` as the row of the sequence `table`.
-pub fn log_step(member: &Member, thread: &Thread, table: &[u8], image: &[u8]) -> Result<(), Failure> {
+/// Calls `write` once the log has chosen `image` as the row of the sequence `table`.
+pub fn log_step(
+    member: &Member,
+    thread: &Thread,
+    table: &[u8],
+    image: &[u8],
+    write: impl FnOnce(),
+) -> Result<(), Failure> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
     let Some(events) = sequence_step(table, image, now) else {
         return Err(Failure::new(failure::NOT_SUPPORTED, "this sequence has other columns than Synod knows"));
     };
     let mut draft = Draft::default();
     draft.append(&events);
-    member.sequencer_for(thread)?.log_step(thread, &mut draft)
+    member.sequencer_for(thread)?.log_step(thread, &mut draft, write)
 }

@@ -8,7 +8,7 @@
 //! Its state is thread-local, and so goes with a [loan](crate::Loan).
 
 use std::cell::{Cell, RefCell};
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -35,6 +35,9 @@ const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
 /// The error of a storage engine that has no more to say. The provider has told the client why.
 pub(crate) const FAILED: c_int = 168;
 
+/// InnoDB's answer to an update that leaves its row as it is.
+const UNCHANGED: c_int = 169;
+
 /// The server's error for a statement that did nothing, and may be sent again.
 const TIMED_OUT: u32 = 1205;
 
@@ -47,7 +50,7 @@ const NOT_SUPPORTED: u32 = 1235;
 const KEPT_BYTES: usize = 64 << 10;
 
 /// The provider's [`log_sequence_step`](crate::Provider::log_sequence_step).
-pub(crate) type StepLogger = fn(&Thread, &[u8], &[u8]) -> Result<(), Refusal>;
+pub(crate) type StepLogger = fn(&Thread, &[u8], &[u8], &mut dyn FnMut()) -> Result<(), Refusal>;
 
 pub(crate) static STEP_LOGGER: OnceLock<StepLogger> = OnceLock::new();
 
@@ -401,6 +404,13 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         return FAILED;
     }
     let row = Row { session: &session, table, name };
+    if let Change::Update { new, .. } = change
+        // SAFETY: the caller vouches for the table.
+        && unsafe { row.is_of_sequence() }
+    {
+        // SAFETY: the caller vouches for the record.
+        return unsafe { row.take_step(new, || own(change)) };
+    }
     let unlogged = row.unlogged_insert(handler, change);
     // Replicas never hear of such a row, so its deletion must neither cascade nor fail for the children of another.
     if let (Change::Delete(old), Some(insert)) = (change, &unlogged)
@@ -434,26 +444,12 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     }
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {
-        match change {
-            // Only a sequence is changed without an undo record.
-            Change::Update { old, new } if error == 0 && after == before => {
-                let logged = row.log_step(new);
-                if logged.is_err() {
-                    // The server goes back to the old value too, and it would not write a row that looks unchanged.
-                    own(Change::Update { old: new, new: old });
-                    return FAILED;
-                }
-            }
-            _ if error == 0 || after > before => {
-                row.note(handler, change, before, after, began.elapsed());
-                TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
-            }
+        if error == 0 || after > before {
+            row.note(handler, change, before, after, began.elapsed());
+            TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
+        } else if let Some(insert) = unlogged.filter(|_| after == before) {
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
-            _ => {
-                if let Some(insert) = unlogged.filter(|_| after == before) {
-                    session.take_back(&insert);
-                }
-            }
+            session.take_back(&insert);
         }
     }
     error
@@ -543,16 +539,38 @@ impl Row<'_> {
         });
     }
 
-    /// Has the provider log a sequence's new row, and keeps that out of the transaction's write set.
-    unsafe fn log_step(&self, record: Opaque) -> Result<(), Refusal> {
-        let log = STEP_LOGGER.get().expect("the provider is loaded first");
-        // SAFETY: the caller vouches for the record. A `TABLE` has its share and then its handler, which is the
-        // `ha_sequence` around InnoDB's. The scan that led here reads no further, and `ha_reset` turns row logging off.
+    /// A `TABLE` has its share and then its handler, which for a sequence is an `ha_sequence` around InnoDB's.
+    unsafe fn outer_handler(&self) -> Opaque {
+        // SAFETY: the table is open.
+        unsafe { *self.table.cast::<Opaque>().add(1) }
+    }
+
+    unsafe fn is_of_sequence(&self) -> bool {
+        // SAFETY: the word before a C++ object's methods leads to its `type_info`, whose second word is the class's name.
         unsafe {
-            self.with_image(record, |image| log(&self.session.thread, self.name, image))?;
-            (symbols().reset_handler)(*self.table.cast::<Opaque>().add(1));
+            let class = *(*self.outer_handler().cast::<*const *const *const c_char>()).sub(1);
+            CStr::from_ptr(*class.add(1)) == c"11ha_sequence"
         }
-        Ok(())
+    }
+
+    /// Has the provider log a sequence's new row, and then InnoDB write it, which is what `own` does. Nothing can undo that,
+    /// not even a recovery, so it waits until the step is chosen. The row is kept out of the transaction's write set.
+    unsafe fn take_step(&self, record: Opaque, own: impl Fn() -> c_int) -> c_int {
+        let (log, thread) = (STEP_LOGGER.get().expect("the provider is loaded first"), &self.session.thread);
+        let mut write = || {
+            if ![0, UNCHANGED].contains(&own()) {
+                chosen::give_up(thread);
+            }
+        };
+        // SAFETY: the caller vouches for the record. The scan that led here reads no further, and `ha_reset` turns row
+        // logging off.
+        unsafe {
+            if self.with_image(record, |image| log(thread, self.name, image, &mut write)).is_err() {
+                return FAILED;
+            }
+            (symbols().reset_handler)(self.outer_handler());
+        }
+        0
     }
 }
 

@@ -68,7 +68,7 @@ pub(crate) fn before_leaving() {
     }
 }
 
-fn give_up(thread: &Thread) -> ! {
+pub(crate) fn give_up(thread: &Thread) -> ! {
     audit::tell(thread, Event::FailedChosen);
     unreachable!("the provider has ended the process")
 }

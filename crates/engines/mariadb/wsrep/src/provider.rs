@@ -138,10 +138,16 @@ pub trait Provider: Sized + Send + Sync + 'static {
         flags: Flags,
     ) -> Result<Gtid, Refusal>;
 
-    /// The thread has given a sequence a new row, which no rollback undoes and no write set has. Nobody can use the
-    /// sequence until this returns, and a refusal puts the old row back. `table` and `image` are as
+    /// The thread is about to give a sequence a new row, which no rollback undoes and no write set has. Nobody can use the
+    /// sequence until this returns, which it does after calling `write`, unless it refuses. `table` and `image` are as
     /// [`Version::new`](synod_mariadb_record::Version::new) takes them.
-    fn log_sequence_step(&self, thread: &Thread, table: &[u8], image: &[u8]) -> Result<(), Refusal>;
+    fn log_sequence_step(
+        &self,
+        thread: &Thread,
+        table: &[u8],
+        image: &[u8],
+        write: &mut dyn FnMut(),
+    ) -> Result<(), Refusal>;
 
     /// Returns when it is the turn of `seqno` to commit, or to have its position stored without its rows.
     fn enter_commit_order(&self, thread: &Thread, seqno: u64);

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use super::write_sets::{assert_agreement, play};
 use super::{as_owner, ask, error_of, mariadb};
-use crate::support::{PATIENCE, store};
+use crate::support::{PATIENCE, log, store, wait_until};
 
 #[tokio::test]
 async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary() {
@@ -156,6 +156,39 @@ async fn every_member_recovers_the_position_of_a_step() {
         let start = output.rsplit_once("initial position: ").unwrap().1.lines().next().unwrap();
         let recovered: u64 = start.rsplit_once(':').unwrap().1.trim().parse().unwrap();
         assert!(recovered >= flushed, "member {member} has flushed {flushed}, and starts at {recovered}");
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_step_that_is_not_chosen_does_not_survive_a_crash() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY); DO NEXTVAL(s)").await;
+    cluster.wait_until_settled().await;
+    let (former, mut session) = (cluster.primary().await, cluster.connect_primary().await);
+    play(&mut session, "SET wsrep_sync_wait = 0 | BEGIN | SELECT * FROM t").await;
+    let others = cluster.others(former);
+    others.iter().for_each(|&member| cluster.kill(log(member)));
+    let waits = "SET wsrep_sync_wait = 0;
+        SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'DO SETVAL%' AND TIME_MS > 200";
+    tokio::select! {
+        // On a slow machine the member may give up first.
+        answer = session.query("DO SETVAL(s, 5000)") => assert!(answer.is_err()),
+        () = wait_until("the step", async || as_owner(&cluster, former, waits).await.stdout.trim() == "1") => {}
+    }
+    // Its sessions are closed when it is deposed, so this may fail.
+    as_owner(&cluster, former, FLUSH).await;
+    cluster.kill_member(former);
+    for &member in &others {
+        cluster.restart(log(member)).await;
+    }
+    cluster.primary_other_than(former).await;
+    cluster.write("REPLACE t VALUES (1)").await;
+    cluster.restart_member(former).await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        let next = ask(&mut cluster.connect(member).await, "SELECT next_not_cached_value FROM s").await;
+        assert_eq!(next, "2", "member {member}");
     }
     assert_agreement(&cluster, 0).await;
 }
