@@ -8,11 +8,15 @@
 //!   is hidden. So the counter is [raised](wsrep::number_documents_above). Should it not be found in some build of the server, the
 //!   list is emptied instead, which takes long.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use synod_mariadb_server::Definition;
+use synod_types::Position;
 use wsrep::{Server, Sql, SqlError};
+
+use crate::member::Member;
 
 /// Each table's number in InnoDB, its name there and in SQL, and which partition it is if any. InnoDB's name for a partition ends
 /// in `#P#name`, and for a subpartition in `#SP#name`. A name like that of a device, such as `con`, has `@@@` after it.
@@ -21,6 +25,27 @@ const TABLES: &str = "SELECT TABLE_ID, NAME,
         IF(LOCATE('#', NAME), CONCAT('PARTITION (', $(SUBSTRING_INDEX(NAME, '#', -1)$), ')'), '')
     FROM (SELECT DISTINCT TABLE_ID FROM information_schema.INNODB_SYS_INDEXES WHERE TYPE & 32) i
     JOIN information_schema.INNODB_SYS_TABLES USING (TABLE_ID) WHERE NAME NOT LIKE '%/#sql%'";
+
+/// Whether a write set names a table that has such an index, or one whose definition cannot be read. No schema change may
+/// lie between the rows and the write set.
+pub fn are_changed_by(member: &Member, events: &[u8]) -> bool {
+    /// The answers by database and table, and the last schema change before they were read.
+    type Known = (BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, bool>>, Position);
+    thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
+    KNOWN.with_borrow_mut(|(known, catalog)| {
+        if std::mem::replace(catalog, member.schema.last_begun()) != *catalog {
+            known.clear();
+        }
+        synod_mariadb_record::tables(events).any(|names @ [database, table]| {
+            known.get(database).and_then(|tables| tables.get(table)).copied().unwrap_or_else(|| {
+                let file = std::fs::read(wsrep::file_name(names) + ".frm").unwrap_or_default();
+                let has_index = Definition::parse(&file).is_none_or(|it| it.has_fulltext_key);
+                known.entry(database.into()).or_default().insert(table.into(), has_index);
+                has_index
+            })
+        })
+    })
+}
 
 /// A table that has lost its last index keeps its list, which no start can read. So its next index comes with a new table,
 /// as its first did.

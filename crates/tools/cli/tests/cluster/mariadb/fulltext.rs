@@ -351,3 +351,42 @@ async fn two_searches_of_partitions_find_what_they_do_in_a_plain_table() {
         }
     }
 }
+
+/// A replica that is behind gets many write sets at once, and would apply them as one transaction.
+#[tokio::test]
+async fn a_row_that_gets_a_lower_key_in_a_later_commit_stays_in_the_index() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE `a-é` (id INT PRIMARY KEY, t TEXT); CREATE TABLE parent (id INT PRIMARY KEY);
+        CREATE TABLE child (id INT PRIMARY KEY REFERENCES parent (id) ON UPDATE CASCADE, t TEXT, FULLTEXT (t))";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    let behind = cluster.others(cluster.primary().await)[0];
+    // The appliers first get to know the table without its index.
+    for (base, change) in [(0, "DO 0"), (1000, "ALTER TABLE `a-é` ADD FULLTEXT (t)")] {
+        play(&mut session, change).await;
+        cluster.wait_until_settled().await;
+        cluster.freeze(store(behind));
+        for low in base + 1..=base + 20 {
+            let high = low + 100;
+            let script = format!(
+                "INSERT `a-é` VALUES ({high}, 'fresh') | UPDATE `a-é` SET id = {low} WHERE id = {high}
+                | INSERT parent VALUES ({high}) | INSERT child VALUES ({high}, 'fresh')
+                | UPDATE parent SET id = {low} WHERE id = {high}"
+            );
+            play(&mut session, &script).await;
+        }
+        cluster.wake(store(behind));
+    }
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        for table in ["`a-é`", "child"] {
+            let fresh = FRESH.replace("FROM a", &format!("FROM {table}"));
+            assert_eq!(
+                ask(&mut cluster.connect(member).await, &fresh).await,
+                "40",
+                "{table} on member {member}"
+            );
+        }
+    }
+    assert_agreement(&cluster, 0).await;
+}
