@@ -69,8 +69,8 @@ transactions could commit their steps in the wrong order.
 | Log the step, and let the session go on at once | The same client could be answered before the step is chosen |
 | **Log the step under the sequence's lock, and wait until it is chosen** | One step for each round of the log |
 
-The record is an ordinary write set, so replicas, restores and binlog readers needed no change. The primary writes the row first and stores the
-position afterwards, so a crash leaves the row ahead of the log at worst, which is a gap.
+The record is an ordinary write set, so replicas, restores and binlog readers needed no change. The primary writes the row once the step is chosen, and stores the
+position afterwards. We first wrote the row before logging it, and [wrongly took what a crash then leaves for a mere gap](bugs/unchosen-step-survives-a-crash.md).
 
 ### DEFAULT NEXTVAL
 
