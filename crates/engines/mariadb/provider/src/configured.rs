@@ -9,7 +9,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use synod_mariadb_server::reapply_entry;
+use synod_config::Config;
+use synod_mariadb_server::{reapply_entry, recorded_entries};
 use synod_runtime::Fault;
 use wsrep::{Sql, SqlError};
 
@@ -165,6 +166,16 @@ pub fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
         .iter()
         .map(|[name, entry]| (hex(name.as_bytes()), hex(entry.as_bytes())))
         .collect())
+}
+
+/// Checks that the start has applied every entry. The server only prints an error in that script, and goes on to serve.
+pub fn check_applied(sql: &mut Sql, config: &Config) -> Result<(), String> {
+    let applied = sql.query(SESSION).and_then(|_| entries(sql)).map_err(|error| error.to_string())?;
+    let wanted = recorded_entries(config).into_iter();
+    if applied == wanted.map(|(name, entry)| (hex(name.as_bytes()), hex(entry.as_bytes()))).collect() {
+        return Ok(());
+    }
+    Err("the server's `ERROR` above says why".into())
 }
 
 /// A configured user's host is always `%`.

@@ -512,3 +512,42 @@ async fn a_change_of_the_users_makes_no_backup_contradict_another() {
     );
     said.ok();
 }
+
+#[tokio::test]
+async fn a_password_policy_keeps_no_entry_from_being_applied() {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "leaked"))).await;
+    let policy = "CREATE TABLE t (id INT PRIMARY KEY); INSTALL SONAME 'simple_password_check'";
+    as_owner(&cluster, primary, policy).await.ok();
+    cluster.wait_until_settled().await;
+    let replica = cluster.others(primary)[0];
+    configure_one(&cluster, replica, |users| {
+        *users.last_mut().unwrap() = User { access: Access::ReadOnly, ..User::new("ann", "last") };
+        users.push(User::new("new", "first"));
+    })
+    .await;
+    let check = async || {
+        assert!(log_in(&cluster, replica, "ann", "leaked").await.is_none());
+        assert!(log_in(&cluster, replica, "ann", "last").await.is_some());
+        assert!(log_in(&cluster, replica, "new", "first").await.is_some());
+        let grants = as_owner(&cluster, replica, "SHOW GRANTS FOR ann").await.ok();
+        assert!(!grants.contains("ALL PRIVILEGES"), "{grants}");
+    };
+    check().await;
+    // The replica runs this on the primary's account, and then applies its own entry again.
+    as_owner(&cluster, cluster.primary().await, "GRANT RELOAD ON *.* TO ann").await.ok();
+    cluster.wait_until_settled().await;
+    check().await;
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_apply_its_users_does_not_serve() {
+    let cluster = mariadb(1).start().await;
+    configure(&cluster, |users| users.push(User::new("ann", "leaked"))).await;
+    behind_the_logs_back(&cluster, 1, "ALTER TABLE mysql.synod_former_users ADD CHECK (name <> 'ann')").await;
+    cluster.stop(store(1)).await;
+    cluster.edit(1, |config| drop(config.users.pop()));
+    cluster.spawn(store(1));
+    cluster.wait_for_output(store(1), "cannot apply the [[users]]").await;
+    assert_eq!(cluster.exit_status(store(1)).await.code(), Some(1));
+}
