@@ -5,8 +5,7 @@
 //! really waited for.
 //!
 //! The server asks before most statements, but not before `SET`, `DO`, `CALL`, `IF`, `HANDLER` or `LOCK TABLES`, nor
-//! within a transaction, however that was opened. And it never asks again on a connection that has been reset or has
-//! changed its user, which is what many pools do after each use.
+//! within a transaction, however that was opened.
 
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
@@ -19,7 +18,6 @@ use crate::{reads, session};
 /// What a session has already waited for.
 #[derive(Default)]
 pub struct Freshness {
-    was_reset: bool,
     /// Its current request has waited for every commit that was acknowledged before it.
     is_request_fresh: bool,
     /// The last transaction that such a request left open.
@@ -27,10 +25,6 @@ pub struct Freshness {
 }
 
 impl Freshness {
-    pub fn note_reset(&mut self) {
-        *self = Self { was_reset: true, ..Self::default() };
-    }
-
     pub fn note_wait(&mut self) {
         self.is_request_fresh = true;
     }
@@ -47,20 +41,10 @@ impl Freshness {
     }
 }
 
-/// A request is about to run. One that only sets or shows variables must work without a majority.
+/// A request is about to run.
 pub fn before_request(member: &Member, thread: &Thread) -> Result<(), Failure> {
-    let is_about_variables = |query: &[u8]| {
-        let is = |word: &[u8], wanted: &str| word.eq_ignore_ascii_case(wanted.as_bytes());
-        let mut words = tokens(query).take(3);
-        let first = words.next().unwrap_or_default();
-        let shows = is(first, "show") && words.any(|word| is(word, "variables") || is(word, "status"));
-        shows || (is(first, "set") && !query.contains(&b';'))
-    };
-    let is_exempt = |query: &[u8]| is_about_variables(query) || reads::reads_no_rows(query);
-    let is_unasked = (session::with(thread, |local| local.freshness.was_reset)
-        && !thread.with_query(is_exempt))
-        || (!thread.has_begun()
-            && thread.with_query(|it| names_objects_unasked(it) && !reads::reads_no_rows(it)));
+    let is_unasked =
+        !thread.has_begun() && thread.with_query(|it| names_objects_unasked(it) && !reads::reads_no_rows(it));
     if is_unasked { catch_up(member, thread) } else { Ok(()) }
 }
 

@@ -56,6 +56,17 @@ impl Variable {
 }
 
 impl Thread {
+    /// Where the session keeps its own value of the built-in variable `name`.
+    pub(crate) fn session_value(&self, name: &str) -> *mut u8 {
+        let (server, no_prefix) = (symbols(), Buffer { start: null(), length: 0 });
+        // SAFETY: a built-in variable lives as long as the process.
+        unsafe {
+            let variable = (server.find_variable)(self.0, name.as_ptr(), name.len(), false);
+            assert!(!variable.is_null(), "MariaDB 10.11 has `{name}`");
+            (server.variable_value)(variable, self.0, SESSION, &no_prefix).cast_mut()
+        }
+    }
+
     /// Whether the session's `wsrep_sync_wait` covers reads.
     pub fn wants_strong_reads(&self) -> bool {
         const NAME: &str = "wsrep_sync_wait";

@@ -55,6 +55,39 @@ async fn a_replica_that_is_behind_denies_no_database_and_no_function() {
 }
 
 #[tokio::test]
+async fn a_replica_that_is_behind_denies_no_table_to_a_session_that_was_reset() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let (mut preparer, mut shower) = (cluster.connect(replica).await, cluster.connect(replica).await);
+    preparer.reset().await.unwrap();
+    shower.reset().await.unwrap();
+    let behind = async {
+        cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+        let prepare = async { preparer.prepare("SELECT id FROM t").await.err().and_then(|it| it.code()) };
+        let show = async { shower.query("SHOW TABLE STATUS").await.err().and_then(|it| it.code()) };
+        tokio::join!(prepare, show)
+    };
+    assert_eq!(holding_commits(&cluster, replica, behind).await, (Some(1205), Some(1205)));
+    preparer.prepare("SELECT id FROM t").await.unwrap();
+    assert_eq!(ask(&mut shower, "SHOW TABLE STATUS").await, "t");
+}
+
+/// A known issue: the library hears of this request only once the server has looked for the table.
+#[tokio::test]
+#[should_panic(expected = "the table was denied")]
+async fn a_replica_that_is_behind_denies_no_table_to_a_list_of_fields() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let mut session = cluster.connect(replica).await;
+    let behind = async {
+        cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+        session.send_command(synod_mysql_protocol::command::FIELD_LIST, b"t\0");
+        session.receive().await.unwrap().error.map(|it| it.code)
+    };
+    assert_ne!(holding_commits(&cluster, replica, behind).await, Some(1146), "the table was denied");
+}
+
+#[tokio::test]
 async fn a_member_that_is_being_rebuilt_denies_no_database_and_gives_text() {
     const BINARY: u16 = 63;
     let cluster = mariadb(3).start().await;
