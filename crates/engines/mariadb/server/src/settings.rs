@@ -97,12 +97,19 @@ const FORBIDDEN: [(&str, &str); 29] = [
     ("socket", OWN),
 ];
 
-/// Options that break a promise only with one value.
-const FORBIDDEN_VALUES: [(&str, &str, &str); 4] = [
-    ("innodb_lock_wait_timeout", "0", "an applier would then fail at any locked row; set it in each session"),
-    ("transaction_isolation", "READ_UNCOMMITTED", "reads would then show rows that are not chosen"),
-    ("innodb_flush_method", "NOSYNC", DURABLE),
-    ("innodb_flush_method", "LITTLESYNC", DURABLE),
+/// Options that break a promise with some values, and the others. The server also takes a number, or a value's beginning.
+const ALLOWED_VALUES: [(&str, &[&str], &str); 3] = [
+    ("secure_timestamp", &["no", "super"], "an applier would then use its own clock; use NO or SUPER"),
+    (
+        "transaction_isolation",
+        &["read_committed", "repeatable_read", "serializable"],
+        "reads could then show rows that are not chosen; use READ-COMMITTED, REPEATABLE-READ or SERIALIZABLE",
+    ),
+    (
+        "innodb_flush_method",
+        &["fsync", "o_dsync", "o_direct", "o_direct_no_fsync"],
+        "the log could then be trimmed beyond what a power cut leaves; use fsync, O_DSYNC, O_DIRECT or O_DIRECT_NO_FSYNC",
+    ),
 ];
 
 /// The wsrep options that are the operator's to choose.
@@ -122,12 +129,11 @@ pub(crate) fn objection(option: &str) -> Option<&'static str> {
         let is_the_same = normal == format!("{}={}", it.name, it.value.to_lowercase());
         return (!is_the_same).then_some(it.why);
     }
-    // The server takes a number for a value too.
-    if names("secure_timestamp") && !["no", "super"].contains(&value) {
-        return Some("an applier would then use its own clock; use NO or SUPER");
+    if names("innodb_lock_wait_timeout") && !value.parse::<u64>().is_ok_and(|seconds| seconds > 0) {
+        return Some("an applier could then fail at any locked row; use a plain number above 0");
     }
-    let has_value = |bad: &str| !value.is_empty() && bad.to_lowercase().starts_with(value);
-    let by_value = FORBIDDEN_VALUES.iter().find(|(known, bad, _)| names(known) && has_value(bad));
+    let by_value =
+        ALLOWED_VALUES.iter().find(|(known, allowed, _)| names(known) && !allowed.contains(&value));
     let by_name = FORBIDDEN.iter().find(|(known, _)| names(known) && !HARMLESS.contains(&name));
     by_value.map(|&(.., why)| why).or(by_name.map(|&(_, why)| why))
 }
@@ -228,6 +234,13 @@ mod tests {
             "transaction-isolation=READ-UNCOMMITTED",
             "innodb_flush_method=nosync",
             "innodb-lock-wait-timeout=0",
+            "transaction-isolation=0",
+            "innodb_flush_method=2",
+            "innodb_flush_method=3",
+            "innodb_lock_wait_timeout=00",
+            "innodb_lock_wait_timeout=0K",
+            "innodb_lock_wait_timeout=-1",
+            "secure_timestamp=3",
         ] {
             assert!(objection(option).is_some(), "{option}");
         }
