@@ -1,6 +1,7 @@
 //! The store's metrics and health endpoints.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use synod_config::Config;
 use synod_telemetry::{Counter, Endpoints, Health, Histogram, Metrics};
@@ -161,9 +162,14 @@ fn serving<E: Engine>(state: &State<E>) -> Health {
     }
 }
 
-/// A load balancer asks this, and has nowhere better to send writes. So a primary passes even when it is in trouble.
+/// A load balancer asks this, and has nowhere better to send writes. So a primary passes even when it is in trouble,
+/// unless it may have a successor.
 fn primary<E: Engine>(state: &State<E>) -> Health {
+    let is_doubtful = state.flow.lock().doubtful_from.is_some_and(|from| from <= Instant::now());
     match (state.role(), trouble(state)) {
+        (Role::Primary, _) if is_doubtful => {
+            Err("its log node does not answer, so its lease may be over".into())
+        }
         (Role::Primary, Some(trouble)) => Ok(format!("primary, but {trouble}")),
         (Role::Primary, None) => Ok("primary".into()),
         (role, _) => Err(role.to_string()),

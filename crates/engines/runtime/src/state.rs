@@ -105,6 +105,8 @@ pub(crate) struct Flow {
     pub holdup: Option<Holdup>,
     /// Commits have waited for a replica within the last lease period.
     pub is_paced: bool,
+    /// From when on another member may have taken over, unless the log node is heard again.
+    pub doubtful_from: Option<std::time::Instant>,
 }
 
 /// A checkpoint on its way here.

@@ -114,6 +114,7 @@ pub struct Attachment {
     period: Duration,
     headroom: Headroom,
     clock: CommitClock,
+    heard_at: Instant,
     /// The last position that the log node has said to be chosen.
     chosen: Position,
     busy_poll: BusyPoll,
@@ -150,6 +151,7 @@ impl Client {
             period,
             headroom: Headroom::UNLIMITED,
             clock: CommitClock::default(),
+            heard_at: Instant::now(),
             chosen: Position(0),
             busy_poll: BusyPoll::default(),
         })
@@ -172,6 +174,11 @@ impl Attachment {
     /// every second while that is held.
     pub fn clock(&self) -> CommitClock {
         self.clock
+    }
+
+    /// When the log node's last message was read. It answers each renewal that counts.
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
     }
 
     /// A handle for reporting and standing.
@@ -225,6 +232,7 @@ impl Attachment {
     }
 
     fn event_of(&mut self, message: ToStore) -> Result<Option<Event>, Error> {
+        self.heard_at = Instant::now();
         Ok(Some(match message {
             ToStore::Headroom(headroom) => {
                 self.headroom = headroom;

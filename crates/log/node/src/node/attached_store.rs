@@ -85,7 +85,12 @@ impl AttachedStore {
             }
             // A renewal that comes too late needs no answer, because the store is sent `LeaseEnded`
             // anyway.
-            FromStore::Renew(epoch) if self.lease() == Some(epoch) => drop(core.renew(now, epoch)),
+            FromStore::Renew(epoch) if self.lease() == Some(epoch) => {
+                if core.renew(now, epoch).is_ok() {
+                    // It is told the headroom again, and so knows that this node still runs.
+                    self.term.iter_mut().for_each(|term| term.headroom = None);
+                }
+            }
             FromStore::Release(epoch) if self.lease() == Some(epoch) => core.release(now, epoch),
             FromStore::Renew(_) | FromStore::Release(_) => {}
             FromStore::Waited(symptom, time) => core.handle_store_delay(now, symptom, time),

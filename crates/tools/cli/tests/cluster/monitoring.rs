@@ -66,6 +66,18 @@ async fn the_alerts_fire_when_they_should() {
 }
 
 #[tokio::test]
+async fn a_primary_whose_log_node_is_frozen_does_not_pass_beside_its_successor() {
+    let cluster = Cluster::of(3).options(&["--lease", "4s"]).start().await;
+    let passes = async |member| cluster.get(store(member), "/health/primary").await.0 == 200;
+    let former = cluster.primary().await;
+    cluster.freeze(log(former));
+    let others = cluster.others(former);
+    wait_until("a successor", async || passes(others[0]).await || passes(others[1]).await).await;
+    assert!(!passes(former).await);
+    cluster.wake(log(former));
+}
+
+#[tokio::test]
 async fn health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas() {
     let cluster = Cluster::of(3).proxied().start().await;
     let expect = async |member: u8, primary: u16, replica: u16| {
