@@ -1809,3 +1809,10 @@ and demands the same passwords on each with no operator's SQL. Check: pending.
 Its three cases are fixed, and are in `sql::oracle::collations`, which demands MariaDB's own answers for the first two and 1235 for the third. It now shows what is left.
 
 Check: pending
+
+### A call waits for a switchover by `@@read_only`
+
+The procedure of `a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover` looped until `synod_role()` changed, which was [a bug](bugs/router-leads-to-a-replica.md).
+It now loops until `@@read_only` is set, which the end of the term does. The other statements and the assertion are the same.
+
+*Check:* pending.

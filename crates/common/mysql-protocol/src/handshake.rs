@@ -29,6 +29,15 @@ impl Greeting {
     /// sessions.
     pub const PRIMARY: &str = "-primary";
 
+    /// Whether a payload's status says that the session will only read. A MariaDB member cannot change its version, so it says
+    /// this unless it is the primary.
+    pub fn is_read_only(payload: &[u8]) -> bool {
+        let mut reader = Reader(payload);
+        reader.terminated();
+        let flags = reader.take(16).and_then(|_| reader.array()).map(u16::from_le_bytes);
+        flags.is_ok_and(|flags| flags & status::IN_TRANS_READ_ONLY != 0)
+    }
+
     /// Appends the payload.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_u8(PROTOCOL_VERSION);

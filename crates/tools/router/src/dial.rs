@@ -70,7 +70,9 @@ async fn greeted_by_primary(address: &str) -> Option<(TcpStream, Vec<u8>)> {
     };
     let Stream::Plain(socket) = stream else { return None };
     let version = Greeting::decode(&greeting).ok()?.version;
-    // MariaDB's greeting cannot show its role. It keeps a session waiting instead, until it has taken over.
-    let is_mariadb = version.contains("MariaDB");
-    (is_mariadb || version.ends_with(Greeting::PRIMARY)).then(|| (socket, greeting.into()))
+    let is_primary = match version.contains("MariaDB") {
+        true => !Greeting::is_read_only(&greeting),
+        false => version.ends_with(Greeting::PRIMARY),
+    };
+    is_primary.then(|| (socket, greeting.into()))
 }

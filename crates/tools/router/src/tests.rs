@@ -120,6 +120,25 @@ async fn a_client_is_held_past_a_frozen_store_and_a_replica() {
 }
 
 #[tokio::test]
+async fn a_client_is_held_past_a_mariadb_replica() {
+    let scene = Scene::with_lease(Duration::from_secs(60));
+    let store = scene.elect(A, 11).await;
+    let mut client = TcpStream::connect(scene.address).await.unwrap();
+    let payload = [&b"\x0a10.11-MariaDB\0"[..], &[1; 16], &[2, 1 << 5], &[1; 40]].concat();
+    let mut read_only = Outbox::default();
+    read_only.packet(|out| out.extend(&payload));
+    let (mut replica, _) = store.accept().await.unwrap();
+    replica.write_all(read_only.bytes()).await.unwrap();
+
+    tokio::select! {
+        _ = client.read_u8() => panic!("the replica's greeting was relayed"),
+        _ = rest(replica) => {}
+    }
+    let (_server, greeting) = greet(&store, "-MariaDB").await;
+    expect(&mut client, &greeting).await;
+}
+
+#[tokio::test]
 async fn without_a_primary_a_client_gets_a_mysql_error() {
     let scene = Scene::with_lease(Duration::from_millis(100));
     let refusal = Connection::open(&Options::new(scene.address, "root", "")).await.unwrap_err();

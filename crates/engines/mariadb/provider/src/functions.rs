@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use synod_config::Access;
 use synod_mariadb_audit::RowSum;
+use synod_runtime::{Admission, Role};
 use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
@@ -87,8 +88,15 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     })
 }
 
-fn role(_: &Thread, _: &[Value]) -> Result<String, Refusal> {
-    Ok(Member::get().shown_role().to_string())
+/// A session that has a role keeps it until it is closed.
+fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
+    let member = Member::get();
+    let admission =
+        thread.is_remote().then(|| session::with(thread, |local| local.session.admission(member)));
+    // This also waits until the server is ready for that role.
+    let shown = member.shown_role();
+    let own = |it: Admission<_>| if it.primary().is_some() { Role::Primary } else { Role::Replica };
+    Ok(admission.and_then(Result::ok).map_or(shown, own).to_string())
 }
 
 /// Takes the snapshot of a transaction that has read nothing yet, and returns its exact position. Later commits wait

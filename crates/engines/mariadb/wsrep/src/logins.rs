@@ -33,6 +33,8 @@ struct Method {
 
 /// The provider's [`check_login`](crate::Provider::check_login).
 pub(crate) static JUDGE: OnceLock<Judge> = OnceLock::new();
+/// The provider's [`greet`](crate::Provider::greet).
+pub(crate) static GREETER: OnceLock<fn(&Thread) -> bool> = OnceLock::new();
 static OWN: OnceLock<Authenticate> = OnceLock::new();
 /// When each login that is under way began, and its socket.
 static PENDING: Mutex<BTreeMap<u64, (Instant, c_int)>> = Mutex::new(BTreeMap::new());
@@ -68,6 +70,10 @@ unsafe extern "C" fn authenticate(channel: Opaque, account: Opaque) -> c_int {
         let thread = Thread::current();
         let Some(network) = thread.network().filter(|_| thread.is_remote()) else { return own() };
         pending().insert(thread.connection(), (Instant::now(), network.socket));
+        if thread.login_began().is_none() && !GREETER.get().expect("the provider is loaded first")(&thread) {
+            // SAFETY: that is the session's `Vio`.
+            unsafe { crate::answers::greet_as_read_only(network.transport) };
+        }
         // A login may come here again with another method, after the server has looked its account up.
         if thread.login_began().is_none_or(|it| it.elapsed() > LONGEST_LOGIN) {
             BEGAN.set(Some((thread.connection(), Instant::now())));

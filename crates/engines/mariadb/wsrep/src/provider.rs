@@ -198,6 +198,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// The same for any part of an answer, of which this `is_last` or not. It may wait.
     fn may_send(&self, thread: &Thread, is_last: bool) -> bool;
 
+    /// A client that came over TCP is about to be greeted. Returns whether its session will be a primary's.
+    fn greet(&self, thread: &Thread) -> bool;
+
     /// A client that came over TCP has given a password, which `is_right` or not. It has no answer until this returns.
     fn check_login(&self, thread: &Thread, is_right: bool) -> Result<(), Refusal>;
 

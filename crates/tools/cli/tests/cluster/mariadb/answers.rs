@@ -27,7 +27,7 @@ async fn a_prepared_statement_that_has_committed_never_ends_in_an_error_that_den
 async fn a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover() {
     let cluster = mariadb(2).start().await;
     let script = "CREATE TABLE t (id INT PRIMARY KEY); CREATE PROCEDURE p() BEGIN CREATE TABLE made LIKE t;
-        WHILE synod_role() = 'primary' DO SET @turn = 1; END WHILE; EXECUTE IMMEDIATE 'DROP TABLE made'; END";
+        WHILE NOT @@read_only DO SET @turn = 1; END WHILE; EXECUTE IMMEDIATE 'DROP TABLE made'; END";
     cluster.write(script).await;
     cluster.wait_until_settled().await;
     let (mut session, mut watcher) = (cluster.connect_primary().await, cluster.connect_primary().await);

@@ -1,6 +1,8 @@
 //! What a session is told: Synod's functions, its errors, and its end.
 
-use synod_mysql_protocol::client::Connection;
+use synod_mysql_protocol::Greeting;
+use synod_mysql_protocol::client::{Connection, Options};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::{ask, error_of, mariadb};
 use crate::support::{eventually, log, store, wait_until};
@@ -131,6 +133,54 @@ async fn a_session_that_was_opened_during_recovery_ends_with_the_role_that_follo
     cluster.wait_until_settled().await;
     cluster.synod(&format!("switchover --to {member}")).await.ok();
     wait_until("the session to end", async || session.query("SELECT synod_role()").await.is_err()).await;
+}
+
+/// The call has committed, so its session is not closed until it is answered.
+#[tokio::test]
+async fn a_session_keeps_its_role_until_it_is_closed() {
+    let cluster = mariadb(2).start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY); CREATE PROCEDURE p() BEGIN DECLARE own TEXT; INSERT t VALUES (1);
+        WHILE NOT @@read_only DO SET @turn = 1; END WHILE;
+        SET own = IF(SLEEP(0.2), '', synod_role()); SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = own; END";
+    cluster.write(script).await;
+    cluster.wait_until_settled().await;
+    let primary = cluster.primary().await;
+    let (mut session, mut watcher) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    let (answer, ()) = tokio::join!(session.query("CALL p()"), async {
+        wait_until("the row", async || ask(&mut watcher, "SELECT COUNT(*) FROM t").await == "1").await;
+        cluster.wait_until_settled().await;
+        cluster.synod("switchover").await.ok();
+    });
+    let error = answer.unwrap_err();
+    assert!(error.code() == Some(1644) && error.to_string().contains("primary"), "{error}");
+}
+
+/// The router goes by the greeting.
+#[tokio::test]
+async fn a_greeting_tells_whether_its_session_is_a_primarys() {
+    let cluster = mariadb(2).start().await;
+    let primary = cluster.primary().await;
+    let greeted_by = async |member| {
+        let socket = TcpStream::connect(cluster.config(member).store.sql).await.unwrap();
+        let mut packet = [0; 1024];
+        let length = socket.peek(&mut packet).await.unwrap();
+        (socket, Greeting::is_read_only(&packet[4..length]))
+    };
+    assert!(greeted_by(cluster.others(primary)[0]).await.1, "a replica greets as a primary");
+    let (mut server, is_read_only) = greeted_by(primary).await;
+    assert!(!is_read_only);
+
+    cluster.synod("switchover").await.ok();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let login = Options { address: relay.local_addr().unwrap().to_string(), ..cluster.options(primary) };
+    tokio::spawn(
+        async move { tokio::io::copy_bidirectional(&mut relay.accept().await?.0, &mut server).await },
+    );
+    if let Ok(mut session) = Connection::open(&login).await {
+        let roles = session.query("SELECT synod_role()").await.map(|it| it.text()).unwrap_or_default();
+        assert!(roles.iter().flatten().all(|role| role == "primary"), "{roles:?}");
+        session.closed().await;
+    }
 }
 
 /// The primary has finished a change some time before its result is chosen.
