@@ -44,8 +44,11 @@ pub struct Args {
     load: synod_load::Args,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     let folder = args.dir.map(Folder::open).transpose()?;
+    if let Some(folder) = folder.as_ref().filter(|_| args.load.tls_ca.is_none() && args.address.is_empty()) {
+        args.load.tls_ca = folder.required_authority()?;
+    }
     let file = folder.as_ref().map(Folder::admin_file).or(args.config);
     let (peers, login) = match file.clone() {
         Some(file) => read(file)?,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use synod_config::{Config, ConfigFile, EngineKind, Login, Ports, RouterConfig, Setting};
-use synod_mysql_protocol::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options, Tls};
 use synod_types::MemberId;
 use tokio::time::{sleep, timeout};
 
@@ -95,8 +95,11 @@ pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process
     let started = folder.start(processes).await?;
     let (router, login) = (folder.address(Process::Router)?.to_string(), login(folder)?);
     let remote = Remote::load(&folder.admin_file())?;
+    let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
+    let tls =
+        folder.required_authority()?.map(trust).transpose().context("cannot use the cluster's ca.pem")?;
     tokio::select! {
-        outcome = ensure_database(&router, &login) => outcome.with_context(|| {
+        outcome = ensure_database(&router, &login, tls) => outcome.with_context(|| {
             format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
         })?,
         () = until_a_sole_voter_waits(&remote), if folder.members().len() == 1 => bail!(
@@ -131,9 +134,10 @@ async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()>
 }
 
 /// Waits until a primary answers at `address`, and has it create the database if that is missing.
-async fn ensure_database(address: &str, login: &Login) -> Result<()> {
+async fn ensure_database(address: &str, login: &Login, tls: Option<Tls>) -> Result<()> {
+    let options = Options { tls, ..Options::new(address, &login.user, &login.password) };
     let attempt = async || {
-        let mut connection = Connection::open(&Options::new(address, &login.user, &login.password)).await?;
+        let mut connection = Connection::open(&options).await?;
         // Only a primary hands out IDs, and its reads wait for a majority.
         connection.query("SELECT synod_txn_id()").await?;
         let databases = connection.query("SHOW DATABASES").await?.text();

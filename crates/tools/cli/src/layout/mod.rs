@@ -114,6 +114,12 @@ impl Folder {
         Ok(AdminConfig::load(self.admin_file())?)
     }
 
+    /// The authority to trust in an SQL login, if a member here insists on TLS.
+    pub fn required_authority(&self) -> Result<Option<PathBuf>> {
+        let insists = |member| self.member(member).is_ok_and(|config| config.store.require_tls);
+        Ok(self.admin()?.tls.filter(|_| self.members().into_iter().any(insists)).map(|tls| tls.ca))
+    }
+
     /// Where a process's messages go.
     pub fn output_file(&self, process: Process) -> PathBuf {
         self.config_file(process).with_file_name(format!("{}.out", process.command()))

@@ -128,6 +128,17 @@ async fn tls_can_be_required_and_is_checked_against_the_authority() {
 }
 
 #[tokio::test]
+async fn up_and_load_use_tls_where_it_is_required() {
+    let cluster = Cluster::of(1).set("store.require_tls=true").create();
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    let options = Options { database: None, ..cluster.router_options() }.tls(authority(&cluster));
+    eventually("a login over TLS", async || Connection::open(&options).await.ok()).await;
+    cluster.synod("up").await.ok();
+    Connection::open(&cluster.options(1).tls(authority(&cluster))).await.unwrap();
+    cluster.synod("load --accounts 10 --connections 1 --rate 10 --duration 1s").await.ok();
+}
+
+#[tokio::test]
 async fn a_bad_request_gets_its_error_and_the_session_goes_on() {
     let (cluster, mut session) = with_table(Cluster::of(1)).await;
     let delete = session.prepare("DELETE FROM t WHERE id = ?").await.unwrap();
