@@ -12,11 +12,11 @@ and the rest are cleared. A restore that ends before the list locks them all, an
 
 **Cost.** Such a restore also locks an account that a `GRANT` has rightly made since its backup, until an operator unlocks it. Below level 3 each such statement takes an applier two more looks at the accounts; not measured.
 
-**Before the list.** The author of that fix found that a member has the account until it reaches the list, as it has [an old password](old-password-works-after-rebuild.md). As a primary, such a member makes no list.
-It now also refuses, with 1040, the login of each noted account, and of each configured user whose password is not its entry's. Its rows stay as they are, since a lock would make it differ from the others.
-The test is `a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished`.
-The cost is that a rightful account of that kind is refused too, on a member that has replayed any statement about accounts, until the upgrade is finished. If that member becomes the primary, its application waits for an operator.
-An account from a plain `CREATE USER` is not touched. A replaced grant to a configured user is still back meanwhile, and has a test that is expected to fail. Shutting out every configured user that a replayed statement names would end that, but would also stop the usual application's user. It was not tried.
+**What is left.** A member has the account until it reaches the list, as it has [an old password](old-password-works-after-rebuild.md) or a former grant until the upgrade is finished. Those have tests that are expected to fail. As a primary, such a member makes no list.
+
+**An attempt that failed.** A member that had replayed a statement about accounts refused the login of each noted account, and of each configured user whose password was not its entry's.
+A tester of that fix found that it shut applications out of the primary in a rolling upgrade from da5c29de in which no user was ever removed: after a rebuild, and after a `GRANT` while a member was stopped.
+On a rebuilt member nothing tells those accounts from a removed user's, so the refusal could not be narrowed, and was undone. `a_rebuilt_member_admits_the_applications_before_the_upgrade_is_finished` failed with it.
 
 **An attack** found that a restart lost the notes, which are now in `mysql.synod_doubtful_users` too. And a statement about accounts just after `finish-upgrade` counted as the logging of the users, so that no list came.
 The tests are `finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_replayed_them` and `a_statement_about_accounts_does_not_stand_in_for_the_list_that_ends_an_upgrade`.

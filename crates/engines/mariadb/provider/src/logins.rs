@@ -40,8 +40,6 @@ pub struct Logins {
     seats: Mutex<Seats>,
     /// The users that have had another password or other rights for a moment, and the first connection that may log in as each.
     barred: Mutex<HashMap<String, u64>>,
-    /// The users whose password a replay may have brought back.
-    suspects: Mutex<Vec<String>>,
     queues: Vec<Arc<Semaphore>>,
     hasher: RandomState,
     denied: Counter,
@@ -79,7 +77,6 @@ impl Logins {
         Self {
             seats: Mutex::default(),
             barred: Mutex::default(),
-            suspects: Mutex::default(),
             queues: (0..QUEUES).map(|_| Semaphore::new(GUESSES).into()).collect(),
             hasher: RandomState::new(),
             denied: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
@@ -114,25 +111,10 @@ impl Logins {
         self.barred.lock().values_mut().filter(|it| **it == u64::MAX).for_each(|it| *it = connection);
     }
 
-    /// Keeps just these users out, [until the upgrade is finished](crate::roster). Any that it kept out before may log in from
-    /// `connection` on, since an older one may have been shown the old password.
-    pub fn shut_out(&self, users: Vec<String>, connection: u64) {
-        let (mut suspects, mut barred) = (self.suspects.lock(), self.barred.lock());
-        for user in std::mem::replace(&mut *suspects, users) {
-            let first = barred.entry(user).or_default();
-            *first = connection.max(*first);
-        }
-    }
-
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
     fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
         let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
         // The empty name matches every other.
-        if self.suspects.lock().iter().any(|it| it.is_empty() || *it == name) {
-            let why = "this member has replayed that account, and cannot tell whether it is current; use another member, or run \
-                       `synod finish-upgrade`";
-            return Err(Failure::new(failure::UNAVAILABLE, why));
-        }
         let is_barred = |name| self.barred.lock().get(name).is_some_and(|&it| thread.connection() < it);
         if is_barred(name.as_str()) || is_barred("") {
             let why = "this member was applying a statement about that user; connect again";

@@ -5,15 +5,13 @@
 //! [the users' rows](crate::configured) mends both. It is the result of no schema change, so an earlier build passes over it.
 //!
 //! Only a primary that has [replayed](REPLAYED) no such statement may log that record. Any other leaves it to its successor.
-//! Until that record, such a member lets nobody in on a password that the replay may have brought back.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use synod_mariadb_server::{DOUBTFUL_USERS, LOGGED_USERS, tokens};
-use wsrep::{Sql, SqlError};
+use synod_mariadb_server::{LOGGED_USERS, tokens};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::configured;
@@ -50,14 +48,8 @@ impl Roster {
     /// Call this at the start, and whenever a record may have changed that. A failure counts as a doubt until the next reading.
     pub fn read_doubts(&self, member: &Member) {
         let _reading = self.reading.lock();
-        let found = look(member, |sql| {
-            let has_replayed = sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}"))? == [REPLAYED];
-            let suspects = if has_replayed { suspects(sql)? } else { Vec::new() };
-            let id = sql.cells("SELECT CONNECTION_ID()")?.concat().parse().expect("an ID is a number");
-            Member::get().logins.shut_out(suspects, id);
-            Ok(has_replayed)
-        });
-        self.is_in_doubt.store(found.unwrap_or(true), SeqCst);
+        let logged = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
+        self.is_in_doubt.store(logged.is_none_or(|it| it == [REPLAYED]), SeqCst);
     }
 
     /// Call this now and then. It logs nothing while the level is too low, or a schema change runs.
@@ -94,26 +86,12 @@ impl Roster {
     }
 }
 
-/// The users who may owe their login to a replay: the [doubtful](crate::doubtful), and configured ones with another password than
-/// their entry's, which begins with its hash.
-fn suspects(sql: &mut Sql) -> Result<Vec<String>, SqlError> {
-    let entries = configured::ENTRIES;
-    sql.cells(&format!(
-        "SELECT User FROM mysql.global_priv LEFT JOIN mysql.{entries} ON name = User WHERE Host = '%' AND IF(name IS NULL, \
-         LOWER(HEX(User)) IN (SELECT name FROM {DOUBTFUL_USERS}), \
-         BINARY SUBSTRING_INDEX(entry, ',', 1) <> IFNULL(JSON_VALUE(Priv, '$.authentication_string'), ''))"
-    ))
-}
-
 /// Notes that the log has a change from below level 3, which may be about accounts. A blank sum matches no entries.
 pub fn note_old_change(member: &Member, is_replayed: bool) {
     let (verb, sum) = if is_replayed { ("REPLACE", REPLAYED) } else { ("INSERT IGNORE", "") };
     look(member, move |sql| {
         sql.query(&format!("{verb} INTO {LOGGED_USERS} (id, entries) VALUES (1, '{sum}')"))
     });
-    if is_replayed {
-        member.schema.roster.read_doubts(member);
-    }
 }
 
 /// Is true of `SET`, which is logged only for passwords and roles.
