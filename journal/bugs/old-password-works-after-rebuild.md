@@ -33,3 +33,7 @@ now logs no such record, and leaves it to the next primary that has not. Its sta
 a rightful account that the same `GRANT` made, so [an operator must](../../docs/runbook.md#finishing-an-upgrade). Other schema changes no longer count as such a replay, or most members of a busy upgrade would have one.
 The tests are `a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another` and `an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords`.
 The cost is that switchover or that check, also if the statement was harmless, and one more field in a store's status.
+
+A tester of this fix found that one `GRANT` during each member's restart in a rolling upgrade put them all in doubt, so that `finish-upgrade` refused until an operator had edited a table, though no user had ever changed.
+A start now notes when it changes the users, as it does on new rows, and only an older statement raises a doubt. The test is `a_member_that_has_caught_up_ends_the_upgrade_unless_its_users_have_changed`. It costs one more local table.
+By reading, a member that applies a statement after its own users have changed, but before the primary's have, is in no doubt.

@@ -4,14 +4,15 @@
 //! Nor does an earlier build's log say under which entry a password was set. A later record with
 //! [the users' rows](crate::configured) mends both. It is the result of no schema change, so an earlier build passes over it.
 //!
-//! Only a primary that has [replayed](REPLAYED) no such statement may log that record. Any other leaves it to its successor.
+//! A primary that is [in doubt](IN_DOUBT) leaves that record to its successor.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use synod_mariadb_server::{LOGGED_USERS, tokens};
+use synod_mariadb_server::{CHANGE_OF_USERS, LOGGED_USERS, tokens};
+use synod_types::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::configured;
@@ -23,8 +24,12 @@ use crate::sequencer::Sequencer;
 use crate::table_rules::look;
 
 /// Stands in place of the sum on a member that has applied a statement about accounts from below level 3 under later entries, for
-/// all it knows. An operator who has checked its accounts may blank it.
+/// all it knows.
 const REPLAYED: &str = "replayed";
+
+/// The same, if its own entries or its rows are newer than the statement. Otherwise it has only done late what the others did at
+/// once. An operator who has checked its accounts may blank it.
+const IN_DOUBT: &str = "in doubt";
 
 #[derive(Default)]
 pub struct Roster {
@@ -40,7 +45,7 @@ impl Roster {
         *self.term.lock() = Arc::downgrade(sequencer);
     }
 
-    /// Whether this member has [replayed](REPLAYED), as of the last [`read_doubts`](Self::read_doubts).
+    /// Whether this member is [in doubt](IN_DOUBT), as of the last [`read_doubts`](Self::read_doubts).
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt.load(SeqCst)
     }
@@ -49,7 +54,7 @@ impl Roster {
     pub fn read_doubts(&self, member: &Member) {
         let _reading = self.reading.lock();
         let logged = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
-        self.is_in_doubt.store(logged.is_none_or(|it| it == [REPLAYED]), SeqCst);
+        self.is_in_doubt.store(logged.is_none_or(|it| it == [IN_DOUBT]), SeqCst);
     }
 
     /// Call this now and then. It logs nothing while the level is too low, or a schema change runs.
@@ -66,7 +71,7 @@ impl Roster {
         else {
             return;
         };
-        if logged == [REPLAYED] {
+        if logged == [IN_DOUBT] {
             return;
         }
         // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
@@ -87,11 +92,20 @@ impl Roster {
 }
 
 /// Notes that the log has a change from below level 3, which may be about accounts. A blank sum matches no entries.
-pub fn note_old_change(member: &Member, is_replayed: bool) {
-    let (verb, sum) = if is_replayed { ("REPLACE", REPLAYED) } else { ("INSERT IGNORE", "") };
-    look(member, move |sql| {
-        sql.query(&format!("{verb} INTO {LOGGED_USERS} (id, entries) VALUES (1, '{sum}')"))
-    });
+/// `replayed` is the time of a statement about accounts that is older than this start.
+pub fn note_old_change(member: &Member, replayed: Option<Timestamp>) {
+    let statement = match replayed {
+        None => format!("INSERT IGNORE INTO {LOGGED_USERS} (id, entries) VALUES (1, '')"),
+        Some(Timestamp(time)) => format!(
+            "INSERT INTO {LOGGED_USERS} (id, entries) \
+             VALUES (1, IF((SELECT time FROM {CHANGE_OF_USERS}) > {time}, '{IN_DOUBT}', '{REPLAYED}')) \
+             ON DUPLICATE KEY UPDATE entries = IF(entries = '{IN_DOUBT}', entries, VALUES(entries))"
+        ),
+    };
+    look(member, move |sql| sql.query(&statement));
+    if replayed.is_some() {
+        member.schema.roster.read_doubts(member);
+    }
 }
 
 /// Is true of `SET`, which is logged only for passwords and roles.
@@ -105,7 +119,7 @@ pub fn is_about_accounts(statement: &[u8]) -> bool {
 /// Whether such a change may have undone here what an entry has done, so that the primary's rows are needed.
 pub fn has_replayed(member: &Member) -> bool {
     look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
-        .is_some_and(|it| it == [REPLAYED])
+        .is_some_and(|it| it == [REPLAYED] || it == [IN_DOUBT])
 }
 
 /// Every member notes which entries the log has last had, since it may become the primary. What an old change has noted stays
@@ -113,7 +127,7 @@ pub fn has_replayed(member: &Member) -> bool {
 pub fn note(member: &Member, users: &[u8], by_themselves: bool) {
     let statement = format!(
         "INSERT INTO {LOGGED_USERS} (id, entries) VALUES (1, '{}') ON DUPLICATE KEY UPDATE \
-         entries = IF({by_themselves} OR entries NOT IN ('', '{REPLAYED}'), VALUES(entries), entries)",
+         entries = IF({by_themselves} OR entries NOT IN ('', '{REPLAYED}', '{IN_DOUBT}'), VALUES(entries), entries)",
         sum_of_entries(users)
     );
     look(member, move |sql| sql.query(&statement));

@@ -20,6 +20,9 @@ pub const LOGGED_USERS: &str = "mysql.synod_logged_users";
 /// The accounts that an old statement has made here, and that may have been configured users on its primary. In hexadecimal.
 pub const DOUBTFUL_USERS: &str = "mysql.synod_doubtful_users";
 
+/// Its one row says when a start last changed the users here, in microseconds since 1970. New rows count as a change.
+pub const CHANGE_OF_USERS: &str = "mysql.synod_change_of_users";
+
 /// The users that were dropped here for want of an entry. The log does not have that, so a backup must show it.
 const FORMER: &str = "mysql.synod_former_users";
 
@@ -53,6 +56,9 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
              COLLATE utf8mb3_bin"
         ),
         format!("CREATE TABLE IF NOT EXISTS {DOUBTFUL_USERS} (name TEXT) ENGINE = Aria TRANSACTIONAL = 1"),
+        format!(
+            "CREATE TABLE IF NOT EXISTS {CHANGE_OF_USERS} (id INT PRIMARY KEY, time BIGINT) ENGINE = Aria TRANSACTIONAL = 1"
+        ),
         // If an earlier build has run on these rows, nobody knows what its log has.
         format!(
             "CREATE TABLE IF NOT EXISTS {LOGGED_USERS} (id INT PRIMARY KEY, entries TEXT) ENGINE = Aria TRANSACTIONAL = 1 \
@@ -70,7 +76,9 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
         format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
         format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
-    statements.extend(entries(config).iter().map(Entry::apply_if_changed));
+    let entries = entries(config);
+    statements.push(note_change(&entries));
+    statements.extend(entries.iter().map(Entry::apply_if_changed));
     statements.push(format!("REPLACE INTO {FORMER} SELECT name FROM {APPLIED} WHERE NOT is_listed"));
     statements.push(format!(
         "BEGIN NOT ATOMIC FOR former IN (SELECT name FROM {APPLIED} WHERE NOT is_listed) \
@@ -78,6 +86,17 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
     ));
     statements.push(format!("DELETE FROM {APPLIED} WHERE NOT is_listed"));
     statements.into_iter().map(|statement| statement + ";\n").collect()
+}
+
+/// Notes the time unless just these entries were last applied. It comes before the change, which a crash may interrupt.
+fn note_change(entries: &[Entry]) -> String {
+    let rows =
+        Vec::from_iter(entries.iter().map(|it| format!("({}, {})", quote(it.name), quote(&it.text()))));
+    let (count, rows) = (rows.len(), rows.join(", "));
+    format!(
+        "REPLACE INTO {CHANGE_OF_USERS} SELECT 1, @@timestamp * 1000000 FROM {APPLIED} \
+         HAVING COUNT(*) <> {count} OR COUNT(IF((name, entry) IN ({rows}), 1, NULL)) <> {count}"
+    )
 }
 
 /// The script for a server that replays, which leaves the accounts alone.

@@ -461,6 +461,28 @@ async fn a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade
     cluster.synod("finish-upgrade").await.ok();
 }
 
+/// Both members miss a `GRANT`. Only the second comes back without the user that it names.
+#[tokio::test]
+async fn a_member_that_has_caught_up_ends_the_upgrade_unless_its_users_have_changed() {
+    let cluster = start_at_level_two(mariadb(3).not_comparing().create()).await;
+    let primary = configure(&cluster, |users| users.push(User::new("gone", "first"))).await;
+    let [same, changed] = cluster.others(primary)[..] else { panic!("there are two replicas") };
+    for member in [same, changed] {
+        cluster.stop(store(member)).await;
+    }
+    let statement = "GRANT SELECT ON synod.* TO gone IDENTIFIED BY 'leaked', app IDENTIFIED BY 'own'";
+    as_owner(&cluster, primary, statement).await.ok();
+    cluster.edit(changed, |config| drop(config.users.pop()));
+    [same, changed].into_iter().for_each(|member| cluster.spawn(store(member)));
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {changed}")).await.ok();
+    cluster.synod("finish-upgrade").await.fails(1, "run `synod switchover --to");
+    cluster.synod(&format!("switchover --to {same}")).await.ok();
+    wait_until_users_are_logged(&cluster, async { cluster.synod("finish-upgrade").await.ok() }).await;
+    assert!(log_in(&cluster, same, "app", "own").await.is_some());
+    assert!(log_in(&cluster, changed, "gone", "leaked").await.is_none(), "the removed user is back");
+}
+
 /// Nothing in the log or on this member tells `gone` from `app`.
 #[tokio::test]
 async fn an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords() {
