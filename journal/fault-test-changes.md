@@ -1788,11 +1788,15 @@ the statement must succeed, and the members must agree. It did not fail the file
 ### A late slice at the chosen point
 
 `fetches::a_late_slice_that_starts_at_the_chosen_point_halts_nobody` is no longer expected to fail. Its sibling below the chosen point is also played without the echo in `Fetched`,
-as an earlier build answers. The messages and their order are the same. Check: pending.
+as an earlier build answers. The messages and their order are the same.
+
+*Check,* by reading: stricter. The halt that was expected now fails the test, and the sibling's old case is the one without the echo.
 
 ### A temporary table in a listing
 
-`a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown` is no longer expected to fail. Its listing now gets 1235, which is asserted after the stop, and it has more ways to make the table. Check: pending.
+`a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown` is no longer expected to fail. Its listing now gets 1235, which is asserted after the stop, and it has more ways to make the table.
+
+*Check:* stricter. The stop and the rows are asserted as before, the old listing is still sent, and the function still works outside a listing.
 
 ### A primary that has replayed old passwords
 
@@ -1816,3 +1820,6 @@ The procedure of `a_call_that_has_committed_is_answered_if_its_next_statement_me
 It now loops until `@@read_only` is set, which the end of the term does. The other statements and the assertion are the same.
 
 *Check:* pending.
+and demands the same passwords on each with no operator's SQL.
+
+*Check:* as strict with three members. A sole member's passwords are now mended by an operator, so there the test shows only that the upgrade is not finished with the old ones.
