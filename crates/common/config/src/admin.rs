@@ -21,6 +21,8 @@ pub struct AdminConfig {
     /// Where binlog readers connect, as `host:port`. `synod status` passes it on.
     pub binlog: Option<String>,
     /// The operator's certificate.
+    // Off unless given, since it needs certificates. It lets the commands reach members that have `[tls]`, so give it
+    // whenever they have. The gain was not measured. journal/connections.md says how callers are authorised.
     pub tls: Option<TlsFiles>,
     /// For the commands that speak SQL.
     pub login: Option<Login>,

@@ -43,8 +43,14 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "MariaDbConfig::is_default")]
     pub mariadb: MariaDbConfig,
     /// The member's certificate. Without it nothing is encrypted, and everything must listen on loopback.
+    // Off unless given, since it needs certificates; `synod up` and `init` make those and turn it on. It encrypts the
+    // links and keeps strangers off them. Only its cost was measured: about 0.1 ms and 2% for payments, and a tenth for
+    // the log alone. Turn it on unless all who can reach loopback are trusted. See journal/log-node.md.
     pub tls: Option<TlsFiles>,
     /// Who may log in over SQL. With none, anyone may, and SQL must listen on loopback.
+    // Logins are not checked unless there is a user, since only the operator can choose one; `synod up` and `init`
+    // write one. Give one unless all who can reach loopback are trusted. The gain was not measured, and no journal
+    // entry covers it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<User>,
     /// The addresses that this member dials, in place of those in the log's membership record.
@@ -76,10 +82,15 @@ pub struct LogConfig {
     /// The log node's folder.
     pub dir: PathBuf,
     /// A file that holds the process ID, and is locked while the process runs.
+    // Off unless given, since a service manager needs none; `synod up` sets it. Set it for `up` and `down` to find a
+    // process that was started by hand. The gain was not measured. See journal/running-a-cluster.md.
     pub pid_file: Option<PathBuf>,
     /// For peers, this member's store and administration.
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
+    // Off unless given, since the port has no login; `synod up` and `init` set it. Set it for Prometheus or a load
+    // balancer's health checks. The gain was not measured. journal/running-a-cluster.md has the port's design, but not
+    // this default.
     pub metrics: Option<SocketAddr>,
     /// The most bytes of log kept for the sake of members and archives that lag.
     #[serde(default = "default::retention_budget", with = "units::size")]
@@ -108,6 +119,7 @@ pub struct StoreConfig {
     /// The store's folder.
     pub dir: PathBuf,
     /// A file that holds the process ID, and is locked while the process runs.
+    // Off unless given, for the same reasons as `log.pid_file`.
     pub pid_file: Option<PathBuf>,
     /// The address that the store dials for its own log node.
     pub log: String,
@@ -116,6 +128,7 @@ pub struct StoreConfig {
     /// For MySQL clients.
     pub sql: SocketAddr,
     /// For metrics and health, over HTTP.
+    // Off unless given, for the same reasons as `log.metrics`.
     pub metrics: Option<SocketAddr>,
     /// Bytes of memory for rows: caches and write buffers together.
     #[serde(default = "default::memory", with = "units::size")]
@@ -139,6 +152,10 @@ pub struct StoreConfig {
     #[serde(default = "default::idle_transaction_timeout", with = "units::duration")]
     pub idle_transaction_timeout: Duration,
     /// Whether SQL clients are refused unless they use TLS.
+    // It keeps rows and statements from crossing the network in the clear. It is off because it locks out every client
+    // that is not set up for TLS. Turn it on once all are, if the network is not trusted. The gain was not measured,
+    // only the cost of the clients' TLS: at 30,000 payments a second on the row store, a p50 of 1.40 to 1.55 ms against
+    // 1.40 to 1.47. journal/log-node.md has that, but no entry covers the default.
     #[serde(default)]
     pub require_tls: bool,
     /// How often applied rows are flushed to the engine's files, so that logs can be trimmed.

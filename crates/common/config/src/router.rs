@@ -24,16 +24,24 @@ pub struct RouterConfig {
     #[serde(default = "default::lease", with = "units::duration")]
     pub lease: Duration,
     /// A file that holds the process ID, and is locked while the process runs.
+    // Off unless given, since a service manager needs none; `synod up` sets it. Set it for `up` and `down` to find a
+    // process that was started by hand. The gain was not measured. See journal/running-a-cluster.md.
     pub pid_file: Option<PathBuf>,
     /// For MySQL clients.
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
+    // Off unless given, since the port has no login; `synod up` and `init` set it. Set it for Prometheus or a load
+    // balancer's health checks. The gain was not measured. journal/running-a-cluster.md has the port's design, but not
+    // this default.
     pub metrics: Option<SocketAddr>,
     /// Connections beyond this are refused.
     #[serde(default = "default::max_connections")]
     pub max_connections: usize,
     /// For asking the members who is primary. A router passes a client's own TLS through untouched, and a binlog
     /// server shows this certificate to its readers.
+    // Off unless given, since it needs certificates. It lets this process reach members that have `[tls]`, and listen
+    // beyond loopback, so give it whenever they have. That was not measured by itself. journal/log-node.md has what TLS
+    // costs the members.
     pub tls: Option<TlsFiles>,
     /// The members to ask, and the addresses that this router dials for them.
     pub peers: Vec<Peer>,

@@ -89,9 +89,13 @@ struct Shape {
     #[arg(long, default_value_t = 20)]
     episodes: usize,
     /// Also drop real packets and cut power to real file systems (needs root, nftables and loop devices)
+    // It can show a missing fsync, which SIGKILL cannot, and TCP's back-off, which the relay hides. It is off because
+    // of what it needs. Use it wherever you have that. The gain was not measured. See journal/fault-harness.md.
     #[arg(long)]
     privileged: bool,
     /// A control for the power cuts: make every fsync do nothing, and see promises break
+    // It shows that the power cuts can fail a run: 3 of 10 short seeds broke. It is off because a run is then meant to
+    // fail. Use it after a change to the power cuts or the checks. See journal/fault-harness.md.
     #[arg(long, requires = "privileged")]
     lying_disks: bool,
 }
@@ -169,6 +173,8 @@ struct Stories {
     #[arg(long, num_args = 0.., value_parser = RACES.map(|race| race.name))]
     races: Option<Vec<String>>,
     /// A control: leave the faults out, and pass only if exactly the checks that rest on one fail
+    // It shows that the stories' checks can fail: 15 of 36 did when it was written. It is off because it tests the
+    // harness and not Synod. Use it after a change to a story, as `make stories` does. See journal/fault-harness.md.
     #[arg(long)]
     harmless: bool,
 }
@@ -185,6 +191,8 @@ struct Sql {
     #[arg(long, default_value_t = 12)]
     rounds: usize,
     /// Also cut power to real file systems (needs root and loop devices)
+    // It adds power cuts, and so can show a missing fsync, which SIGKILL cannot. It is off because of what it needs.
+    // Use it wherever you have that. The gain was not measured. See journal/fault-harness.md.
     #[arg(long)]
     privileged: bool,
 }

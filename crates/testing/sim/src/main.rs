@@ -16,6 +16,8 @@ struct Args {
     #[arg(long, global = true)]
     threads: Option<usize>,
     /// Turn on a deliberate bug.
+    // It shows that the checks can fail, and is off because a run is then meant to. Use it as `make planted` does,
+    // after a change to them. Five of the bugs are caught within a few dozen seeds. See journal/checking-the-core.md.
     #[cfg(feature = "planted")]
     #[arg(long, global = true, value_parser = planted::parse)]
     plant: Option<synod_types::planted::Bug>,

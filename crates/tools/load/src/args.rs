@@ -40,6 +40,8 @@ pub struct Args {
     pub warmup: Duration,
 
     /// End early, once so many payments have been slower than this that the whole run's p99 would be too
+    // It saves the rest of a run that has already failed; how much was not measured. It is off because the figures are
+    // then of a part. Use it in a search for the highest rate. See journal/benchmark-method.md.
     #[arg(long, value_name = "LATENCY", value_parser = span)]
     pub stop_above_p99: Option<Duration>,
 
@@ -57,6 +59,8 @@ pub struct Args {
 
     /// Keep the accounts in this table from run to run, adding any that are missing. Every payment
     /// is still checked, but only the first 200,000 balances are
+    // It saves loading the accounts for each run. It is off because less is checked. Use it for data that takes long to
+    // load. The gain was not measured, and no journal entry covers it.
     #[arg(long, value_name = "TABLE", conflicts_with_all = ["drop", "scans"])]
     pub keep_accounts: Option<String>,
 
@@ -102,6 +106,9 @@ pub struct Args {
     pub protocol: Protocol,
 
     /// Use TLS, and trust the authority in this PEM file
+    // It is off because it needs the servers' authority. Use it if they require TLS, or to measure as clients that use
+    // it. It gains no speed: at 30,000 payments a second, p50 was 1.40 to 1.55 ms with it and 1.40 to 1.47 without. See
+    // journal/log-node.md.
     #[arg(long, value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
 

@@ -29,6 +29,8 @@ pub struct Options {
     /// The database to start in.
     pub database: Option<String>,
     /// If given, the connection is encrypted or fails.
+    // Off unless given, since it needs an authority to trust. Give it if the network is not trusted, or the server
+    // requires TLS. The gain was not measured, and no journal entry covers it.
     pub tls: Option<Tls>,
 }
 

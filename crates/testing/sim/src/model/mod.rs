@@ -26,16 +26,28 @@ pub struct Bounds {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
     pub members: u8,
     /// Begin with member 1 as the primary of a settled epoch.
+    // It spares the states of a first election. It is off because that election then goes unchecked. Use it for a model
+    // of what follows one. The gain was not measured. journal/checking-the-core.md has models that use it, but no entry
+    // weighs it.
     #[arg(long)]
     pub led: bool,
     /// A connection may lose any message but reorders none, as with TCP. This leaves far fewer states.
+    // With three founders, an append and a member change it leaves 44,395 states instead of 4,738,130. It is off
+    // because a reconnection can reorder. Use it for a model that does not finish otherwise. See
+    // journal/checking-the-core.md.
     #[arg(long)]
     pub in_order: bool,
     /// Messages are not delivered one by one. In one step two members exchange all that they have for each
     /// other, answers included, while the rest hear nothing. This leaves fewer states still.
+    // It brings a change of voters with a rollback within reach; no model was measured both ways. It is off because it
+    // loses the races within one exchange. Use it if `--in-order` is not enough. See
+    // journal/rollbacks-across-changes.md.
     #[arg(long)]
     pub in_pairs: bool,
     /// Machines that can be added as members.
+    // Each count from here on adds one kind of event to what is checked. All are 0 because each multiplies the states,
+    // a power cut by about 230 in one model. Raise those that a change bears on. See journal/checking-the-core.md, and
+    // journal/rollbacks-across-changes.md for the last three.
     #[arg(long, default_value_t = 0)]
     pub spares: u8,
     /// Elections begun.
@@ -68,6 +80,8 @@ pub struct Bounds {
     pub vouches: u8,
     /// The operator vouches even if a disk has gone back. That is what members would do if they went on by
     /// themselves with a mere majority, so a violation shows that they must not.
+    // It is off because the model is then meant to lose a commit, as it does. Use it to try a design that would do
+    // without the operator. There is no gain to measure. See journal/rollbacks-across-changes.md.
     #[arg(long)]
     pub vouches_blindly: bool,
 }

@@ -13,9 +13,15 @@ pub struct Args {
     #[command(flatten)]
     from: Source,
     /// Take only the newest N backups, and the log from the oldest of them on [default: all]
+    // At 2 TB with seven backups, `--last 2` restores 4 TB and a day's log instead of 14 TB and a week's. That was
+    // worked out, not measured. It is off because it says nothing of older points. Use it for the daily check. See
+    // journal/restorable.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     last: Option<u32>,
     /// Restore nothing, and only see whether the files are as they were written
+    // It saves the restores and their scratch space; the time was not measured. It is off because checksums cannot show
+    // that a server starts on the files, or that the log applies. Use it to look for rot between full checks. See
+    // journal/restorable.md.
     #[arg(long, conflicts_with = "settings")]
     checksums_only: bool,
     #[command(flatten)]

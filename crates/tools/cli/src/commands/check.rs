@@ -18,6 +18,8 @@ pub struct Args {
     #[arg(long, value_name = "P", env = "MYSQL_PWD", hide_env_values = true, default_value = "")]
     password: String,
     /// Insist on TLS, and trust the authority in this PEM file
+    // It protects the login and what is read. It is off because it needs that server's authority. Use it if the network
+    // is not trusted. The gain was not measured, and no journal entry covers it.
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
 }

@@ -23,18 +23,24 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:4399")]
     listen: SocketAddr,
     /// Ask browsers for this user name
+    // It keeps others from seeing the page. It is off because the default address is loopback. Use it beyond loopback,
+    // or on a shared machine. The gain was not measured. See journal/dashboard.md.
     #[arg(long, value_name = "U", requires = "password_file")]
     user: Option<String>,
     /// A file with that user's password, of at least 16 characters
     #[arg(long, value_name = "FILE", requires = "user")]
     password_file: Option<PathBuf>,
     /// Serve HTTPS, with this certificate chain in PEM
+    // It keeps the login from being overheard. It is off because it needs a certificate that browsers trust. Use it
+    // with a login, unless a proxy does TLS. The gain was not measured. See journal/dashboard.md.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// That certificate's private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
     /// Accept the login over plain HTTP, as behind a proxy that does TLS
+    // It spares a second certificate. It is off because the password then travels in the clear. Use it only behind such
+    // a proxy. The gain was not measured. See journal/dashboard.md.
     #[arg(long, conflicts_with = "tls_cert")]
     no_tls: bool,
 }

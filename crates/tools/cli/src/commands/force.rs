@@ -25,6 +25,9 @@ pub struct Args {
     #[arg(long)]
     yes: bool,
     /// Go on even though a store holds, or may hold, commits that the forced log lacks
+    // It lets a forced recovery go on past such a store. It is off because that may hold the last copy of acknowledged
+    // commits. Use it only if the store cannot be brought back, or its rows adopted. The gain was not measured. See
+    // journal/bugs/force-throws-away-the-survivors-commits.md.
     #[arg(long)]
     give_up_rows: bool,
 }

@@ -36,6 +36,9 @@ pub struct Args {
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
     /// Number the transactions after those of a cluster whose rows are to be copied in, as its `synod status` shows them
+    // It keeps an old cluster's committed ID from reading `aborted` in the new one, which one run showed; there is
+    // nothing else to measure. It is off because a new cluster has no predecessor. Use it whenever rows are copied in
+    // from another. See journal/upgrades.md.
     #[arg(long, value_name = "EPOCH:POSITION", conflicts_with = "adopt", value_parser = parse_after)]
     after: Option<(Epoch, Position)>,
     #[command(flatten)]

@@ -56,6 +56,8 @@ pub struct Args {
     #[arg(long, default_value = "4400", value_parser = parse_ports)]
     port: Ports,
     /// Make no certificates, and encrypt nothing
+    // It saves payments about 0.1 ms and 2%. It is off because any user of the machine can then pose as a member. Use
+    // it only to measure or debug on loopback. See journal/log-node.md.
     #[arg(long)]
     no_tls: bool,
     #[command(flatten)]

@@ -36,6 +36,8 @@ pub struct LogArgs {
     server: Args,
     /// Write a founding member's first state, and exit. Only for a cluster that has never run: a
     /// member that has lost its disk is simply started, and catches up
+    // It gives a new cluster its first votes. It is off because a member that had lost its disk would vote as if it had
+    // promised nothing. Use it once for each founder. The gain was not measured. See journal/running-a-cluster.md.
     #[arg(long)]
     create: bool,
 }

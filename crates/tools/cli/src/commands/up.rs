@@ -43,6 +43,8 @@ pub struct Args {
     #[command(flatten)]
     options: ClusterOptions,
     /// Make no certificates, and encrypt nothing
+    // It saves payments about 0.1 ms and 2%. It is off because any user of the machine can then pose as a member. Use
+    // it only to measure or debug on loopback. See journal/log-node.md.
     #[arg(long)]
     no_tls: bool,
     /// Create the cluster but start nothing, so that its files can be edited first

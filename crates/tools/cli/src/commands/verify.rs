@@ -10,6 +10,8 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Leave out the stores that are down or recovering, instead of failing
+    // It lets the other stores be compared while one is dead. It is off because a pass would then say nothing of that
+    // store. Use it when you know why that is down. The gain was not measured. See journal/following-the-runbook.md.
     #[arg(long)]
     skip_unready: bool,
 }

@@ -171,6 +171,9 @@ fn find(name: &str) -> Result<(&'static str, VariableKind)> {
 pub struct Variables {
     on_primary: bool,
     pub autocommit: bool,
+    // `synod_min_position` lets a client read its own writes on a replica. It is off, at 0, since only the client knows
+    // the position, and reads then wait for it. Set it after a commit that such a read must see. The gain was not
+    // measured, and no journal entry covers it.
     pub min_position: Position,
     pub wait: Duration,
     lock_wait: Option<Duration>,
@@ -178,6 +181,11 @@ pub struct Variables {
     execution_time: Duration,
     idle_in_transaction: Duration,
     idle: Duration,
+    // `synod_read`. `latest` sees every acknowledged commit, and is off on a replica because it costs a round: turn it
+    // on there for reads that must not be stale. `local` skips the round, and is off on the primary because a deposed
+    // one would answer stale rows: turn it on if those will do. Neither switch was measured. On the primary, one
+    // client's read took 2.18 to 2.39 ms with the round and 0.053 to 0.060 without, with 2 ms between members. See
+    // journal/strong-reads.md.
     pub read_latest: bool,
     /// Whether transactions are `READ ONLY` unless they say otherwise.
     pub read_only: bool,

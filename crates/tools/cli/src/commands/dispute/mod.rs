@@ -45,11 +45,17 @@ pub enum Command {
         #[command(flatten)]
         record: Record,
         /// Also void the later transactions that change the same rows, and those that depend on them in turn
+        // One ruling then does for a hot row, whose later payments would each stop the members again. It is off because
+        // it voids more acknowledged commits than the one that was named. Use it when such later ones are listed. The
+        // gain was not measured. See journal/disputes.md.
         #[arg(long)]
         with_dependents: bool,
         /// Void it although no store says that it cannot apply it, as when stores crash on it
         ///
         /// If every store has applied it after all, none of them serves again.
+        // It gets a cluster past a record that no store lives to report. It is off because a wrong position leaves only
+        // a restore. Use it only when stores crash on that record. The gain was not measured, and no journal entry
+        // covers it.
         #[arg(long)]
         without_dispute: bool,
         /// Accept the loss without being asked

@@ -36,12 +36,16 @@ pub enum Command {
         #[command(flatten)]
         shape: Shape,
         /// Make no certificates, and encrypt nothing
+        // It saves payments about 0.1 ms and 2%. It is off because any user of the machine can then pose as a member.
+        // Use it only to measure or debug on loopback. See journal/log-node.md.
         #[arg(long)]
         no_tls: bool,
         /// Start only the members that `fleet init` placed on this host
         #[arg(long)]
         host: Option<Host>,
         /// With --host: first write their founding state. Only for a fleet that has never run
+        // It gives a new fleet its first votes. It is off because a member that had lost its disk would vote as if it
+        // had promised nothing. Use it once on each host. The gain was not measured. See journal/running-a-cluster.md.
         #[arg(long, requires = "host")]
         create: bool,
         /// Start only a router for each cluster; in the fleet's own folder, also create the databases

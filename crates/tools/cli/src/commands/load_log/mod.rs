@@ -53,6 +53,8 @@ pub struct Args {
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(8..=1 << 20))]
     bytes: u32,
     /// Encrypt nothing
+    // The log alone made 1.89 to 1.97 million a second with it, against 1.68 to 1.79. It is off because clusters run
+    // with TLS. Use it to see what that costs. See journal/log-node.md.
     #[arg(long)]
     no_tls: bool,
     /// Print the figures as JSON

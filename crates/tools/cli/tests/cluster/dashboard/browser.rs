@@ -101,6 +101,8 @@ impl Browser {
 
     /// Saves a screenshot in the folder that `SYNOD_TEST_SCREENSHOTS` names, if it is set.
     pub async fn screenshot(&mut self, name: &str) {
+        // The variable is unset by default, since no check reads the pictures. Set it to look at a change to the page.
+        // The gain was not measured, and no journal entry covers it.
         let Some(folder) = std::env::var_os("SYNOD_TEST_SCREENSHOTS") else { return };
         let shot = self.call("Page.captureScreenshot", json!({})).await;
         let png = BASE64_STANDARD.decode(shot["data"].as_str().unwrap()).unwrap();

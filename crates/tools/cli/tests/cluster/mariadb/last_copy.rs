@@ -148,6 +148,9 @@ impl Scene {
     /// `stride` syncs lie between two kills, or one if `SYNOD_TEST_EVERY_SYNC` is set.
     async fn sweep(&self, blow: Blow, stride: usize, change: impl Fn(u32) -> String, count: &str) {
         let (cluster, mut made) = (&self.cluster, 0);
+        // The variable leaves no sync untried. It is unset by default, since each kill costs a restart of the stores.
+        // Set it after a change to how schema changes recover. The gain was not measured. See
+        // journal/bugs/locked-alters-cost-every-copy.md.
         let stride = if std::env::var_os("SYNOD_TEST_EVERY_SYNC").is_some() { 1 } else { stride };
         for (round, syncs) in (1..).zip((1..).step_by(stride)) {
             eprintln!("{blow:?}: killing the stores after {syncs} syncs");

@@ -49,6 +49,9 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Says why a test cannot run on this machine. In CI every test must.
 pub fn skip(why: &str) {
+    // `CI` keeps a skipped test from passing unseen. It is unset by default, since a developer may lack the right to
+    // mount or to trace. Set it where all must run, as .ci/run does. The gain was not measured, and no journal entry
+    // covers it.
     assert!(std::env::var_os("CI").is_none(), "this test cannot run: {why}");
     eprintln!("skipped: {why}");
 }
