@@ -41,6 +41,41 @@ async fn a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_swi
     cluster.write("SELECT * FROM made").await;
 }
 
+/// A lone write waits for no majority as it begins. Its duplicate tells of the rows, so the round is made up for, and fails.
+#[tokio::test]
+async fn a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_switchover() {
+    let cluster = mariadb(2).start().await;
+    let script = "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1);
+        CREATE FUNCTION late() RETURNS INT BEGIN
+            DECLARE turn INT; WHILE synod_role() = 'primary' DO SET turn = 1; END WHILE; RETURN 1;
+        END;
+        CREATE PROCEDURE p() BEGIN CREATE TABLE made LIKE t; INSERT t VALUES (late()); END";
+    cluster.write(script).await;
+    cluster.wait_until_settled().await;
+    let (mut session, mut watcher) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let waits = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO = 'INSERT t VALUES (late())'";
+    let (error, ()) = tokio::join!(error_of(&mut session, "CALL p()"), async {
+        wait_until("the write", async || ask(&mut watcher, waits).await == "1").await;
+        cluster.wait_until_settled().await;
+        cluster.synod("switchover").await.ok();
+    });
+    assert_eq!(error, Some(1180));
+    cluster.write("SELECT * FROM made").await;
+}
+
+#[tokio::test]
+async fn a_call_that_has_committed_is_answered_if_its_schema_change_takes_too_long() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE TABLE paid (id INT PRIMARY KEY); CREATE TABLE t LIKE paid; INSERT t SELECT seq FROM seq_1_to_50000;
+        CREATE PROCEDURE p() BEGIN
+            INSERT paid VALUES (1); ALTER TABLE t ADD digest CHAR(32) AS (MD5(REPEAT(id, 1000000))) STORED;
+        END";
+    cluster.write(script).await;
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(error_of(&mut session, "CALL p()").await, Some(1180));
+    assert_eq!(ask(&mut session, "SELECT * FROM paid JOIN t USING (id)").await, "1");
+}
+
 /// `multi_delete` passes over every error of a deletion, a deadlock included, and the server then rolls back in silence.
 #[tokio::test]
 async fn a_deadlock_that_a_statement_swallows_is_reported() {
