@@ -1,7 +1,8 @@
 //! Refuses `LIMIT ROWS EXAMINED` where it could stop a statement between a row's change and the record of that.
 //!
 //! Below `REPEATABLE READ`, the server checks a hashed key or one `WITHOUT OVERLAPS` after InnoDB has changed the row. The limit
-//! can end that check. The server then neither logs the row nor puts it back, and says OK.
+//! can end that check. The server then neither logs the row nor puts it back, and says OK. A duplicate that this check finds
+//! does the same if a function's handler swallows it. Only the commit can be refused then, and this lets it say why.
 
 use std::cell::Cell;
 
@@ -13,6 +14,8 @@ use crate::failure::Failure;
 thread_local! {
     /// The last statement that has passed.
     static PASSED: Cell<u64> = const { Cell::new(0) };
+    /// The last transaction in which such a check has failed a nested statement.
+    static OVERLAPPED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// The thread's statement is about to make such a check.
@@ -29,4 +32,17 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
     }
     PASSED.set(thread.statement());
     Ok(())
+}
+
+/// The thread is raising the error `code`.
+pub fn note_error(thread: &Thread, code: u32) {
+    const DUPLICATE: u32 = 1062;
+    if code == DUPLICATE && PASSED.get() == thread.statement() && thread.is_nested() {
+        OVERLAPPED.set(thread.transaction());
+    }
+}
+
+/// Whether the thread's transaction may have kept a row that such a check has failed.
+pub fn has_met_overlap(thread: &Thread) -> bool {
+    OVERLAPPED.get().is_some_and(|it| thread.transaction() == Some(it))
 }

@@ -47,6 +47,9 @@ pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summ
 
 /// Tells the operator that the thread's transaction must not commit, and returns what to tell the client.
 pub fn refusal(member: &Member, thread: &Thread, why: &str) -> Failure {
+    let cause =
+        "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
+    let why = format!("{why}{}", if crate::examined::has_met_overlap(thread) { cause } else { "" });
     member.counters.refused_write_sets.inc();
     tracing::warn!("refused the write set of session {} of {}: {why}", thread.connection(), thread.user());
     Failure::new(failure::ABORTED, format!("the transaction was rolled back, since {why}"))

@@ -4,7 +4,7 @@ use synod_mysql_protocol::client::Connection;
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{ask, error_of, mariadb};
-use crate::support::{Cluster, store};
+use crate::support::{Cluster, store, wait_until};
 
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY)";
 const ROWS: &str = "SELECT IFNULL(GROUP_CONCAT(id ORDER BY id), '') FROM t";
@@ -139,6 +139,9 @@ async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     assert_leaves(&cluster, &format!("{swallowed} | 1213 COMMIT | INSERT t VALUES (3)"), "3").await;
     assert_leaves(&cluster, &format!("{swallowed} | SAVEPOINT s | 1213 COMMIT"), "").await;
     assert_eq!(ask(&mut session, "SELECT s FROM stay WHERE id = 2").await, "2020-01-25");
+    let said = async || cluster.output(store(cluster.primary().await));
+    wait_until("the warnings", async || said().await.matches("refused the write set").count() == 4).await;
+    assert_eq!(said().await.matches("a duplicate under a key WITHOUT OVERLAPS").count(), 3);
     assert_agreement(&cluster, 4).await;
 }
 
