@@ -661,6 +661,23 @@ where it was not before, but the round's `CHECK TABLE` still finds damage that l
 
 *Check of the two mends,* by reading: both only narrow an excuse, and each has a unit test on either side of its bound.
 
+### The SQL fuzzer excuses four more lines by their causes
+
+[Seeds](sql-fuzzer.md#at-c73c8a10) 63020, 63026, 63035, 90035, 90055 and 90068 failed on these alone, with a system that did as documented. Each is a finding as before without its cause:
+
+| line | only if |
+|---|---|
+| `refused the write set of session N`, for rows that the server had not recorded | the line says that the transaction met a duplicate under a key `WITHOUT OVERLAPS`, and session N got 1213 with the very same reason, or had hung up |
+| `closing session N`, for a row lock | session N had sent `CREATE TEMPORARY TABLE ... SELECT`, and its client did lose the connection |
+| `because the target schema directory doesn't exist` | the session that logged it got 1025 in that round |
+| a donor that `is recovering itself`, and rows that `are taken back` | all members lost power in that round, and this one has said that it stopped in a schema change |
+
+To excuse a refusal whenever its client got 1213 would have been weaker. Seed 50047 had the same line and the same error, and was [a bug](bugs/rows-examined-leaves-a-row-unlogged.md). The statements do not show
+what a handler has swallowed either. So the store now adds the cause to its refusal, if the server's late check of a key has given 1062 in a stored program or a prepared statement of that transaction.
+Another bug in such a transaction would go unheard, though its commit is refused all the same. The marks, the comparison of members, the grammars and the faults are unchanged.
+
+*Check: pending*
+
 ## Storage and the simulated disk
 
 ### `SimDisk`: how a sync fails (c2a9893)

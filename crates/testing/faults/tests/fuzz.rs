@@ -138,6 +138,53 @@ fn only_a_session_that_cannot_be_aborted_may_be_closed_for_its_row_lock() {
         |setters| alarms::judge("store1", line, &Causes { setters, ..Causes::default() }).is_some();
     assert!(!is_found(&[75]));
     assert!(is_found(&[7]));
+    let is_found = |closed_copiers| {
+        alarms::judge("store1", line, &Causes { closed_copiers, ..Causes::default() }).is_some()
+    };
+    assert!(!is_found(&[75]));
+    assert!(is_found(&[7]));
+}
+
+#[test]
+fn a_refused_write_set_is_found_unless_it_names_an_overlap_and_its_client_was_told_so() {
+    let is_found = |logged: &str, session, told: Option<&str>| {
+        let line = format!("18:55:10Z  WARN refused the write set of session 75 of faults: {logged}");
+        let message = told.map(|why| format!("the transaction was rolled back, since {why}"));
+        alarms::judge(
+            "store1",
+            &line,
+            &Causes { answers: &[(session, message.as_deref())], ..Causes::default() },
+        )
+        .is_some()
+    };
+    let cause =
+        "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
+    let unlogged = "the server was about to commit it without the log";
+    let [overlap, undone] =
+        [unlogged, "InnoDB has undone some of its statements by itself"].map(|it| it.to_owned() + cause);
+    assert!(!is_found(&overlap, 75, Some(&overlap)));
+    assert!(is_found(&overlap, 7, Some(&overlap)));
+    assert!(is_found(&overlap, 75, Some(unlogged)));
+    assert!(is_found(unlogged, 75, Some(&overlap)));
+    assert!(is_found(unlogged, 75, Some(unlogged)));
+    assert!(!is_found(&overlap, 75, None), "its client has hung up");
+    assert!(is_found(unlogged, 75, None));
+    assert!(is_found(&undone, 75, Some(&undone)));
+}
+
+#[test]
+fn a_member_may_lack_a_donor_only_if_all_have_crashed_and_it_was_in_a_schema_change() {
+    let is_found = |lines: &[&str], had_outage| {
+        let causes = Causes { had_crash: true, had_outage, ..Causes::default() };
+        alarms::judge("store1", &lines.join("\n"), &causes).is_some()
+    };
+    let split = " WARN the server stopped in the middle of a schema change";
+    let declined = " WARN no checkpoint from member 2: it is recovering itself";
+    let taken_back = " WARN no peer has rows to send, so those that were set aside are taken back";
+    assert!(!is_found(&[split, declined, taken_back], true));
+    assert!(is_found(&[split, declined], false));
+    assert!(is_found(&[declined, split], true));
+    assert!(is_found(&[split, " WARN no checkpoint from member 2: its rows are damaged"], true));
 }
 
 #[test]
@@ -150,6 +197,9 @@ fn a_line_is_an_echo_only_of_what_its_own_session_was_told() {
     assert!(is_found(echo, (328, 1317)));
     assert!(is_found(echo, (327, 1062)));
     assert!(is_found("18:40:33 327 [ERROR] InnoDB: Flagged corruption of `i1`", (327, 1317)));
+    let renaming = "5:46:27 305 [ERROR] InnoDB: Cannot rename './a/t.ibd' to './b/t.ibd' because the target schema directory doesn't exist.";
+    assert!(!is_found(renaming, (305, 1025)));
+    assert!(is_found(renaming, (305, 1205)));
     let opening = "18:37:33 0 [ERROR] mariadbd: Incorrect information in file: './faults/t2.frm'";
     assert!(!is_found(opening, (327, 1969)));
     assert!(alarms::judge("store1", opening, &Causes { has_bad_file: true, ..Causes::default() }).is_some());

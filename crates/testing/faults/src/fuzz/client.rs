@@ -13,7 +13,7 @@ use synod_cluster::{Engine, Member};
 
 use super::model::{Claim, Model};
 use super::script::{Role, Step};
-use crate::workload::session::{Failure, Results, Session, send_query};
+use crate::workload::session::{Failure, Results, SESSION_CLOSED, Session, send_query};
 
 /// No fault and no lock wait lasts a tenth as long, so a request that takes this long hangs.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -26,6 +26,8 @@ const ROLLBACKS: [u16; 2] = [1041, 1213];
 const POSSIBLE_ROLLBACKS: [u16; 4] = [1180, 1969, 1412, 1815];
 /// The errors that leave the outcome open: a shutdown, Synod's own, and a killed connection.
 const DOUBTS: [u16; 3] = [1053, 1180, 1927];
+/// Why a request has no answer if its client did not wait for one.
+pub const HUNG_UP: &str = "the client hung up";
 
 /// How statements travel.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +64,18 @@ pub struct Transcript {
     pub exchanges: Vec<Exchange>,
     /// What follows from them.
     pub claims: Vec<Claim>,
+}
+
+impl Transcript {
+    /// Whether it has copied rows into a temporary table, and the server has then closed it.
+    pub fn was_closed_after_a_copy(&self) -> bool {
+        let is_copy = |sql: &str| sql.contains("CREATE TEMPORARY TABLE") && sql.contains(" SELECT ");
+        let is_closed = match self.exchanges.last().and_then(|it| it.failure.as_ref()) {
+            Some(Failure::Lost(why)) => why != HUNG_UP,
+            failure => failure.and_then(Failure::code) == Some(SESSION_CLOSED),
+        };
+        is_closed && self.exchanges.iter().any(|it| it.sql.split("; ").any(is_copy))
+    }
 }
 
 /// An open connection.
@@ -192,7 +206,7 @@ impl<'a> Client<'a> {
 
     fn hang_up(mut self, name: String, request: &[Step]) -> Transcript {
         let (route, session, sql) = (self.session.member, self.session.id(), self.text(request));
-        let failure = Some(Failure::Lost("the client hung up".into()));
+        let failure = Some(Failure::Lost(HUNG_UP.into()));
         self.exchanges.push(Exchange {
             sent: Instant::now(),
             took: Duration::ZERO,

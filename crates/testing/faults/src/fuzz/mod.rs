@@ -34,11 +34,12 @@ use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait
 
 use self::alarms::{BAD_DEFINITION, Causes};
 use self::check::Finding;
-use self::client::{Client, Delivery, Exchange, PATIENCE, Transcript};
+use self::client::{Client, Delivery, Exchange, HUNG_UP, PATIENCE, Transcript};
 use self::grammar::Grammar;
 use self::harm::{Cuts, Harm};
 use self::model::Claim;
 use crate::trial::prepare_folder;
+use crate::workload::session::Failure;
 
 /// How long clients work in a round, after its fault if it has one. Later writes cover a difference up, so rounds are short.
 const WORK: Duration = Duration::from_millis(1500);
@@ -267,13 +268,29 @@ impl<'a> Run<'a> {
             let heard = self.heard.insert(store, whole_lines).unwrap_or(0);
             let has_led = first_primary == Some(member) || output[heard..].contains("primary of epoch");
             let (mut told, mut setters) = (Vec::new(), Vec::new());
+            let (mut closed_copiers, mut answers) = (Vec::new(), Vec::new());
             for own in new.iter().filter(|it| alarms::may_have_served(member, has_led, it.route)) {
                 told.extend(own.exchanges.iter().filter_map(|it| Some((own.session, code(it)?))));
                 let is_setter = own.exchanges.iter().any(|it| it.sql.contains("SET @variable"));
                 setters.extend(is_setter.then_some(own.session));
+                closed_copiers.extend(own.was_closed_after_a_copy().then_some(own.session));
+                answers.extend(own.exchanges.iter().filter_map(|it| match &it.failure {
+                    Some(Failure::Error(1213, message)) => Some((own.session, Some(message.as_str()))),
+                    Some(Failure::Lost(why)) if why == HUNG_UP => Some((own.session, None)),
+                    _ => None,
+                }));
             }
             let without_disk = cuts.get(&member).map_or(0..0, |cut| cut.start - heard..cut.end - heard);
-            let causes = Causes { had_crash, without_disk, told: &told, has_bad_file, setters: &setters };
+            let causes = Causes {
+                had_crash,
+                had_outage: cuts.len() > 1,
+                without_disk,
+                told: &told,
+                has_bad_file,
+                setters: &setters,
+                closed_copiers: &closed_copiers,
+                answers: &answers,
+            };
             alarms.extend(alarms::judge(&format!("{store:?}"), &output[heard..whole_lines], &causes));
         }
         for alarm in &mut alarms {
