@@ -46,7 +46,7 @@ Within an hour, on the commits that followed. The first two are probably the sig
 - History partitions that each member adds by itself, a `?` in a prepared trigger, and a hash key on a partitioned table.
 - Several mistakes in that day's own fixes, of which two stopped all writes.
 
-[Known issues](../docs/known-issues.md) has what is left. Until that is fixed, CI runs the fuzzer only on the row store.
+[Known issues](../docs/known-issues.md) has what is left. Until [many more seeds are clean](#at-c73c8a10), CI runs the fuzzer only on the row store.
 
 ## Where it stands
 
@@ -116,6 +116,29 @@ From 63018 on they had [the narrower excuses](fault-test-changes.md#the-sql-fuzz
 Scripts repeat 63021, 63026, 63035 and 63037 on c933f687 too, so those are not new. No excuse was added, and the documented ones will fail seeds again. There is still no clean hour.
 
 With the fixes of 63068 and 63021, seeds 63068 and 64000 to 64019 then ran with power cuts, and found nothing. That was some ten minutes, and still not the clean hour.
+
+## At c73c8a10
+
+Seeds 90001 to 90120 ran on MariaDB with power cuts, three at a time on a very busy machine, for 61 minutes. 30 had five members, and 24 a trimmed log. They sent 1,580,558 requests, and 142 rounds had a power cut.
+No mark was lost and no members differed. Six failed, and each was traced:
+
+| seeds | | |
+|---|---|---|
+| 90014, 90086 | A member crashed as it stopped | [The bug of seed 63037](bugs/temporary-table-of-a-listing-crashes-the-shutdown.md). In 90086 the function made its table through a procedure, which a script repeats |
+| 90028 | A `CALL` that had committed lost its connection at a switchover | [Fixed](bugs/call-loses-its-answer-to-a-late-error.md), with a sibling. Nothing false was said |
+| 90068 | Six commits were refused, as InnoDB had rows that the server had not recorded | As documented: at `READ COMMITTED` a trigger's handler swallowed duplicates under a key `WITHOUT OVERLAPS`. A script repeats it |
+| 90035 | After a power cut to all in a schema change, the primary found no donor, and took its rows back | As documented |
+| 90055 | `Cannot rename`, for a `RENAME TABLE` into a missing database that got 1025 | A false alarm |
+
+The last three are [excused by their causes](fault-test-changes.md#the-sql-fuzzer-excuses-four-more-lines-by-their-causes) since, and so are the documented ones of 3ec20c8f. None of the six was replayed.
+63020, 63026 and 63035 were, once each and without the excuses, and found nothing. So a grammar that was written for the purpose provoked their lines: 43 refusals, and one closed session.
+It showed that a client which hangs up never hears its refusal, as in 90068, and the excuse now allows for that.
+
+With the fix of 90028 and the excuses, seeds 91001 to 91037 ran two at a time for 28 minutes, and found nothing. The first four lacked the allowance for a hang-up, and all lacked a fix for the bug of 63037.
+They sent 526,678 requests, and 27 rounds had a power cut. So there has been an hour in which every failure is explained, and still no clean one.
+
+**CI does not run it on MariaDB yet.** A line there must fail less than once in a hundred runs, which for two seeds is once in two hundred. A fixed seed does not fix how its clients interleave, and the last hour
+brought one new bug and two new false alarms in 120 seeds. 37 clean ones bound the rate only below 8% a seed, with 95% confidence. It would take about 600 in a row.
 
 ## What I got wrong
 
