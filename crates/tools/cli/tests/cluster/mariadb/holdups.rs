@@ -196,3 +196,24 @@ async fn a_copy_and_a_schema_change_do_not_wait_for_each_other() {
     }
     play(&mut changer, "CREATE OR REPLACE VIEW v AS SELECT 2 | UPDATE t SET v = 1").await;
 }
+
+/// The shutdown kills the session that holds the order, and with it the appliers, which have only then got their work.
+#[tokio::test]
+async fn a_replica_stops_while_a_copy_holds_its_commits_back() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.write("CREATE TABLE held (id INT PRIMARY KEY)").await;
+    assert_eq!(ask(&mut cluster.connect(replica).await, "SELECT COUNT(*) FROM held").await, "0");
+    let hold = as_owner(&cluster, replica, "BACKUP STAGE START; BACKUP STAGE BLOCK_DDL; DO SLEEP(600)");
+    let stop = async {
+        cluster.wait_for_output(store(replica), "Provider paused at").await;
+        cluster.write("INSERT INTO held SELECT seq FROM seq_1_to_100000").await;
+        let queued = async || cluster.metric(store(replica), "synod_mariadb_queued_bytes").await > 100_000.0;
+        wait_until("the rows to be queued", queued).await;
+        assert!(cluster.stop(store(replica)).await.success());
+    };
+    tokio::join!(hold, stop);
+    cluster.spawn(store(replica));
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(replica).await, "SELECT COUNT(*) FROM held").await, "100000");
+}
