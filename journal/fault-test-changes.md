@@ -346,6 +346,14 @@ tests count what the primary sends at a given pace. This had no entry.
 `outrun`, which is run by hand and [misses its limit](readiness.md#where-it-stands) after a large transaction. The second test's demand was given up on purpose: a
 replica that is far behind now paces the primary, and a stuck one halves its time for 60 periods.
 
+### Outcomes that a majority has lost
+
+Seed 16145 failed with `forgotten`, after [more losses than the cluster promises to survive](bugs/simulator-loses-a-majority-of-outcomes.md). That answer is now allowed in one more case: a disk
+is lost while so many others are damaged, have kept their votes, and still report missing outcomes, that together they are a majority of the voters. It is allowed only for IDs up to the epoch of that moment.
+A member that has got a new vote is never excused, since it must have its outcomes by then. No fault, timing, seed or other check has changed. `Counts::outcomes_lost` says how often it happens.
+
+*Check:* pending.
+
 ## The model checker
 
 ### `small_models_are_safe` (761b054)

@@ -190,6 +190,11 @@ impl<H: Host> History<H> {
         self.0.state.borrow().status
     }
 
+    /// Whether the outcomes can be counted on, as far as this node has noticed.
+    pub fn has_outcomes(&self) -> bool {
+        self.0.state.borrow().coverage.after.is_some()
+    }
+
     /// The size of the trimmed files that are kept for reuse.
     pub fn spare_bytes(&self) -> u64 {
         self.0.files.spare_bytes()

@@ -60,6 +60,12 @@ fn a_member_that_keeps_rebooting_behind_a_thin_link_does_not_keep_the_others_fro
     simulation::run_many(seed..seed + 1, 1).unwrap_or_else(|(_, why)| panic!("{why}"));
 }
 
+/// Two members of three have chosen some entries. One's disk is damaged, and the other's lost before that is repaired.
+#[test]
+fn outcomes_may_be_forgotten_once_a_majority_has_lost_them() {
+    simulation::run_many(16_145..16_146, 1).unwrap_or_else(|(_, why)| panic!("{why}"));
+}
+
 #[test]
 fn three_hundred_seeds_with_short_lived_leaders_are_safe_and_make_progress() {
     let counts = simulation::run_many(TURBULENT_SEEDS.start..TURBULENT_SEEDS.start + 300, threads())

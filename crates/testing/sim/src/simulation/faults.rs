@@ -181,6 +181,7 @@ impl World {
     }
 
     fn swap_disk(&mut self, member: MemberId, fault: DiskFault) {
+        self.note_lost_outcomes(member, fault);
         let (machine, random) = (&mut self.machines[usize::from(member.get() - 1)], &mut self.random);
         (machine.is_tampered, machine.has_lost_vote, machine.is_verified) = (true, true, false);
         self.counts.rollbacks += u64::from(matches!(fault, DiskFault::RolledBack));

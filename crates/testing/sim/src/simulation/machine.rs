@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use synod_paxos::{Core, Time, WriteId};
 use synod_segments::SimDisk;
 use synod_storage::{Error, Options, Storage};
-use synod_types::{ClusterId, Incarnation, MemberId, Write};
+use synod_types::{ClusterId, Incarnation, MemberId, NodeId, Write};
 
 use super::Plan;
 use super::copies::DiskContents;
@@ -73,6 +73,8 @@ pub(super) struct Machine {
     pub is_tampered: bool,
     /// Its log's disk was lost, and it does not yet have a vote that its peers would count.
     pub has_lost_vote: bool,
+    /// The voter that it was when its disk was damaged, as long as it stays that one and lacks outcomes.
+    pub mending_as: Option<NodeId>,
     /// Its disk has been verified since it last lost power, so a start must not wait for peers.
     pub is_verified: bool,
     pub process: Option<Process>,
@@ -101,6 +103,7 @@ impl Machine {
             backup: None,
             is_tampered: member.get() > plan.founders,
             has_lost_vote: false,
+            mending_as: None,
             is_verified: true,
             process: None,
             store: Store::default(),

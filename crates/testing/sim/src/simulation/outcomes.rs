@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use synod_types::{Epoch, MemberId, Outcome, Slot, TxnId};
+use synod_types::{Epoch, MemberId, NodeId, Outcome, Slot, TxnId};
 
+use super::faults::DiskFault;
 use super::plan::LEASE;
 use super::world::World;
 use crate::Verdict;
@@ -32,12 +33,40 @@ impl World {
             Outcome::Forgotten if id.epoch == Epoch::INHERITED => true,
             // No run lasts as long as outcomes are kept, but they can be lost with a majority.
             Outcome::Forgotten => {
-                self.plan.loses_majority_of_disks || self.oracle.base().epoch().is_forced_since(id.epoch)
+                self.plan.loses_majority_of_disks
+                    || self.outcomes_lost_in >= Some(id.epoch)
+                    || self.oracle.base().epoch().is_forced_since(id.epoch)
             }
         };
         ensure!(is_true, "member {member} calls transaction {id} {outcome}");
         self.counts.lookups += 1;
         Ok(outcome)
+    }
+
+    /// Notes that a member's disk is about to meet `fault`.
+    ///
+    /// The next disk may go once the last one's member votes and has its rows. A member gets a new vote only with its
+    /// outcomes. But damage to chosen entries costs no vote, so that member may still be gathering them.
+    pub(super) fn note_lost_outcomes(&mut self, member: MemberId, fault: DiskFault) {
+        let base = self.oracle.base();
+        let voters = || base.membership.voters();
+        let is_mending = |voter: NodeId| self.machines.iter().any(|it| it.mending_as == Some(voter));
+        let lacking = voters().filter(|&voter| voter.member == member || is_mending(voter)).count();
+        if lacking > 1 && 2 * lacking > voters().count() && !self.plan.loses_majority_of_disks {
+            self.outcomes_lost_in = Some(base.epoch());
+            self.counts.outcomes_lost += 1;
+        }
+        let voter = voters().find(|voter| voter.member == member);
+        self.machine(member).mending_as = voter.filter(|_| matches!(fault, DiskFault::Damaged));
+    }
+
+    pub(super) fn note_restored_outcomes(&mut self) {
+        for machine in &mut self.machines {
+            let Some(process) = &machine.process else { continue };
+            machine
+                .mending_as
+                .take_if(|node| *node != process.core.node() || process.upkeep.history.has_outcomes());
+        }
     }
 
     pub(super) fn look_up_any(&mut self, member: MemberId) -> Verdict {

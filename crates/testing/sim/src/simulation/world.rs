@@ -34,6 +34,7 @@ pub struct Counts {
     pub votes_given: u64,
     pub old_disks_exposed: u64,
     pub disks_lost: u64,
+    pub outcomes_lost: u64,
     pub trims: u64,
     pub files_reused: u64,
     pub bytes_filled: u64,
@@ -62,6 +63,7 @@ impl Counts {
         self.votes_given += other.votes_given;
         self.old_disks_exposed += other.old_disks_exposed;
         self.disks_lost += other.disks_lost;
+        self.outcomes_lost += other.outcomes_lost;
         self.trims += other.trims;
         self.files_reused += other.files_reused;
         self.bytes_filled += other.bytes_filled;
@@ -130,6 +132,8 @@ pub struct World {
     pub(super) archived: Position,
     /// The member whose disk is backed up before its log is cut, and goes back when its log is fetched.
     pub(super) ambushed: Option<MemberId>,
+    /// The last epoch in which a majority's outcomes were lost or damaged at once.
+    pub(super) outcomes_lost_in: Option<Epoch>,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
 }
@@ -166,6 +170,7 @@ impl World {
             machines,
             archived,
             ambushed: None,
+            outcomes_lost_in: None,
             queue,
             scheduled,
         };
@@ -215,6 +220,7 @@ impl World {
         while self.queue.first_key_value().is_some_and(|((at, _), _)| *at <= end) {
             self.step()?;
             self.note_restored_votes();
+            self.note_restored_outcomes();
             self.count_copies()?;
         }
         self.now = end;
