@@ -197,7 +197,7 @@ async fn a_copy_and_a_schema_change_do_not_wait_for_each_other() {
     play(&mut changer, "CREATE OR REPLACE VIEW v AS SELECT 2 | UPDATE t SET v = 1").await;
 }
 
-/// The shutdown kills the session that holds the order, and with it the appliers, which have only then got their work.
+/// The appliers have work that they may not begin, and the server waits for them before it ends the session that holds it back.
 #[tokio::test]
 async fn a_replica_stops_while_a_copy_holds_its_commits_back() {
     let cluster = mariadb(3).start().await;
