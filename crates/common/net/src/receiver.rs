@@ -48,6 +48,11 @@ impl Receiver {
         self.take(|reader, body| codec::decode_as(reader, body))
     }
 
+    /// How many bytes have been read and not yet given out. It grows while a message is on its way.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// As [`recv`](Self::recv), where a message of an unknown kind is no reason to end the connection, because
     /// a newer build may have sent it. Of such a message it gives only the `Start`.
     pub async fn recv_or_skip<T, Start>(&mut self) -> Result<Result<T, Start>, Error>

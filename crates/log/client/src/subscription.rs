@@ -1,7 +1,11 @@
 //! Reads the chosen log, as a replica does.
 
+use std::time::Duration;
+
 use synod_net::Connection;
 use synod_types::{Batch, Position, Tip, Voids};
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
 
 use crate::protocol::{Call, Delivery};
 use crate::{Client, Error};
@@ -41,6 +45,21 @@ impl Subscription {
     pub async fn next_or_ruling(&mut self) -> Result<Option<Batch>, Error> {
         let delivery = self.connection.receiver.recv().await?;
         self.check(delivery)
+    }
+
+    /// As [`next_or_ruling`](Self::next_or_ruling), but gives up after a period of `silence` in which no byte has come.
+    /// A limit on the whole batch would never let a large one through a thin link.
+    pub async fn next_unless_silent(
+        &mut self,
+        silence: Duration,
+    ) -> Result<Result<Option<Batch>, Error>, Elapsed> {
+        loop {
+            let before = self.connection.receiver.buffered();
+            let next = timeout(silence, self.next_or_ruling()).await;
+            if next.is_ok() || self.connection.receiver.buffered() == before {
+                return next;
+            }
+        }
     }
 
     /// The next batch, if it has arrived already.

@@ -379,18 +379,18 @@ impl Reader {
 
     /// Safe to cancel.
     async fn next(&mut self) -> Option<Batch> {
-        if self.end.is_some() {
-            return None;
+        while self.end.is_none() {
+            self.end = match self.subscription.next_unless_silent(SILENCE).await {
+                Ok(Ok(Some(batch))) if self.tip.is_none_or(|tip| tip == batch.after()) => {
+                    self.tip = Some(batch.through());
+                    return Some(batch);
+                }
+                Ok(Ok(Some(batch))) => Some(End::Forked(batch.after().position)),
+                Ok(Ok(None)) => None,
+                Ok(Err(error)) => Some(End::Failed(error)),
+                Err(_) => Some(End::Silent),
+            };
         }
-        self.end = Some(match timeout(SILENCE, self.subscription.next()).await {
-            Ok(Ok(batch)) if self.tip.is_none_or(|tip| tip == batch.after()) => {
-                self.tip = Some(batch.through());
-                return Some(batch);
-            }
-            Ok(Ok(batch)) => End::Forked(batch.after().position),
-            Ok(Err(error)) => End::Failed(error),
-            Err(_) => End::Silent,
-        });
         None
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_transactions::record::{Decoded, Decoder};
-use synod_types::{Epoch, MemberId, Position, Txn};
+use synod_types::{Batch, Epoch, MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -147,7 +147,7 @@ impl Tail {
         let mut subscription = timeout(SILENCE, log.subscribe(self.printed)).await??;
         let mut out = BufWriter::new(io::stdout());
         while self.printed < end {
-            let batch = timeout(SILENCE, subscription.next_or_ruling()).await??;
+            let batch = subscription.next_unless_silent(SILENCE).await??;
             for &position in subscription.voids().keys() {
                 if self.voids.insert(position) && self.start < position && position <= self.printed {
                     bail!(
@@ -211,11 +211,11 @@ impl Describer {
     async fn learn(&mut self, log: &Client, positions: RangeInclusive<Position>) -> Result<()> {
         let mut subscription = timeout(SILENCE, log.subscribe(positions.start().previous())).await??;
         while subscription.position() < *positions.end() {
-            match timeout(SILENCE, subscription.next()).await? {
+            match subscription.next_unless_silent(SILENCE).await? {
                 Err(Error::Trimmed { oldest }) => {
                     subscription = timeout(SILENCE, log.subscribe(oldest)).await??
                 }
-                batch => batch?.txns().try_for_each(|txn| self.decoder.learn(txn))?,
+                batch => batch?.iter().flat_map(Batch::txns).try_for_each(|txn| self.decoder.learn(txn))?,
             }
         }
         Ok(())

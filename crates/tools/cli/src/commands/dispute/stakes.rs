@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
 use synod_mariadb_record::Record;
 use synod_types::{Position, Rulings, Timestamp, TxnId};
-use tokio::time::timeout;
 
 use crate::commands::tail::Describer;
 use crate::remote::ClusterPoll;
@@ -42,7 +41,9 @@ impl Stakes {
         let (mut describer, mut rows) = (Describer::default(), HashSet::new());
         let (mut first, mut dependents) = (None, Vec::new());
         while subscription.position() < head && dependents.len() < Rulings::MAX_RECORDS {
-            let batch = timeout(SILENCE, subscription.next()).await.context("the log node is silent")??;
+            let batch =
+                subscription.next_unless_silent(SILENCE).await.context("the log node is silent")??;
+            let Some(batch) = batch else { continue };
             for txn in batch.txns().filter(|txn| !subscription.voids().contains_key(&txn.position)) {
                 // A record that no store can apply may well be one that nobody can read.
                 let record = describer.describe(log, txn, head).await.ok().flatten();
