@@ -1848,3 +1848,10 @@ It now loops until `@@read_only` is set, which the end of the term does. The oth
 and demands the same passwords on each with no operator's SQL.
 
 *Check:* as strict with three members. A sole member's passwords are now mended by an operator, so there the test shows only that the upgrade is not finished with the old ones.
+
+### Plain `/health` is waited for
+
+`monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas` asked each process once. [The check now needs a primary](bugs/health-passes-in-a-minority.md), of which each process
+learns in its own time, so the test waits for 200. It now also demands 503 of a member that is cut off, and 200 of all afterwards.
+
+Check: pending

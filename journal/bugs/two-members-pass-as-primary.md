@@ -10,5 +10,3 @@
 
 **Cost.** One small message for each renewal, of a kind that every build knows. A pause of the log node of about half a period fails the check, though the lease may outlast it.
 Beside a log node of an earlier build, which speaks once a second when idle, the check can fail at times under a lease of about 2 s or less. So restart both of a member's processes in an upgrade.
-
-**Not changed.** The tester also saw that plain `/health` still passes on a replica that is cut off, and on any log node that is. Only `/health/primary` and `/health/replica` fail in a minority.

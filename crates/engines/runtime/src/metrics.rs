@@ -158,6 +158,9 @@ fn serving<E: Engine>(state: &State<E>) -> Health {
     match (state.role(), trouble(state)) {
         (Role::Recovering, _) => Err("recovering".into()),
         (role, Some(trouble)) => Err(format!("{role}, but {trouble}")),
+        (Role::Replica, None) if !state.lag.lock().has_primary => {
+            Err("a stale replica: it hears from no primary".into())
+        }
         (role, None) => Ok(role.to_string()),
     }
 }

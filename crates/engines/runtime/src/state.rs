@@ -93,7 +93,9 @@ pub(crate) struct Lag {
     pub catch_up_bytes: u64,
     /// Its [lag](synod_types::Readiness::lag), unless the log node did not say.
     pub time: Option<Duration>,
-    /// The log node hears from a primary, and the lag is under a lease period.
+    /// The log node hears from a primary.
+    pub has_primary: bool,
+    /// It does, and the lag is under a lease period.
     pub is_fresh: bool,
     /// The log node leads, and knows of other voters, of which none is ready.
     pub lacks_successor: bool,

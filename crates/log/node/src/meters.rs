@@ -132,12 +132,13 @@ impl Meters {
         self.refusals[index].add(transactions);
     }
 
-    /// Healthy means doing its share: whether the others do theirs is for their own checks to say.
+    /// Healthy means doing its share, which it cannot do in a minority.
     pub fn health(&self) -> Health {
         match (self.voter.get(), self.leader.get()) {
             _ if self.contradicted.get() == 1 => Err("stopped: a peer's log contradicts this one".into()),
             (0, _) if self.surveying.get() == 1 => Err("no vote: waiting for peers to check its disk".into()),
             (0, _) => Err("no vote: still catching up, or not a member".into()),
+            _ if self.has_primary.get() == 0 => Err("it hears from no primary".into()),
             (_, 0) => Ok("voter".into()),
             _ => Ok("leader".into()),
         }

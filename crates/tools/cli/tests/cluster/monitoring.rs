@@ -91,15 +91,21 @@ async fn health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas()
     let first = cluster.primary().await;
     expect(first, 200, 503).await;
     expect(cluster.others(first)[0], 503, 200).await;
-    for process in cluster.folder.processes() {
-        assert_eq!(cluster.get(process, "/health").await.0, 200, "{process}");
-    }
+    let expect_plain = async |processes: &[Process], code: u16| {
+        for &process in processes {
+            let has_code = async || cluster.get(process, "/health").await.0 == code;
+            wait_until(&format!("{process}: {code}"), has_code).await;
+        }
+    };
+    expect_plain(&cluster.folder.processes(), 200).await;
 
     cluster.isolate(first);
     expect(cluster.primary_other_than(first).await, 200, 503).await;
     expect(first, 503, 503).await;
+    expect_plain(&[log(first), store(first)], 503).await;
     cluster.heal();
     expect(first, 503, 200).await;
+    expect_plain(&cluster.folder.processes(), 200).await;
 }
 
 #[tokio::test]
