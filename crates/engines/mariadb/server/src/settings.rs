@@ -22,6 +22,7 @@ const STALE: &str = "reads could then miss acknowledged commits";
 const DIVERGE: &str = "members could then differ without anyone noticing";
 const DURABLE: &str = "the log could then be trimmed beyond what a power cut leaves";
 const FOLDER: &str = "a rebuild must find all of the rows in the store's folder";
+const STARTING: &str = "Synod's own statements at the start would then fail; set it in each session";
 const OWN: &str = "Synod sets it from the member's configuration";
 
 const fn required(name: &'static str, value: &'static str, why: &'static str) -> Required {
@@ -98,7 +99,14 @@ const FORBIDDEN: [(&str, &str); 29] = [
 ];
 
 /// Options that break a promise with some values, and the others. The server also takes a number, or a value's beginning.
-const ALLOWED_VALUES: [(&str, &[&str], &str); 3] = [
+const ALLOWED_VALUES: [(&str, &[&str], &str); 6] = [
+    ("autocommit", &["", "1", "on", "true"], STARTING),
+    ("sql_safe_updates", &["0", "off", "false"], STARTING),
+    (
+        "innodb_force_primary_key",
+        &["0", "off", "false"],
+        "Synod's checks at the start could then not run; it demands a primary key itself",
+    ),
     ("secure_timestamp", &["no", "super"], "an applier would then use its own clock; use NO or SUPER"),
     (
         "transaction_isolation",
@@ -241,6 +249,9 @@ mod tests {
             "innodb_lock_wait_timeout=0K",
             "innodb_lock_wait_timeout=-1",
             "secure_timestamp=3",
+            "autocommit=0",
+            "sql-safe-updates",
+            "innodb_force_primary_key=1",
         ] {
             assert!(objection(option).is_some(), "{option}");
         }

@@ -1,0 +1,11 @@
+# Three settings stopped a start, and the message named none
+
+**How it showed.** A tester of the operator's tools found it, on MariaDB. With `autocommit = 0`, `sql_safe_updates = 1` or `innodb_force_primary_key = 1` in the options file, a store ended with the error of one of its own statements.
+
+**Cause.** Those statements do not work under these settings, which the list of refused ones lacked.
+
+**Fix.** They are refused by name, with what to do instead. `skip-autocommit` still gets the old message.
+
+**Test.** `settings::tests::an_option_is_recognised_however_it_is_spelled`.
+
+**Cost.** `skip-sql-safe-updates` and `skip-innodb-force-primary-key` are refused too, though they are harmless. Leave them out.
