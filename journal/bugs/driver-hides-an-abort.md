@@ -14,6 +14,9 @@ A tester of this fix found that `SELECT 1 FROM DUAL`, queries of `information_sc
 A tester of this fix found that it closed sessions needlessly when a stored function lost its transaction in a `SELECT`, a `SET` or a `DO`. A request that has got as far as a table is told again, as
 `mariadb::answers::a_deadlock_that_a_statement_swallows_is_reported` expects.
 
+A tester of this fix found that a cursor's fetch undid it. The server keeps the error for the next request, but answers the fetch as if no transaction were open, and Synod believed that too.
+Such a fetch now closes the session: `half_a_payment_does_not_commit_after_a_fetch_and_a_preparation`.
+
 Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.
 
 A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag

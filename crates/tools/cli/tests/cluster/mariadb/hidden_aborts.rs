@@ -81,6 +81,25 @@ async fn a_programs_own_statement_hears_of_the_abort_and_keeps_its_session() {
     assert_eq!(rows(&cluster).await, "90,110");
 }
 
+/// The server answers a fetch after an abort as if no transaction had been open.
+#[tokio::test]
+async fn half_a_payment_does_not_commit_after_a_fetch_and_a_preparation() {
+    const FETCH: u8 = 28;
+    const END: u8 = 0xfe;
+    let cluster = bank().await;
+    let mut session = cluster.connect(1).await;
+    session.query("BEGIN").await.unwrap();
+    session.prepare("SELECT id FROM account").await.unwrap();
+    session.send_command(EXECUTE, b"\xff\xff\xff\xff\x01\x01\0\0\0");
+    while session.read_packet().await.unwrap()[0] != END {}
+    lose_a_debit(&cluster, &mut session, "DO 0").await;
+    session.send_command(FETCH, b"\xff\xff\xff\xff\x01\0\0\0");
+    while session.read_packet().await.is_ok_and(|packet| packet[0] < END) {}
+    let _ = session.prepare(CREDIT).await;
+    assert!(session.query(format!("{CREDIT}; COMMIT")).await.is_err());
+    assert_eq!(rows(&cluster).await, "100,100");
+}
+
 /// PyMySQL reconnects in silence if its ping fails in any way, and would commit the rest.
 #[tokio::test]
 async fn a_ping_succeeds_as_before_the_abort_and_the_next_statement_hears_of_that() {
