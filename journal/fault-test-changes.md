@@ -1855,3 +1855,10 @@ and demands the same passwords on each with no operator's SQL.
 learns in its own time, so the test waits for 200. It now also demands 503 of a member that is cut off, and 200 of all afterwards.
 
 Check: pending
+
+### A flood's metric may come after the port
+
+`access::crowds::a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in` failed once on a busy machine: the restarted store listened, and did not have `synod_flood_blocks_total` yet.
+The same wait, with the same limit, now takes that for no block so far.
+
+Check: pending

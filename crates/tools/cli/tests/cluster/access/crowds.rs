@@ -153,8 +153,12 @@ async fn a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in
     for _ in 0..100 {
         strangers.spawn(sql_flood(cluster.ports.router(), Duration::from_millis(50)));
     }
-    let blocks = async || cluster.metric(store(1), "synod_flood_blocks_total{port=\"sql\"}").await;
-    wait_until("a block", async || blocks().await > 0.0).await;
+    // The store listens before it has this metric.
+    let name = "synod_flood_blocks_total{port=\"sql\"}";
+    wait_until("a block", async || {
+        cluster.get(store(1), "/metrics").await.1.contains(name) && cluster.metric(store(1), name).await > 0.0
+    })
+    .await;
 
     let ca = cluster.folder.path().join("tls/admin/ca.pem");
     wait_until("a login", async || logs_in_trusting(&cluster, &ca).await).await;
