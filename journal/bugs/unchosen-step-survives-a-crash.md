@@ -10,5 +10,7 @@ A sequence is now told by its handler's class, since the missing undo record sho
 
 **Test.** `mariadb::sequences::a_step_that_is_not_chosen_does_not_survive_a_crash`. Six sessions also took steps for 25 s under `KILL`, time limits, deadlocks and schema changes: no value was given twice, no server ended, and all members had the same rows in their sequences.
 
+A tester of this fix found that [a `SETVAL()` that fails could take values back](failed-setval-takes-values-back.md), as it could before.
+
 **Cost.** Later commits wait until the session has woken and written the row. With this fix and [that of the position](replica-stores-no-position-for-a-step.md), 1,000 steps in one session took 4.2 to 4.6 s, against 3.6 to 4.0 s,
 side by side on an overloaded machine. A row that an earlier build has left ahead stays so until that sequence's next logged step.

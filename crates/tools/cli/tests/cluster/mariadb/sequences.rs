@@ -192,3 +192,25 @@ async fn a_step_that_is_not_chosen_does_not_survive_a_crash() {
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// A `SETVAL()` waits for the sequence behind others' steps, and meets its time limit meanwhile.
+#[tokio::test]
+async fn a_setval_that_fails_takes_back_no_value() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE").await;
+    let (seen, setting) = (std::cell::RefCell::new(BTreeSet::new()), std::cell::Cell::new(0));
+    let sessions = (0..8).map(async |_| {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..50 {
+            let value = ask(&mut session, "SELECT NEXTVAL(s)").await;
+            assert!(seen.borrow_mut().insert(value.clone()), "{value} was given again");
+            setting.set(setting.get() + 1000);
+            let set =
+                format!("SET STATEMENT max_statement_time = 0.0005 FOR DO SETVAL(s, {})", setting.get());
+            if let Err(error) = session.query(set).await {
+                assert!(matches!(error.code(), Some(1317 | 1969)), "{error}");
+            }
+        }
+    });
+    join_all(sessions).await;
+}
