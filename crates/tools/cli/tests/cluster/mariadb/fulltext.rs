@@ -390,3 +390,29 @@ async fn a_row_that_gets_a_lower_key_in_a_later_commit_stays_in_the_index() {
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// As on a stock server.
+#[tokio::test]
+#[should_panic(expected = "the index has lost a row")]
+async fn a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE TABLE a (id INT PRIMARY KEY, t TEXT, FULLTEXT (t))
+        | BEGIN | INSERT a VALUES (2, 'fresh') | UPDATE a SET id = 1 | COMMIT";
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, script).await;
+    assert_eq!(ask(&mut session, FRESH).await, "1", "the index has lost a row");
+}
+
+/// As on a stock server.
+#[tokio::test]
+#[should_panic(expected = "the index has lost a row")]
+async fn a_row_stays_in_the_index_when_a_foreign_key_sets_one_of_its_columns_to_null() {
+    let cluster = mariadb(1).start().await;
+    let script = "CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY)
+        | CREATE TABLE a (id INT PRIMARY KEY, t TEXT, tag VARCHAR(9), KEY (tag), FULLTEXT (t), FULLTEXT (tag),
+            FOREIGN KEY (tag) REFERENCES tag (name) ON DELETE SET NULL)
+        | INSERT tag VALUES ('word') | INSERT a VALUES (1, 'fresh', 'word') | DELETE FROM tag";
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, script).await;
+    assert_eq!(ask(&mut session, FRESH).await, "1", "the index has lost a row");
+}
