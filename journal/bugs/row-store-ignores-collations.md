@@ -11,6 +11,9 @@ Found by a tester who sent the same statements to the row store and to MariaDB. 
 
 **Test.** `sql::oracle::collations::text_compares_by_its_collation_as_in_mariadb` sends the same statements to both, and holds the order of every character up to U+10040 against MariaDB's.
 
+A tester of this fix found that a table lost its database's collation, 29 times in 30, if it was made while another session's `CREATE DATABASE` was on its way through the log. The statement had read an older catalog than the one that took it.
+It now gets 1049, or 1050 beside a `DROP TABLE`, as if it had come first. `a_table_is_not_made_with_the_collations_of_an_older_catalog` shows that.
+
 **Cost.** Three added fields, at format level 3. In a database with `CHARSET=utf8mb4`, a new table with a key of text gets 1235 unless it says `COLLATE=utf8mb4_nopad_bin`. So does a comparison of columns of two collations,
 or of bytes that are not UTF-8 with a column that ignores case. Such a column's value is copied for each comparison. Speed was not measured.
 

@@ -1,6 +1,6 @@
 //! Statements that change rows or the schema.
 
-use synod_transactions::{Collation, Error as StoreError, SchemaChange};
+use synod_transactions::{Catalog, Collation, Error as StoreError, SchemaChange};
 use synod_types::Position;
 
 use super::transaction::{Open, State};
@@ -112,9 +112,10 @@ impl Session {
     /// A statement that is wrong in itself leaves the open transaction alone.
     pub(super) async fn define(&mut self, define: &Define<'_>) -> Result<Option<Position>> {
         self.check_writable()?;
-        let ((change, tolerant), _charge) = work::build(|| self.schema_change(define)).await?;
+        let catalog = self.admission.engine().catalog();
+        let ((change, tolerant), _charge) = work::build(|| self.schema_change(define, &catalog)).await?;
         self.commit_implicitly().await?;
-        let result = self.change_schema(change, tolerant).await;
+        let result = self.change_schema(change, &catalog, tolerant).await;
         self.spend_id();
         if let (Define::DropDatabase { name, .. }, Ok(_)) = (define, &result) {
             self.database.take_if(|current| current == name);
@@ -123,7 +124,7 @@ impl Session {
     }
 
     /// The change that `define` asks for, and whether it is tolerant.
-    fn schema_change(&self, define: &Define<'_>) -> Result<(SchemaChange, bool)> {
+    fn schema_change(&self, define: &Define<'_>, catalog: &Catalog) -> Result<(SchemaChange, bool)> {
         Ok(match define {
             Define::CreateDatabase { name, if_not_exists, collation } => {
                 plan::check_database_name(name)?;
@@ -136,7 +137,6 @@ impl Session {
             Define::CreateTable(create) => {
                 let mut schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
                 // Earlier builds have made such tables, and a program may send their statements at each start.
-                let catalog = self.admission.engine().catalog();
                 if catalog.table(&schema.database, &schema.name).is_none() {
                     plan::collate(
                         create,
@@ -167,10 +167,19 @@ impl Session {
     }
 
     /// If `tolerant`, finding the schema already as the change would leave it is no error.
-    async fn change_schema(&mut self, mut change: SchemaChange, tolerant: bool) -> Result<Option<Position>> {
+    async fn change_schema(
+        &mut self,
+        mut change: SchemaChange,
+        planned_in: &Catalog,
+        tolerant: bool,
+    ) -> Result<Option<Position>> {
         loop {
             self.control().begin_commit()?;
-            let refusal = match self.enter().txn.commit_schema(change.clone(), &mut self.reservation).await {
+            let txn = self.enter().txn;
+            let refusal = match txn
+                .commit_planned_schema(change.clone(), Some(planned_in), &mut self.reservation)
+                .await
+            {
                 Ok(commit) => return self.wait_chosen(&commit).await.map(|()| Some(commit.position)),
                 Err(refusal) => refusal,
             };

@@ -158,6 +158,19 @@ impl Catalog {
         Ok(next)
     }
 
+    /// Refuses a new table whose collations were worked out in `earlier`, if they might be others here. The error was true
+    /// at some moment between the two catalogs.
+    pub(crate) fn check_inheritance(&self, change: &SchemaChange, earlier: &Self) -> Result<()> {
+        let SchemaChange::CreateTable(Schema { database, name, .. }) = change else { return Ok(()) };
+        if earlier.table(database, name).is_some() {
+            return Err(Error::TableExists(name.clone()));
+        }
+        if earlier.collation(database) != self.collation(database) {
+            return Err(Error::NoSuchDatabase(database.clone()));
+        }
+        Ok(())
+    }
+
     /// Refuses a catalog that has grown too large since `earlier`. Only a primary checks this, so that
     /// whatever is in the log can always be applied.
     pub(crate) fn check_growth(&self, earlier: &Self) -> Result<()> {

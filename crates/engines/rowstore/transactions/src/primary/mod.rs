@@ -227,10 +227,12 @@ impl SequencerGuard<'_> {
     pub fn sequence_schema(
         mut self,
         change: &SchemaChange,
+        planned_in: Option<&Catalog>,
         reservation: Option<&Reservation>,
     ) -> Result<(TxnId, Position)> {
         let shared = &self.primary.0;
         let catalog = Arc::new(self.sequencer.catalog.with(change, self.sequencer.position().next())?);
+        planned_in.map_or(Ok(()), |earlier| catalog.check_inheritance(change, earlier))?;
         catalog.check_growth(&self.sequencer.catalog)?;
         let payload = record::encode_schema_change(change);
         // Dropping tables is one way to make room, so a full disk must not prevent it.

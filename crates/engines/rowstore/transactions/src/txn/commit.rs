@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::{Transaction, TxnMode};
 use crate::primary::SequencerGuard;
-use crate::{Error, Primary, Reservation, Result, SchemaChange};
+use crate::{Catalog, Error, Primary, Reservation, Result, SchemaChange};
 
 /// How long a commit waits for the backlog to shrink before it is refused. A healthy log and disk
 /// empty the whole backlog in less.
@@ -102,13 +102,23 @@ impl Transaction {
     /// It waits for no open transaction. One that has written to a table which is then dropped
     /// fails when it commits; one that only reads it keeps its snapshot.
     pub async fn commit_schema(
+        self,
+        change: SchemaChange,
+        reservation: &mut Option<Reservation>,
+    ) -> Result<Commit> {
+        self.commit_planned_schema(change, None, reservation).await
+    }
+
+    /// The same, for a change that rests on a catalog. A new table fails if that had the table, or gave its database another collation.
+    pub async fn commit_planned_schema(
         mut self,
         change: SchemaChange,
+        planned_in: Option<&Catalog>,
         reservation: &mut Option<Reservation>,
     ) -> Result<Commit> {
         assert!(!self.has_writes(), "a schema change shares its transaction with no rows");
         let sequenced = with_sequencer(self.writer()?.primary(), |sequencer| {
-            sequencer.sequence_schema(&change, reservation.as_ref())
+            sequencer.sequence_schema(&change, planned_in, reservation.as_ref())
         })
         .await;
         self.unlock_and_conclude(sequenced, reservation).await

@@ -42,6 +42,25 @@ async fn a_complaint_about_an_unchosen_schema_change_waits_for_its_verdict() {
 }
 
 #[tokio::test]
+async fn a_table_is_not_made_with_the_collations_of_an_older_catalog() {
+    let mut bank = Bank::open().await;
+    let create = async |bank: &Bank, name, planned_in: &Catalog| {
+        let change = create_table(name, ColumnType::VarChar(4));
+        bank.begin().commit_planned_schema(change, Some(planned_in), &mut None).await.err()
+    };
+    let first = bank.store().catalog();
+    bank.alter(drop_table("accounts")).await;
+    assert_eq!(create(&bank, "accounts", &first).await, Some(Error::TableExists("accounts".into())));
+    bank.alter(SchemaChange::DropDatabase("bank".into())).await;
+    let second = bank.store().catalog();
+    bank.alter(SchemaChange::CreateDatabase("bank".into(), Collation::Usual)).await;
+    for earlier in [first, second] {
+        assert_eq!(create(&bank, "cards", &earlier).await, Some(Error::NoSuchDatabase("bank".into())));
+    }
+    assert_eq!(create(&bank, "cards", &bank.store().catalog()).await, None);
+}
+
+#[tokio::test]
 async fn an_invalid_schema_change_reaches_neither_the_log_nor_the_catalog() {
     let bank = Bank::open().await;
     let both = ["accounts", "missing"].map(|name| ("bank".into(), name.into()));
