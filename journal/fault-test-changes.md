@@ -1862,3 +1862,5 @@ Check: pending
 The same wait, with the same limit, now takes that for no block so far.
 
 Check: pending
+*Check,* by reading and running: as strict. The test has a `TEXT` in `utf8mb4_bin` against `'a '`, a `VARCHAR` in `CHARSET=utf8mb4` against `'A'`, and the key in such a database.
+It takes no refusal for the first two, which the script did.
