@@ -85,6 +85,11 @@ impl Tries {
         (self.current.is_vague, self.has_lost_work) = (true, true);
     }
 
+    /// No later transaction is a second try, whatever it writes.
+    pub fn rule_out_second(&mut self) {
+        self.failed.is_vague = true;
+    }
+
     pub fn note_lost_work(&mut self) {
         self.has_lost_work = true;
     }

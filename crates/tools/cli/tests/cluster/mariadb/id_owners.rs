@@ -362,6 +362,8 @@ async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
             "ROLLBACK; SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213",
             "aborted 1",
         ),
+        // A second try that begins after the call may be that of a pool's next user.
+        ("CALL p() | MANUAL | PAY | PAY | COMMIT", "PAY; ROLLBACK", "unclear 2"),
         // These programs leave the transaction to the client.
         ("CALL p() | PAY | COMMIT", "SAVEPOINT s; PAY; ROLLBACK TO s", "committed 1"),
         ("PAY | 4025 CALL p() | COMMIT", "FAIL", "committed 1"),
@@ -375,7 +377,7 @@ async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
             text.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999")
         };
         cluster.write(&format!("CREATE OR REPLACE PROCEDURE p() BEGIN {}; END", spell(body))).await;
-        for opening in ["ID | BEGIN", "BEGIN | ID", "MANUAL | BEGIN | ID"] {
+        for opening in ["ID | BEGIN", "BEGIN | ID", "MANUAL | BEGIN | ID", "MANUAL | ID"] {
             let mut session = cluster.connect_primary().await;
             play(&mut session, &spell(&format!("UPDATE t SET n = 0 | {opening} | {script}"))).await;
             // An ID that is still held by mistake would go to this commit.
@@ -387,6 +389,24 @@ async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
         }
     }
     assert_eq!(wrong, [""; 0]);
+}
+
+/// A procedure gets the ID that its caller holds, and the caller may take that for the ID of its next transaction.
+#[tokio::test]
+async fn an_id_that_a_procedure_fetches_after_its_rollback_is_not_aborted_if_the_client_pays() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id SERIAL PRIMARY KEY); CREATE PROCEDURE next_id() SET @id = synod_txn_id();
+        CREATE PROCEDURE decline(fetches BOOL) BEGIN INSERT t VALUES (); ROLLBACK; IF fetches THEN CALL next_id(); END IF; END";
+    cluster.write(schema).await;
+    let commits_nothing = "BEGIN NOT ATOMIC COMMIT; CALL next_id(); END | ROLLBACK";
+    for script in
+        [commits_nothing, "CALL decline(1)", "CALL decline(1) | COMMIT", "CALL decline(0) | CALL next_id()"]
+    {
+        let mut session = cluster.connect_primary().await;
+        let steps = format!("CALL next_id() | BEGIN | {script} | BEGIN | INSERT t VALUES () | COMMIT");
+        play(&mut session, &steps).await;
+        assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, "unclear", "{script}");
+    }
 }
 
 /// If the client hears of the deadlock, its next transaction has nothing to do with the ID.
