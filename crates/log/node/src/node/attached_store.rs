@@ -89,6 +89,7 @@ impl AttachedStore {
                 if core.renew(now, epoch).is_ok() {
                     // It is told the headroom again, and so knows that this node still runs.
                     self.term.iter_mut().for_each(|term| term.headroom = None);
+                    self.tell_headroom(core.headroom(now));
                 }
             }
             FromStore::Release(epoch) if self.lease() == Some(epoch) => core.release(now, epoch),

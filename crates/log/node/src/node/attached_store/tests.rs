@@ -143,6 +143,14 @@ async fn the_lease_lasts_while_it_is_renewed_and_ends_when_it_is_released() {
     assert!(!story.has_primary());
 }
 
+/// The store's health check goes by this, under a lease of any length.
+#[tokio::test]
+async fn a_renewal_is_answered_at_once() {
+    let mut story = Story::granted().await;
+    story.says(FromStore::Renew(story.epoch));
+    assert!(story.told().await.contains(&ToStore::Headroom(Headroom::UNLIMITED)));
+}
+
 #[tokio::test]
 async fn a_store_stands_only_while_it_holds_no_lease() {
     let mut story = Story::granted().await;
