@@ -5,6 +5,7 @@
 **Cause.** The check knew the names of the forbidden values, and the server takes other spellings.
 
 **Fix.** It lists the values that are allowed, and a lock wait must be a plain number above 0.
+A tester of this fix found that `skip-transaction-isolation = serializable` still gave dirty reads, since the server takes 0 after `skip-`. A value after such a prefix now counts for nothing.
 
 **Test.** `settings::tests::an_option_is_recognised_however_it_is_spelled`, in `synod-mariadb-server`.
 

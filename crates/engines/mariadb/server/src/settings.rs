@@ -127,9 +127,13 @@ const HARMLESS: [&str; 3] = ["wsrep_slave_threads", "wsrep_debug", "wsrep_log_co
 /// whole, so this does too.
 pub(crate) fn objection(option: &str) -> Option<&'static str> {
     let normal = option.to_lowercase().replace('-', "_");
-    let (mut name, value) = normal.split_once('=').unwrap_or((&normal, ""));
+    let (mut name, mut value) = normal.split_once('=').unwrap_or((&normal, ""));
     let modifiers = ["loose_", "maximum_", "autoset_", "skip_", "disable_", "enable_"];
     while let Some(rest) = modifiers.iter().find_map(|modifier| name.strip_prefix(modifier)) {
+        // After these the server takes 0 or 1, whatever value is given.
+        if ["skip_", "disable_", "enable_"].iter().any(|modifier| name.starts_with(modifier)) {
+            value = "";
+        }
         name = rest;
     }
     let names = |known: &str| known.starts_with(name) || (known.ends_with('_') && name.starts_with(known));
@@ -252,6 +256,8 @@ mod tests {
             "autocommit=0",
             "sql-safe-updates",
             "innodb_force_primary_key=1",
+            "skip-transaction-isolation=serializable",
+            "loose-disable-innodb-lock-wait-timeout=5",
         ] {
             assert!(objection(option).is_some(), "{option}");
         }
