@@ -172,10 +172,14 @@ pub fn entries(sql: &mut Sql) -> Result<BTreeMap<String, String>, SqlError> {
 pub fn check_applied(sql: &mut Sql, config: &Config) -> Result<(), String> {
     let applied = sql.query(SESSION).and_then(|_| entries(sql)).map_err(|error| error.to_string())?;
     let wanted = recorded_entries(config).into_iter();
-    if applied == wanted.map(|(name, entry)| (hex(name.as_bytes()), hex(entry.as_bytes()))).collect() {
+    let wanted =
+        BTreeMap::from_iter(wanted.map(|(name, entry)| (hex(name.as_bytes()), hex(entry.as_bytes()))));
+    let differing = wanted.keys().chain(applied.keys()).filter(|&name| applied.get(name) != wanted.get(name));
+    let names = BTreeSet::from_iter(differing.map(|name| unhex(name)));
+    if names.is_empty() {
         return Ok(());
     }
-    Err("the server's `ERROR` above says why".into())
+    Err(format!("{names:?} are not as configured; see the server's `ERROR` above, or else check those names"))
 }
 
 /// A configured user's host is always `%`.

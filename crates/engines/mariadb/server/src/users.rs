@@ -26,8 +26,7 @@ pub const CHANGE_OF_USERS: &str = "mysql.synod_change_of_users";
 /// The users that were dropped here for want of an entry. The log does not have that, so a backup must show it.
 const FORMER: &str = "mysql.synod_former_users";
 
-const SESSION: &str =
-    "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4";
+const SESSION: &str = "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', NAMES utf8mb4";
 
 const FUNCTIONS: [(&str, &str); 7] = [
     ("synod_last_commit", "INTEGER"),

@@ -574,6 +574,16 @@ async fn a_store_that_cannot_apply_its_users_does_not_serve() {
     cluster.stop(store(1)).await;
     cluster.edit(1, |config| drop(config.users.pop()));
     cluster.spawn(store(1));
-    cluster.wait_for_output(store(1), "cannot apply the [[users]]").await;
+    cluster.wait_for_output(store(1), r#"cannot apply the [[users]]: {"ann"}"#).await;
     assert_eq!(cluster.exit_status(store(1)).await.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_users_name_need_not_fit_the_servers_character_set() {
+    let cluster = mariadb(1).start().await;
+    let file = cluster.folder.path().join("own.cnf");
+    std::fs::write(&file, "[mysqld]\ncharacter_set_server = latin1\n").unwrap();
+    cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
+    configure(&cluster, |users| users.push(User::new("名前", "first"))).await;
+    assert!(log_in(&cluster, 1, "名前", "first").await.is_some());
 }
