@@ -1864,3 +1864,5 @@ The same wait, with the same limit, now takes that for no block so far.
 Check: pending
 *Check,* by reading and running: as strict. The test has a `TEXT` in `utf8mb4_bin` against `'a '`, a `VARCHAR` in `CHARSET=utf8mb4` against `'A'`, and the key in such a database.
 It takes no refusal for the first two, which the script did.
+*Check,* by reading: as strict. The pipeline sets `@@read_only` in the statement before the one that ends the role, and the loop used to wait for that end. `EXECUTE` would have to get a whole round
+from a majority between the two to pass its wait, and must give 1180 even then. It passed 10 runs of 10 on a busy machine.
