@@ -381,3 +381,30 @@ async fn a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows
     assert_no_rows_were_replaced(&cluster, &[replica]).await;
     cluster.synod("verify").await.ok();
 }
+
+/// The first run of each kind that checks the rows crashes.
+const CRASHING_ONCE: &str = r#"#!/bin/sh
+ulimit -c 0
+for kind in --wsrep-recover --innodb-buffer-pool-dump-at-shutdown=0; do
+    case "$*" in *$kind*) [ -e "$0$kind" ] || { : > "$0$kind"; kill -SEGV $$; } ;; esac
+done
+exec /usr/sbin/mariadbd "$@"
+"#;
+
+#[tokio::test]
+async fn one_crash_of_a_check_at_the_start_costs_no_rows() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let usr = cluster.folder.path().display();
+    let script = format!(
+        "cd {usr}; mkdir sbin; ln -s /usr/lib /usr/share .; printf %s \"$0\" > sbin/mariadbd; chmod +x sbin/mariadbd"
+    );
+    run("sh", &["-ec", &script, CRASHING_ONCE]).await.ok();
+    cluster.stop(store(1)).await;
+    cluster.edit(1, |config| config.mariadb.server = Some(cluster.folder.path().join("sbin/mariadbd")));
+    cluster.restart(store(1)).await;
+    cluster.write("INSERT t VALUES (1)").await;
+    let output = cluster.output(store(1));
+    assert!(!output.contains("the rows are damaged"), "sound rows were set aside");
+    assert_eq!(output.matches("has crashed while it checked its rows").count(), 2);
+}
