@@ -24,7 +24,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, failure_in, removals_held, operations_left, starved, message_delay_ms;
+        clock_ahead_h, failure_in, removals_held, operations_left, starved, message_delay_ms, table_sync_delay_ms;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -90,6 +90,12 @@ static int fails_once(void) {
     return knobs->failure_in > 0 && atomic_fetch_sub(&knobs->failure_in, 1) == 1 && fails_with(EIO);
 }
 
+static int has_in_path(int file, const char *part) {
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
 static int sync_fails(void) {
     crash_point();
     if (knobs->sync_delay_ms) usleep(knobs->sync_delay_ms * 1000);
@@ -105,7 +111,10 @@ static int write_fails(int file) {
 }
 
 int fsync(int file) { return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fsync)(file); }
-int fdatasync(int file) { return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fdatasync)(file); }
+int fdatasync(int file) {
+    if (knobs->table_sync_delay_ms && has_in_path(file, "/synod/u.ibd")) usleep(knobs->table_sync_delay_ms * 1000);
+    return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fdatasync)(file);
+}
 
 ssize_t write(int file, const void *data, size_t size) { return write_fails(file) ? -1 : REAL(write)(file, data, size); }
 ssize_t writev(int file, const struct iovec *parts, int count) {
@@ -129,9 +138,7 @@ int openat64(int folder, const char *path, int flags, ...) {
 
 // And grows them with this.
 int fallocate(int file, int mode, off_t offset, off_t length) {
-    char link[32], path[4096] = "";
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    int is_starved = knobs->starved == 3 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/synod/FTS_");
+    int is_starved = knobs->starved == 3 && has_in_path(file, "/synod/FTS_");
     return is_starved && fails_with(ENOSPC) ? -1 : REAL(fallocate)(file, mode, offset, length);
 }
 

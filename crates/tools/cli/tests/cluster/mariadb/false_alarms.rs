@@ -4,6 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use synod_cluster::{Knob, Process, Shim};
 use synod_mariadb_audit::{Client, REHEARSAL, Session};
 use synod_mariadb_server::{Before, Marker, Stamp};
 
@@ -407,4 +408,33 @@ async fn one_crash_of_a_check_at_the_start_costs_no_rows() {
     let output = cluster.output(store(1));
     assert!(!output.contains("the rows are damaged"), "sound rows were set aside");
     assert_eq!(output.matches("has crashed while it checked its rows").count(), 2);
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_scrub_that_waits_for_the_disk() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t; INSERT t VALUES (1)").await;
+    cluster.stop(store(1)).await;
+    cluster.spawn_with(store(1), |command| shim.preload(Process::Store(1), command).unwrap());
+    cluster.write("INSERT u VALUES (1)").await;
+
+    // A page with a wrong sum has the scrub write all pages, and this error starts one.
+    shim.set(Process::Store(1), Knob::TableSyncDelayMs, 9000).unwrap();
+    cluster.write("INSERT u VALUES (2)").await;
+    let file = std::fs::File::options().write(true).open(folder(&cluster, 1).join("t.ibd")).unwrap();
+    file.write_all_at(b"junk", 3 * 16384 + 9000).unwrap();
+    as_owner(&cluster, 1, "SIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1712").await;
+    let threads = format!("/proc/{}/task", cluster.pid(store(1)).unwrap().as_raw_nonzero());
+    wait_until("the scrub to wait", async || {
+        let mut names = std::fs::read_dir(&threads).unwrap().flatten().map(|it| it.path().join("comm"));
+        let scrub = names.find(|it| std::fs::read(it).is_ok_and(|name| name == b"synod-scrub\n"));
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        scrub.is_some_and(|it| it.exists())
+    })
+    .await;
+    // The sync that has begun outlasts the five seconds that other sessions get.
+    shim.set(Process::Store(1), Knob::TableSyncDelayMs, 0).unwrap();
+    let status = cluster.stop(store(1)).await;
+    assert!(!cluster.output(store(1)).contains("got signal"), "the server has crashed: {status}");
 }
