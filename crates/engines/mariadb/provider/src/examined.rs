@@ -37,7 +37,9 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
 /// The thread is raising the error `code`.
 pub fn note_error(thread: &Thread, code: u32) {
     const DUPLICATE: u32 = 1062;
-    if code == DUPLICATE && PASSED.get() == thread.statement() && thread.is_nested() {
+    // A duplicate under any other key fails the change itself, though an earlier row may have had such a check.
+    let is_late = PASSED.get() == thread.statement() && thread.has_unchecked_row();
+    if code == DUPLICATE && is_late && thread.is_nested() {
         OVERLAPPED.set(thread.transaction());
     }
 }

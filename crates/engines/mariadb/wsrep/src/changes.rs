@@ -265,6 +265,11 @@ impl Thread {
         TRANSACTION.with_borrow(|it| it.tally.digest())
     }
 
+    /// Whether InnoDB has taken the statement's last change, below `REPEATABLE READ`. The server may yet check that row.
+    pub fn has_unchecked_row(&self) -> bool {
+        UNCHECKED.get().is_some_and(|(_, statement)| statement == self.statement())
+    }
+
     /// What the transaction's changes have cost so far.
     pub fn effort(&self) -> Effort {
         TRANSACTION.with_borrow(|it| it.tally.effort)

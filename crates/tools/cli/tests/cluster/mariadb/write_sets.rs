@@ -145,6 +145,30 @@ async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     assert_agreement(&cluster, 4).await;
 }
 
+/// The first row of each insert passes the late check of its hashed key, and the second is refused before it is written.
+#[tokio::test]
+async fn a_refusal_blames_no_overlap_for_a_duplicate_under_another_key() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE note (id INT PRIMARY KEY, body TEXT UNIQUE); INSERT note VALUES (1, 'a');
+        CREATE PROCEDURE add_two(id INT, body TEXT) INSERT note VALUES (2, 'b'), (id, body);
+        CREATE TABLE job (id INT PRIMARY KEY, v INT); INSERT job VALUES (1, 1), (2, 2);
+        CREATE FUNCTION take_job() RETURNS INT BEGIN
+            SET innodb_lock_wait_timeout = 0; RETURN (SELECT MAX(v) FROM job FOR UPDATE SKIP LOCKED);
+        END";
+    cluster.write(&format!("{TABLE}; {schema}")).await;
+    let mut other = cluster.connect_primary().await;
+    other.query("BEGIN; SELECT * FROM job WHERE id = 1 FOR UPDATE").await.unwrap();
+    for duplicate in ["1, 'c'", "3, 'a'"] {
+        let mut session = cluster.connect_primary().await;
+        let start = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN | INSERT t VALUES (1)";
+        play(&mut session, &format!("{start} | 1062 CALL add_two({duplicate})")).await;
+        let _ = session.query("DO take_job()").await;
+        play(&mut session, "INSERT t VALUES (2)").await;
+        let error = session.query("COMMIT").await.unwrap_err().to_string();
+        assert!(error.contains("InnoDB has undone") && !error.contains("OVERLAPS"), "{error}");
+    }
+}
+
 #[tokio::test]
 async fn a_change_of_a_row_that_fails_leaves_nothing_behind_even_if_the_statement_goes_on() {
     let cluster = mariadb(3).start().await;
