@@ -183,9 +183,9 @@ pub struct Variables {
     idle: Duration,
     // `synod_read`. `latest` sees every acknowledged commit, and is off on a replica because it costs a round: turn it
     // on there for reads that must not be stale. `local` skips the round, and is off on the primary because a deposed
-    // one would answer stale rows: turn it on if those will do. Neither switch was measured. On the primary, one
-    // client's read took 2.18 to 2.39 ms with the round and 0.053 to 0.060 without, with 2 ms between members. See
-    // journal/strong-reads.md.
+    // one would answer stale rows: turn it on if those will do. Neither switch was measured. With 2 ms between members,
+    // one client's read on the primary took 2.18 to 2.39 ms with the round, and 0.053 to 0.060 in a trial that skipped it
+    // under a lease. See journal/strong-reads.md.
     pub read_latest: bool,
     /// Whether transactions are `READ ONLY` unless they say otherwise.
     pub read_only: bool,
