@@ -684,7 +684,10 @@ To excuse a refusal whenever its client got 1213 would have been weaker. Seed 50
 what a handler has swallowed either. So the store now adds the cause to its refusal, if the server's late check of a key has given 1062 in a stored program or a prepared statement of that transaction.
 Another bug in such a transaction would go unheard, though its commit is refused all the same. The marks, the comparison of members, the grammars and the faults are unchanged.
 
-*Check: pending*
+*Check:* by reading and by scripts, without replaying the seeds. The last two rows are as narrow as their causes: only a power cut to all gives several cuts in a round. The first was too wide. The store also named
+an overlap for an ordinary duplicate in a table with a hashed key, which the grammars make. That is mended, with a test. An overlap that a procedure or a prepared statement has rolled back properly still counts.
+The second is as wide as the excuse for `SET @variable`: the copy may be from an earlier transaction, and every closed session loses its connection. So a session that is closed needlessly after a copy goes unheard.
+Both hide only a refusal or a closing, and never a lost mark or a difference between members. Accepted with that mend.
 
 ## Storage and the simulated disk
 
