@@ -17,7 +17,8 @@ pub struct Options {
     /// at the same moments, and no majority is ever free of that.
     // It is 0 by default, since a store alone has nobody to differ from; a member sets it from its number. Set it
     // wherever several apply one log. With three on one disk, at 15,000 payments a second with memos of 2,000 bytes, it
-    // took p99 from between 3.5 and 3.9 ms to between 2.5 and 2.9. See journal/deleting-files.md and journal/latency-at-peak.md.
+    // took p99 from between 3.5 and 3.9 ms to between 2.5 and 2.9. See journal/deleting-files.md and
+    // journal/latency-at-peak.md.
     pub stagger: u8,
     /// The most files that the engine keeps open.
     pub open_files: usize,
