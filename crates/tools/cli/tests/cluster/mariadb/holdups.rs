@@ -217,3 +217,29 @@ async fn a_replica_stops_while_a_copy_holds_its_commits_back() {
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect(replica).await, "SELECT COUNT(*) FROM held").await, "100000");
 }
+
+/// The log waits for the machine's owner for as long as it takes, but a shutdown must not.
+#[tokio::test]
+async fn a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    wait_for_value(&cluster, replica, "0").await;
+    let lock = as_owner(&cluster, replica, "LOCK TABLES t READ; DO SLEEP(600)");
+    let wait_for_state = async |state: &str| {
+        let question = format!(
+            "SET wsrep_sync_wait = 0; SELECT 'found' FROM information_schema.PROCESSLIST WHERE STATE = '{state}'"
+        );
+        wait_until(state, async || as_owner(&cluster, replica, &question).await.stdout.contains("found"))
+            .await;
+    };
+    let stop = async {
+        wait_for_state("User sleep").await;
+        cluster.write("UPDATE t SET v = 1").await;
+        wait_for_state("Waiting for table metadata lock").await;
+        assert!(cluster.stop(store(replica)).await.success());
+    };
+    tokio::join!(lock, stop);
+    cluster.spawn(store(replica));
+    wait_for_value(&cluster, replica, "1").await;
+}
