@@ -14,6 +14,8 @@ fn threads() -> usize {
 fn five_thousand_seeds_are_safe_and_make_progress() {
     let counts = simulation::run_many(0..5000, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    // The nodes themselves say whether they lack outcomes, and could otherwise excuse every `forgotten`.
+    assert!(counts.outcomes_lost <= 5, "outcomes are repaired too slowly: {counts:?}");
     let Counts { acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed, .. } = counts;
     let reached = [acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed];
     let Counts { disks_lost, trims, bytes_filled, rebuilds, lookups, .. } = counts;
