@@ -12,4 +12,7 @@ A tester of the tools found it.
 
 **Cost.** A log node that freezes in the middle of a batch is left after up to two such periods, not one.
 
-**What is left.** The binlog server has a limit of its own, and looks for another log node after 30 s behind the log without a batch. That was read, and neither played nor changed.
+A tester of this fix found the same in the binlog server, which left a log node after 30 s without a whole batch, or once a confirmation was late. Over 100 kB/s no reader got past a transaction of 4 MB.
+It now stays while bytes arrive, so it too leaves a log node that freezes in the middle of a batch one round later. The test is `mariadb::binlog::positions::a_transaction_that_is_long_on_its_way_reaches_a_reader`.
+
+**What is left.** A reader gets no heartbeat while the binlog server is behind. So a replica's `slave_net_timeout` must be longer than that link needs for one transaction. That was read, and not played.

@@ -54,12 +54,17 @@ impl Subscription {
         silence: Duration,
     ) -> Result<Result<Option<Batch>, Error>, Elapsed> {
         loop {
-            let before = self.connection.receiver.buffered();
+            let before = self.arrived();
             let next = timeout(silence, self.next_or_ruling()).await;
-            if next.is_ok() || self.connection.receiver.buffered() == before {
+            if next.is_ok() || self.arrived() == before {
                 return next;
             }
         }
+    }
+
+    /// How many bytes have arrived of what is not yet delivered.
+    pub fn arrived(&self) -> usize {
+        self.connection.receiver.buffered()
     }
 
     /// The next batch, if it has arrived already.

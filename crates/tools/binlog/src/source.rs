@@ -124,10 +124,17 @@ impl Source {
             return Ok(());
         };
         loop {
+            let arrived = subscription.arrived();
             let first = tokio::select! {
                 biased;
                 first = subscription.next_or_ruling() => first,
-                () = self.until_unfit(log, after.position, feed) => return Ok(()),
+                () = self.until_unfit(log, after.position, feed) => {
+                    // A large batch is on its way through a thin link. Another log node would send it from its start.
+                    if subscription.arrived() > arrived {
+                        continue;
+                    }
+                    return Ok(());
+                }
             };
             let first = match first {
                 Ok(Some(batch)) => batch,

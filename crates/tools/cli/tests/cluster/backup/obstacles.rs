@@ -1,14 +1,10 @@
 //! Commands that meet a full disk, a place that does not answer, or what is left of an earlier run.
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
 
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::Signal;
-use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use super::{Place, scalar};
@@ -69,29 +65,6 @@ async fn a_restore_that_ends_while_it_writes_the_members_starts_over() {
     place.synod(&restore).await.fails(1, "already holds a cluster");
     new.synod("up").await.ok();
     assert_eq!(scalar(&new, "SELECT COUNT(*) FROM account").await, "3");
-}
-
-/// Listens for callers of `target`, and passes on what that sends at no more than 40 kB/s.
-async fn thin_link_to(target: SocketAddr) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let relay = move |caller: TcpStream| async move {
-        let (mut from_caller, mut to_caller) = caller.into_split();
-        let (mut from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
-        tokio::spawn(async move { io::copy(&mut from_caller, &mut to_target).await });
-        let mut piece = [0; 2000];
-        while let count @ 1.. = from_target.read(&mut piece).await? {
-            to_caller.write_all(&piece[..count]).await?;
-            tokio::time::sleep(Duration::from_micros(25) * count as u32).await;
-        }
-        io::Result::Ok(())
-    };
-    tokio::spawn(async move {
-        while let Ok((caller, _)) = listener.accept().await {
-            tokio::spawn(relay(caller));
-        }
-    });
-    address
 }
 
 /// The link needs over six seconds for the transaction, and three of silence end a subscription.

@@ -18,6 +18,7 @@ mod cluster;
 mod inspect;
 mod ordinary;
 mod payments;
+mod thin_link;
 
 use std::process::Stdio;
 use std::sync::LazyLock;
@@ -35,6 +36,7 @@ pub use self::cluster::{Cluster, Setup};
 pub use self::inspect::http_get;
 pub use self::ordinary::OrdinaryServer;
 pub use self::payments::{Ledger, Payments};
+pub use self::thin_link::thin_link_to;
 
 /// The binary under test.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_synod");

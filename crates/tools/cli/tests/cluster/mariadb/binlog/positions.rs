@@ -1,9 +1,13 @@
-//! Where the binlog is said to end.
+//! Where the binlog is said to end, and that a reader gets there.
+
+use std::fs;
 
 use synod_mysql_protocol::client::Connection;
+use tokio::time::timeout;
 
 use super::connect;
 use crate::mariadb::{ask, mariadb};
+use crate::support::*;
 
 /// A schema change stands for any record that is chosen, and not yet committed on the primary.
 #[tokio::test]
@@ -31,4 +35,22 @@ async fn the_binlogs_end_is_not_beyond_what_the_next_read_sees() {
     };
     tokio::join!(watch(by_gtid, "SELECT @@gtid_binlog_pos"), watch(by_offset, "SHOW MASTER STATUS"));
     changing.await.unwrap().unwrap();
+}
+
+/// The link needs 35 s for the transaction, and a log node may owe a batch for 30.
+#[tokio::test]
+async fn a_transaction_that_is_long_on_its_way_reaches_a_reader() {
+    let cluster = mariadb(1).start().await;
+    let (near, file) = (cluster.folder.address(log(1)).unwrap(), cluster.folder.config_file(Process::Binlog));
+    let (far, config) = (thin_link_to(near).await, fs::read_to_string(&file).unwrap());
+    assert!(config.contains(&near.to_string()));
+    fs::write(&file, config.replace(&near.to_string(), &far.to_string())).unwrap();
+    cluster.restart(Process::Binlog).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, noise BLOB)").await;
+    cluster.write("INSERT INTO t SELECT seq, RANDOM_BYTES(1000) FROM seq_1_to_1400").await;
+    let first = async || Some(connect(&cluster).await.query("SHOW BINARY LOGS").await.ok()?.text().remove(0));
+    let (name, port) = (eventually("the first file", first).await.remove(0), cluster.ports.binlog().port());
+    let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {name}");
+    let read = timeout(PATIENCE, run("mariadb-binlog", &Vec::from_iter(line.split(' ')))).await;
+    assert!(read.expect("it never got past the transaction").ok().contains("@1=1400"));
 }
