@@ -4,8 +4,9 @@
 
 **Cause.** Those statements do not work under these settings, which the list of refused ones lacked.
 
-**Fix.** They are refused by name, with what to do instead. `skip-autocommit` still gets the old message.
+**Fix.** They are refused by name, with what to do instead.
 
 **Test.** `settings::tests::an_option_is_recognised_however_it_is_spelled`.
 
-**Cost.** `skip-sql-safe-updates` and `skip-innodb-force-primary-key` are refused too, though they are harmless. Leave them out.
+A tester of this fix found that it also refused `skip-sql-safe-updates`, with which the last release starts, so that an upgraded store would not have. And `skip-autocommit` got the old message.
+`skip-` and `disable-` now count as the value 0.

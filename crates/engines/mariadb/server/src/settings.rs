@@ -132,7 +132,7 @@ pub(crate) fn objection(option: &str) -> Option<&'static str> {
     while let Some(rest) = modifiers.iter().find_map(|modifier| name.strip_prefix(modifier)) {
         // After these the server takes 0 or 1, whatever value is given.
         if ["skip_", "disable_", "enable_"].iter().any(|modifier| name.starts_with(modifier)) {
-            value = "";
+            value = if name.starts_with("enable_") == (value == "0") { "0" } else { "1" };
         }
         name = rest;
     }
@@ -254,6 +254,8 @@ mod tests {
             "innodb_lock_wait_timeout=-1",
             "secure_timestamp=3",
             "autocommit=0",
+            "skip-autocommit",
+            "skip-sql-safe-updates=0",
             "sql-safe-updates",
             "innodb_force_primary_key=1",
             "skip-transaction-isolation=serializable",
@@ -263,6 +265,9 @@ mod tests {
         }
         for option in [
             "binlog_format=row",
+            "autocommit",
+            "skip-sql-safe-updates",
+            "loose-disable-innodb-force-primary-key",
             "wsrep_slave_threads=16",
             "transaction-isolation=READ-COMMITTED",
             "innodb_flush_method=O_DIRECT",
