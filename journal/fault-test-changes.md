@@ -1870,3 +1870,5 @@ Check: pending
 It takes no refusal for the first two, which the script did.
 *Check,* by reading: as strict. The pipeline sets `@@read_only` in the statement before the one that ends the role, and the loop used to wait for that end. `EXECUTE` would have to get a whole round
 from a majority between the two to pass its wait, and must give 1180 even then. It passed 10 runs of 10 on a busy machine.
+*Check:* stricter on the whole. It gives up only that 200 comes at the first asking, which was never promised, and the answer now follows a gauge that is refreshed once a period.
+Every process must still reach 200, and the old code, which passes on a member that is cut off, cannot meet the new demand.
