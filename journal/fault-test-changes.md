@@ -1865,7 +1865,7 @@ Check: pending
 `access::crowds::a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in` failed once on a busy machine: the restarted store listened, and did not have `synod_flood_blocks_total` yet.
 The same wait, with the same limit, now takes that for no block so far.
 
-Check: pending
+*Check,* by reading: as strict. The wait still ends only at a count above zero, so a metric that never comes fails it at the same limit. The flood and the login are the same.
 *Check,* by reading and running: as strict. The test has a `TEXT` in `utf8mb4_bin` against `'a '`, a `VARCHAR` in `CHARSET=utf8mb4` against `'A'`, and the key in such a database.
 It takes no refusal for the first two, which the script did.
 *Check,* by reading: as strict. The pipeline sets `@@read_only` in the statement before the one that ends the role, and the loop used to wait for that end. `EXECUTE` would have to get a whole round
