@@ -17,6 +17,9 @@ A tester of this fix found that it closed sessions needlessly when a stored func
 A tester of this fix found that a cursor's fetch undid it. The server keeps the error for the next request, but answers the fetch as if no transaction were open, and Synod believed that too.
 Such a fetch now closes the session: `half_a_payment_does_not_commit_after_a_fetch_and_a_preparation`.
 
+A tester of this fix found that a query of `mysql.proc` still used up the error, and the credit committed alone. By its source, MySqlConnector for .NET reads a procedure's parameters there before the first call,
+and after any error goes on to `information_schema`. That query was sent by hand, and the driver itself was not run. A query of the `mysql` database now closes the session too.
+
 Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.
 
 A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag

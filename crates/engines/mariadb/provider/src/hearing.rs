@@ -16,7 +16,7 @@ const EXECUTION: u8 = 23;
 /// Whether an error in answer to this request reaches the program, and leaves nothing behind.
 pub fn is_heard(command: u8, text: &[u8], has_sent_values: bool) -> bool {
     const VERBS: &str = "begin call commit delete execute insert load replace savepoint start update with";
-    const DRIVERS_TABLES: &str = "dual information_schema `information_schema`";
+    const DRIVERS_TABLES: &str = "dual information_schema `information_schema` mysql `mysql`";
     if command != TEXT {
         return command == EXECUTION && !has_sent_values;
     }

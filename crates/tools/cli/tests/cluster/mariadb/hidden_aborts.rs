@@ -46,6 +46,7 @@ async fn half_a_payment_does_not_commit_after_an_error_that_drivers_hide() {
         (TEXT, "SELECT DATABASE()"),
         (TEXT, "SELECT 1 FROM DUAL"),
         (TEXT, "SELECT 1 FROM information_schema.engines"),
+        (TEXT, "SELECT param_list, returns FROM mysql.proc WHERE name = 'credit'"),
         (TEXT, "ROLLBACK TO SAVEPOINT a"),
         (TEXT, "SET max_statement_time = 0"),
     ];
