@@ -1860,6 +1860,13 @@ learns in its own time, so the test waits for 200. It now also demands 503 of a 
 
 Check: pending
 
+### A late write waits for a switchover by `@@read_only`
+
+The function of `a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_switchover` looped until `synod_role()` changed, which it [no longer does](bugs/router-leads-to-a-replica.md) within a session.
+So the session was closed in its loop. It now loops until `@@read_only` is set, like its sibling. The other statements and the assertion are the same.
+
+Check: pending
+
 ### A flood's metric may come after the port
 
 `access::crowds::a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in` failed once on a busy machine: the restarted store listened, and did not have `synod_flood_blocks_total` yet.

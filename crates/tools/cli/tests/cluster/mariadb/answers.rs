@@ -47,7 +47,7 @@ async fn a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_s
     let cluster = mariadb(2).start().await;
     let script = "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1);
         CREATE FUNCTION late() RETURNS INT BEGIN
-            DECLARE turn INT; WHILE synod_role() = 'primary' DO SET turn = 1; END WHILE; RETURN 1;
+            DECLARE turn INT; WHILE NOT @@read_only DO SET turn = 1; END WHILE; RETURN 1;
         END;
         CREATE PROCEDURE p() BEGIN CREATE TABLE made LIKE t; INSERT t VALUES (late()); END";
     cluster.write(script).await;
