@@ -12,3 +12,7 @@ A check of each step against the stored row would not do, since a sequence can a
 **Test.** `mariadb::sequences::a_setval_that_fails_takes_back_no_value`. It depends on a race, and failed five runs of five without the fix.
 
 **Cost.** The lock is one for all sequences, so a `SETVAL()` holds up every `NEXTVAL()` for up to two rounds of the log, and only one runs at a time.
+A schema change that needs a table from a session which waits for that lock holds up all writes for a second, until the step ahead of that session gets 1205. That used to take a wait for the same sequence.
+
+**Attack.** A tester of this fix ran ten sessions on three sequences beside `KILL QUERY` and schema changes, through 17 rounds of a switchover, a stop, a crash, a pause or a backup's lock. Nothing hung, and none of 10,000 values was given twice.
+A stop without a majority took as long as with no `SETVAL()`. A read-only user is refused before the lock, and so is a replica's session, unless it is the owner's, whose step fails at once.
