@@ -409,6 +409,35 @@ async fn an_id_that_a_procedure_fetches_after_its_rollback_is_not_aborted_if_the
     }
 }
 
+/// With autocommit off a client takes a transaction to be open, even before it has used a table.
+#[tokio::test]
+async fn an_id_does_not_pass_on_when_a_program_ends_a_transaction_that_has_not_begun() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id SERIAL PRIMARY KEY)").await;
+    let mut wrong = Vec::new();
+    for (body, script, status) in [
+        ("SET autocommit = 1", "COMMIT | PAY", "aborted"),
+        ("SET autocommit = 1", "PAY | COMMIT", "unclear"),
+        ("SET autocommit = 1; PAY", "COMMIT", "committed"),
+        ("SET autocommit = 1; DO synod_txn_id()", "COMMIT | PAY", "unclear"),
+        ("PAY; ROLLBACK; DO synod_txn_id()", "BEGIN | PAY | COMMIT", "unclear"),
+        ("DO synod_txn_id()", "PAY | COMMIT", "committed"),
+    ] {
+        let spell = |text: &str| text.replace("PAY", "INSERT t VALUES ()");
+        cluster.write(&spell(&format!("CREATE OR REPLACE PROCEDURE p() BEGIN {body}; END"))).await;
+        for call in ["CALL p()", &format!("BEGIN NOT ATOMIC {body}; END")] {
+            let mut session = cluster.connect_primary().await;
+            let steps = format!("SET autocommit = 0 | SET @id = synod_txn_id() | {call} | {script}");
+            play(&mut session, &spell(&steps)).await;
+            let found = ask(&mut session, "SELECT synod_txn_status(@id)").await;
+            if found != status {
+                wrong.push(format!("{steps}, {body}: {found}"));
+            }
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
 /// If the client hears of the deadlock, its next transaction has nothing to do with the ID.
 #[tokio::test]
 async fn a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_handler_pays() {
