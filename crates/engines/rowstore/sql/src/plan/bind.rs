@@ -82,7 +82,11 @@ impl<'c, 'q> Binder<'c, 'q> {
             }
             ExprKind::Variable { name, global } => {
                 let value = self.context.variables.variable(name, *global)?;
-                work::allocate(value.string_bytes()).map(|()| Typed::constant(value))
+                work::allocate(value.string_bytes())?;
+                Ok(match value {
+                    Value::Bytes(_) => Typed { kind: ColumnType::of(&value), expr: Expr::Setting(value) },
+                    _ => Typed::constant(value),
+                })
             }
             ExprKind::Column(name) => self.resolve(name).map(|index| self.column(index)),
             ExprKind::Default => Err(Error::unsupported("DEFAULT here")),
@@ -191,36 +195,39 @@ impl<'c, 'q> Binder<'c, 'q> {
     }
 
     /// The collation of the columns whose strings make up these values. A literal yields to a column, and text to binary.
+    /// The server's own strings ignore case, and yield only to a column.
     fn collation(&self, operands: &[Typed<'q>]) -> Result<Collation> {
-        let Some((table, _)) = self.source else { return Ok(Collation::Bytes) };
+        let columns = self.source.map_or(&[][..], |(table, _)| &table.columns[..]);
         let mut open = Vec::from_iter(operands.iter().map(|typed| &typed.expr));
-        let (mut found, mut is_mixed) = (None, false);
+        let (mut found, mut is_mixed, mut otherwise) = (None, false, Collation::Bytes);
         while let Some(expr) = open.pop() {
             match expr {
-                Expr::Column(index) => match (
-                    ColumnType::stored(table.columns[*index].kind).class(),
-                    table.columns[*index].collation,
-                ) {
-                    (Class::Binary, _) => return Ok(Collation::Bytes),
-                    (Class::Text, collation) => is_mixed |= *found.get_or_insert(collation) != collation,
-                    _ => {}
-                },
-                Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
-                Expr::Widen(_, operand) => open.push(operand),
-                Expr::Register(index) => {
-                    if let Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) =
-                        &self.registers[*index]
-                    {
-                        open.extend(argument);
+                Expr::Column(index) => {
+                    match (ColumnType::stored(columns[*index].kind).class(), columns[*index].collation) {
+                        (Class::Binary, _) => return Ok(Collation::Bytes),
+                        (Class::Text, collation) => is_mixed |= *found.get_or_insert(collation) != collation,
+                        _ => {}
                     }
                 }
+                Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
+                Expr::Widen(_, operand) => open.push(operand),
+                Expr::Setting(_) => otherwise = Collation::Usual,
+                Expr::Register(index) => match &self.registers[*index] {
+                    Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) => {
+                        open.extend(argument)
+                    }
+                    Register::Call(Function::Database | Function::User | Function::Version, _) => {
+                        otherwise = Collation::Usual
+                    }
+                    _ => {}
+                },
                 _ => {}
             }
         }
         if is_mixed {
             return Err(Error::unsupported("comparing columns of different collations; give them the same"));
         }
-        Ok(found.unwrap_or_default())
+        Ok(found.unwrap_or(otherwise))
     }
 
     /// Refuses a comparison that MariaDB, with no column to go by, would make by other rules than the store's.
@@ -235,7 +242,9 @@ impl<'c, 'q> Binder<'c, 'q> {
             return Err(needs_values());
         }
         let values = match (&left.expr, &right.expr) {
-            (Expr::Constant(left), Expr::Constant(right)) => Some([left, right]),
+            (Expr::Constant(left) | Expr::Setting(left), Expr::Constant(right) | Expr::Setting(right)) => {
+                Some([left, right])
+            }
             _ => None,
         };
         if classes == [Class::Text; 2] {

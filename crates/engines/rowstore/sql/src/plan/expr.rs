@@ -15,6 +15,8 @@ use crate::{Decimal, MAX_PACKET_BYTES, Value};
 #[derive(Debug)]
 pub enum Expr<'q> {
     Constant(Value<'q>),
+    /// A variable's text. Unlike a literal, it has a collation of its own.
+    Setting(Value<'q>),
     /// A parameter, in a plan that serves any values.
     Parameter(usize),
     /// A column of the current row.
@@ -88,7 +90,7 @@ impl Expr<'_> {
 
     fn compute<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
         match self {
-            Self::Constant(value) => Ok(value.borrowed()),
+            Self::Constant(value) | Self::Setting(value) => Ok(value.borrowed()),
             Self::Parameter(_) | Self::Column(_) => self.evaluate(scope),
             Self::Register(index) => Ok(scope.registers[*index].borrowed()),
             Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
@@ -148,7 +150,7 @@ impl Expr<'_> {
     /// Whether it is the same for every row.
     pub fn is_constant(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Parameter(_) | Self::Register(_) => true,
+            Self::Constant(_) | Self::Setting(_) | Self::Parameter(_) | Self::Register(_) => true,
             Self::Column(_) => false,
             Self::Unary(_, operand)
             | Self::Among(operand, _)

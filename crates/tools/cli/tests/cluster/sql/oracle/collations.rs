@@ -63,6 +63,15 @@ async fn text_compares_by_its_collation_as_in_mariadb() {
             .await;
     }
 
+    // The server's own strings ignore case. They yield to a column, and a literal yields to them.
+    let tests = "DATABASE() < 'Q', DATABASE() = 'PLAIN ', DATABASE() = 'other', 'Plain' IN (SCHEMA(), 'b'), \
+        DATABASE() BETWEEN 'P' AND 'Q', CONCAT(DATABASE(), 1) = 'PLAIN1', COALESCE(DATABASE(), '') = x'504c41494e', \
+        CONCAT(USER(), 'a') = CONCAT(USER(), 'A'), @@tx_isolation = 'repeatable-read', @@tx_isolation IN ('a', 'b')";
+    same(&mut synod, &format!("USE plain; SELECT {tests}")).await;
+    same(&mut synod, "SELECT MAX(DATABASE()) = 'PLAIN' FROM bytes").await;
+    same(&mut synod, "SELECT id, v < DATABASE(), CONCAT(v, @@tx_isolation) < 'a' FROM bytes ORDER BY id")
+        .await;
+
     same(&mut synod, "INSERT INTO usual.inherited VALUES (50, ' 1', '')").await;
     same(&mut synod, "SELECT id, v IN (1, NULL) FROM usual.inherited ORDER BY id").await;
 

@@ -1,0 +1,15 @@
+# The row store compared `DATABASE()` and its like as bytes
+
+Found by a tester of the fix for [collations](row-store-ignores-collations.md), who sent random comparisons to the row store and to MariaDB.
+
+**How it showed.** In a database `d`, `DATABASE() < 'E'` was false, and true in MariaDB. `USER()`, `VERSION()` and variables such as `@@tx_isolation` were compared in the same way.
+
+**Cause.** Only columns had a collation. In MariaDB these strings have one too, which ignores case, and a literal yields to it.
+
+**Fix.** A comparison that has such a string, and no column of text or bytes, goes by that collation. A refusal would have broken a plain `DATABASE() = 'bank'`.
+
+**Test.** `sql::oracle::collations::text_compares_by_its_collation_as_in_mariadb` sends such comparisons to both.
+
+**Cost.** To compare such a string with bytes that are not UTF-8 gets 1235. Speed was not measured.
+
+**Not the same.** MariaDB keeps these strings in `utf8mb3`. In `MAX(DATABASE()) < MAX('😀')` it seems to turn the other side into `?`, and the row store does not.
