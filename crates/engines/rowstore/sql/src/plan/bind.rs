@@ -173,7 +173,7 @@ impl<'c, 'q> Binder<'c, 'q> {
         if operands.iter().any(|typed| typed.kind.class().is_number()) {
             return Ok(());
         }
-        let collation = self.collation(operands)?;
+        let Some(collation) = self.collation(operands)? else { return self.check_numerals(operands) };
         if collation == Collation::Bytes {
             return Ok(());
         }
@@ -194,30 +194,44 @@ impl<'c, 'q> Binder<'c, 'q> {
         Ok(())
     }
 
+    /// Text that is made of literals and columns of numbers has the collation of the literals.
+    fn check_numerals(&self, operands: &[Typed<'_>]) -> Result<()> {
+        let is_text = operands.iter().map(|typed| typed.kind.class()).max() == Some(Class::Text);
+        if !is_text || operands.iter().all(|typed| typed.expr.is_constant()) {
+            Ok(())
+        } else if matches!(self.context.parameters, Binding::TypesOf(_)) {
+            Err(needs_values())
+        } else if self.saw_introducer || self.context.variables.has_other_collation() {
+            Err(Error::unsupported("comparing text made of numbers in a collation other than utf8mb4_bin"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// The collation of the columns whose strings make up these values. A literal yields to a column, and text to binary.
     /// The server's own strings ignore case, and yield only to a column.
-    fn collation(&self, operands: &[Typed<'q>]) -> Result<Collation> {
+    fn collation(&self, operands: &[Typed<'q>]) -> Result<Option<Collation>> {
         let columns = self.source.map_or(&[][..], |(table, _)| &table.columns[..]);
         let mut open = Vec::from_iter(operands.iter().map(|typed| &typed.expr));
-        let (mut found, mut is_mixed, mut otherwise) = (None, false, Collation::Bytes);
+        let (mut found, mut is_mixed, mut otherwise) = (None, false, None);
         while let Some(expr) = open.pop() {
             match expr {
                 Expr::Column(index) => {
                     match (ColumnType::stored(columns[*index].kind).class(), columns[*index].collation) {
-                        (Class::Binary, _) => return Ok(Collation::Bytes),
+                        (Class::Binary, _) => return Ok(Some(Collation::Bytes)),
                         (Class::Text, collation) => is_mixed |= *found.get_or_insert(collation) != collation,
                         _ => {}
                     }
                 }
                 Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
                 Expr::Widen(_, operand) => open.push(operand),
-                Expr::Setting(_) => otherwise = Collation::Usual,
+                Expr::Setting(_) => otherwise = Some(Collation::Usual),
                 Expr::Register(index) => match &self.registers[*index] {
                     Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) => {
                         open.extend(argument)
                     }
                     Register::Call(Function::Database | Function::User | Function::Version, _) => {
-                        otherwise = Collation::Usual
+                        otherwise = Some(Collation::Usual)
                     }
                     _ => {}
                 },
@@ -227,7 +241,7 @@ impl<'c, 'q> Binder<'c, 'q> {
         if is_mixed {
             return Err(Error::unsupported("comparing columns of different collations; give them the same"));
         }
-        Ok(found.unwrap_or(otherwise))
+        Ok(found.or(otherwise))
     }
 
     /// Refuses a comparison that MariaDB, with no column to go by, would make by other rules than the store's.
@@ -339,8 +353,11 @@ impl<'c, 'q> Binder<'c, 'q> {
                 ColumnType::computed(typed.kind.numeric()?.class().max(Class::Decimal), typed.kind.scale())
             }
         };
-        let collation =
-            if kind.class() >= Class::Text { self.collation(argument.as_slice())? } else { Collation::Bytes };
+        let collation = if kind.class() >= Class::Text {
+            self.collation(argument.as_slice())?.unwrap_or_default()
+        } else {
+            Collation::Bytes
+        };
         Ok(self.register(Register::Aggregate(aggregate, argument.map(|typed| typed.expr), collation), kind))
     }
 

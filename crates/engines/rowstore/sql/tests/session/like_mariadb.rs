@@ -35,6 +35,12 @@ async fn small_cases_get_mariadbs_answer_or_are_refused() {
         ("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci; SELECT id FROM t WHERE 'a' IN ('A', 'b')", REFUSED),
         ("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci; SELECT id FROM t WHERE v = 'a' AND '' = ''", "1"),
         ("SELECT N'a' = N'A'", REFUSED),
+        ("SELECT id FROM t WHERE CONCAT(id, N'a') = '1A'", REFUSED),
+        (
+            "SET collation_connection = utf8mb4_general_ci; SELECT id FROM t WHERE CONCAT(id, 'a') = '1A'",
+            REFUSED,
+        ),
+        ("SELECT id FROM t WHERE CONCAT(id, 'a') = '1a'", "1"),
         ("SELECT id FROM t WHERE v = N'a'", "1"),
         ("SELECT 9007199254740993.0 = '9007199254740992'", REFUSED),
         ("SELECT COALESCE(d + NULL, d) FROM t WHERE id = 2", REFUSED),
