@@ -15,4 +15,5 @@ Found by a tester of the fix for [collations](row-store-ignores-collations.md), 
 A tester of this fix found that `CONCAT(id, N'a') = '1A'` was compared as bytes too, and likewise under a connection's collation that ignores case: a column of numbers hid the literals from their check.
 It now gets 1235 as they do, which [a test](../../crates/engines/rowstore/sql/tests/session/like_mariadb.rs) shows.
 
-**Not the same.** MariaDB keeps these strings in `utf8mb3`. In `MAX(DATABASE()) < MAX('😀')` it seems to turn the other side into `?`, and the row store does not.
+**Still open.** MariaDB keeps these strings in `utf8mb3`. In `MAX(DATABASE()) < MAX('😀')` it seems to turn the other side into `?`, and the row store does not. No fix was tried.
+[The script](../../tests/known-bugs/answers-differ-from-mariadb.py) shows it.

@@ -16,6 +16,7 @@ CASES = [
         ],
         "2 1",
     ),
+    (["SELECT MAX(DATABASE()) < MAX('😀') FROM t"], "0"),
 ]
 
 
