@@ -18,5 +18,5 @@ It now gets 1049, or 1050 beside a `DROP TABLE`, as if it had come first. `a_tab
 or of bytes that are not UTF-8 with a column that ignores case. Such a column's value is copied for each comparison. Speed was not measured.
 
 **Still open.** The log and the catalog have nothing of the clauses of older tables and databases, so no fix is possible for those. Nor can they get any while an earlier build may read them, until `synod finish-upgrade`.
-A `CHAR` key in `utf8mb4_bin` is equal to the right values, but is ordered as bytes, which differs only for characters below the blank. That needs sort keys in the stored keys, which was not tried.
-[The script](../../tests/known-bugs/answers-differ-from-mariadb.py) shows it.
+The order of a `CHAR` key in `utf8mb4_bin` was [mended later](padded-key-is-ordered-as-bytes.md).
+`sql::oracle::collations::text_compares_by_its_collation_before_the_upgrade_is_finished` shows the rest, and is expected to fail.

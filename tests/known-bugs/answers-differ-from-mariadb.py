@@ -8,14 +8,6 @@ import pymysql
 from lib import CONTROL, PORT, Cluster, verdict
 
 CASES = [
-    (
-        [
-            "CREATE TABLE c (k CHAR(4) PRIMARY KEY) COLLATE=utf8mb4_bin",
-            "INSERT INTO c VALUES ('a'), ('a\t')",
-            "SELECT LENGTH(k) FROM c ORDER BY k",
-        ],
-        "2 1",
-    ),
     (["SELECT MAX(DATABASE()) < MAX('😀') FROM t"], "0"),
 ]
 

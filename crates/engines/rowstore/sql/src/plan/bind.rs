@@ -112,7 +112,7 @@ impl<'c, 'q> Binder<'c, 'q> {
                 let mut list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
                 if matches!(operator, Listed::In | Listed::Between) {
                     list[1..].iter().try_for_each(|item| self.check_constants(&list[0], item))?;
-                    self.collate(&mut list)?;
+                    self.collate(&mut list, *operator == Listed::Between)?;
                 }
                 listed(*operator, list)
             }
@@ -157,7 +157,9 @@ impl<'c, 'q> Binder<'c, 'q> {
         let mut pair = [self.bind(left)?, self.bind(right)?];
         pair[0].kind.meets(pair[1].kind)?;
         self.check_constants(&pair[0], &pair[1])?;
-        self.collate(&mut pair)?;
+        let is_equality =
+            matches!(comparison, Comparison::Equal | Comparison::NullSafeEqual | Comparison::NotEqual);
+        self.collate(&mut pair, !is_equality)?;
         // Only exact numbers are compared without a quotient's spare digits.
         let is_approximate = pair.iter().any(|it| it.kind.class() == Class::Double);
         let compared = |typed: Typed<'q>| match typed.expr {
@@ -169,7 +171,7 @@ impl<'c, 'q> Binder<'c, 'q> {
     }
 
     /// Has the first operand compare with the others by the collation of their columns.
-    fn collate(&self, operands: &mut [Typed<'q>]) -> Result<()> {
+    fn collate(&self, operands: &mut [Typed<'q>], for_order: bool) -> Result<()> {
         if operands.iter().any(|typed| typed.kind.class().is_number()) {
             return Ok(());
         }
@@ -185,9 +187,9 @@ impl<'c, 'q> Binder<'c, 'q> {
         let has_key = operands.iter().any(is_key);
         for typed in operands.iter_mut().filter(|typed| !is_key(typed)) {
             typed.expr = match std::mem::replace(&mut typed.expr, Expr::Constant(Value::Null)) {
-                Expr::Constant(value) if has_key => Expr::Constant(value.trimmed()?),
+                Expr::Constant(value) if has_key => Expr::Constant(value.trimmed(for_order)?),
                 Expr::Constant(value) => Expr::Constant(value.sort_key(collation)?.into_owned()),
-                expr if has_key => Expr::Trim(Box::new(expr)),
+                expr if has_key => Expr::Trim { for_order, operand: Box::new(expr) },
                 expr => Expr::SortKey(collation, Box::new(expr)),
             };
         }

@@ -36,7 +36,10 @@ pub enum Expr<'q> {
     /// Turns a string into bytes that compare as it does in this collation.
     SortKey(Collation, Box<Expr<'q>>),
     /// Drops a string's last blanks.
-    Trim(Box<Expr<'q>>),
+    Trim {
+        for_order: bool,
+        operand: Box<Expr<'q>>,
+    },
 }
 
 /// An expression's text, for error messages.
@@ -139,7 +142,7 @@ impl Expr<'_> {
             Self::SortKey(collation, operand) => {
                 Ok(operand.evaluate(scope)?.sort_key(*collation)?.into_owned())
             }
-            Self::Trim(operand) => operand.evaluate(scope)?.trimmed(),
+            Self::Trim { for_order, operand } => operand.evaluate(scope)?.trimmed(*for_order),
         }
     }
 
@@ -156,7 +159,7 @@ impl Expr<'_> {
             | Self::Among(operand, _)
             | Self::Widen(_, operand)
             | Self::SortKey(_, operand)
-            | Self::Trim(operand)
+            | Self::Trim { operand, .. }
             | Self::Round(_, operand) => operand.is_constant(),
             Self::Arithmetic(_, pair, _) | Self::Compare(_, pair) => pair.iter().all(Self::is_constant),
             Self::List(_, list) => list.iter().all(Self::is_constant),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_transactions::{Column, Key, Lock, Row, Table, Transaction, Value as Stored};
+use synod_transactions::{Collation, Column, Key, Lock, Row, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Cursor, Sorter, matches};
@@ -12,7 +12,7 @@ use crate::error::{Error, Result, quote};
 use crate::limits::work;
 use crate::plan::{self, Change, Expr, KeySpan, RowSelection, Scope, SeekPlan, Write};
 use crate::syntax::Parameters;
-use crate::value::{Strictness, cast};
+use crate::value::{Strictness, cast, check_byte_order};
 
 /// A row this short may be copied without being metered.
 const MAX_PATCHED_BYTES: usize = 4 << 10;
@@ -230,6 +230,9 @@ fn insert(txn: &mut Transaction, table: &Table, lock: Lock, row: Row) -> Result<
         let parts: Vec<_> =
             table.key.iter().map(|&column| Value::from(&row.get(column)).text().into_owned()).collect();
         return Err(Error::duplicate_key(&quote(&parts.join(&b'-'))));
+    }
+    for &column in table.key.iter().filter(|&&it| table.columns[it].collation == Collation::Padded) {
+        check_byte_order(&Value::from(&row.get(column)).text())?;
     }
     Ok(txn.write(lock, Some(row))?)
 }

@@ -28,10 +28,23 @@ fn without_last_blanks(text: &[u8]) -> &[u8] {
     &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
 }
 
+/// Keys are ordered as bytes. That is also the order of padded text, unless it has a character below the blank.
+pub fn check_byte_order(text: &[u8]) -> Result<()> {
+    if text.iter().any(|&byte| byte < b' ') {
+        return Err(Error::unsupported(
+            "ordering a key in utf8mb4_bin by a control character; say COLLATE utf8mb4_nopad_bin",
+        ));
+    }
+    Ok(())
+}
+
 impl Value<'_> {
-    /// A string without its last blanks.
-    pub(crate) fn trimmed(self) -> Result<Self> {
+    /// A string without its last blanks, to be compared as bytes with a padded key: for order, or else only for equality.
+    pub(crate) fn trimmed(self, for_order: bool) -> Result<Self> {
         let Self::Bytes(text) = &self else { return Ok(self) };
+        if for_order {
+            check_byte_order(text)?;
+        }
         work::allocate(text.len()).map(|()| Self::Bytes(without_last_blanks(text).to_vec().into()))
     }
 

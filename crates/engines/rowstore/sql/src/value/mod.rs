@@ -12,6 +12,7 @@ use std::io::Write;
 
 pub(crate) use arithmetic::{calculate, whole};
 pub(crate) use cast::cast;
+pub(crate) use collation::check_byte_order;
 pub(crate) use decimal::DIVISION_DIGITS;
 pub use decimal::Decimal;
 pub(crate) use number::{EXACT_DOUBLES, Number, Strictness};

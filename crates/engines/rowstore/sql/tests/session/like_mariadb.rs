@@ -92,6 +92,29 @@ async fn no_new_table_keeps_apart_keys_that_its_collation_takes_for_one() {
     client.ok("CREATE TABLE IF NOT EXISTS c (k VARCHAR(4) KEY) CHARSET=utf8mb4").await;
 }
 
+/// MariaDB pads with blanks, so there `'a\t'` comes before `'a'`.
+#[tokio::test]
+async fn a_padded_key_is_never_ordered_against_a_character_below_the_blank() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    client
+        .ok("CREATE TABLE c (k CHAR(4) KEY, v CHAR(4)) COLLATE=utf8mb4_bin; CREATE TABLE b (k CHAR(4) KEY)")
+        .await;
+    for (request, wanted) in [
+        ("INSERT INTO c VALUES ('a', 'a\t'), ('a b', '')", "changed 2"),
+        ("INSERT INTO c VALUES ('b', ''), ('a\t', '')", REFUSED),
+        ("UPDATE c SET k = v WHERE k = 'a'", REFUSED),
+        ("DELETE FROM c WHERE k < 'a\t'", REFUSED),
+        ("SELECT k FROM c WHERE k BETWEEN 'a\t' AND 'b'", REFUSED),
+        ("SELECT k FROM c WHERE v < k", REFUSED),
+        ("SELECT k FROM c WHERE k = 'a\t' OR k IN ('a\n', 'b')", ""),
+        ("SELECT k FROM c WHERE k >= 'a ' AND k <> v ORDER BY k", "a, a b"),
+        ("INSERT INTO b VALUES ('a'), ('a\t'); SELECT k FROM b WHERE k < 'a\t'", "a"),
+    ] {
+        assert_eq!(client.ask(request).await, wanted, "{request}");
+    }
+}
+
 #[tokio::test]
 async fn a_null_parameter_makes_no_number_approximate() {
     let server = Server::start().await;

@@ -263,7 +263,7 @@ pub async fn at_level_two(members: u8) -> Cluster {
     start_at_level_two(mariadb(members).create()).await
 }
 
-async fn start_at_level_two(cluster: Cluster) -> Cluster {
+pub async fn start_at_level_two(cluster: Cluster) -> Cluster {
     for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
         std::fs::remove_dir_all(&config.log.dir).unwrap();
         synod_node::create_at(&config, synod_types::Level(2)).unwrap();
