@@ -63,6 +63,8 @@ pub enum Step<'a> {
     SkippingRebuild,
     /// Rename such a table, from the first path to the second.
     Renaming([&'a Path; 2]),
+    /// Parse the triggers of a table, of any engine. This cannot be refused.
+    ReadingTriggers,
     /// Drop such a table, or any partitioned one.
     Dropping,
     /// Read the rows of the table whose files have this path, as a part of a schema change.
@@ -163,6 +165,13 @@ pub(crate) fn listen(judge: Judge) {
 
 pub(crate) fn allows(step: Step) -> bool {
     JUDGE.get().is_none_or(|judge| judge(&Thread::current(), step).is_ok())
+}
+
+/// Some thread is about to open this file.
+pub(crate) fn before_open(path: &[u8]) {
+    if path.ends_with(b".TRG") && JUDGE.get().is_some() && Thread::current_if_any().is_some() {
+        guarded(|| allows(Step::ReadingTriggers));
+    }
 }
 
 pub(crate) fn is_rehearsing() -> bool {

@@ -79,9 +79,7 @@ async fn a_kill_amid_a_renaming_of_tables_with_triggers_stops_no_replica() {
     kill_amid_a_renaming().await.0.synod("verify").await.ok();
 }
 
-/// A known issue: the server cannot put the tables before that one back as they were.
 #[tokio::test]
-#[should_panic(expected = "the primary was rebuilt")]
 async fn a_kill_amid_a_renaming_of_tables_with_triggers_costs_no_rows() {
     let (cluster, primary) = kill_amid_a_renaming().await;
     let mut names =
