@@ -98,6 +98,18 @@ pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) ->
     Err(Failure::new(failure::UNAVAILABLE, why))
 }
 
+/// The thread is raising the error `code`. Returns the true one, if that denies a table to `COM_FIELD_LIST`, for which the
+/// server does not wait either. The thread has a lock on the name, so a change that makes the table interrupts this wait.
+pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
+    const NO_SUCH_TABLE: u32 = 1146;
+    let is_unasked = code == NO_SUCH_TABLE
+        && thread.is_listing_fields()
+        && thread.wants_strong_reads()
+        && !session::with(thread, |local| local.freshness.is_fresh(thread));
+    let why = "this member cannot tell yet whether that table exists; try again, or use another member";
+    (is_unasked && reads::confirm(member, thread).is_err()).then(|| Failure::new(failure::UNAVAILABLE, why))
+}
+
 /// A statement is about to use a table.
 pub fn before_table(member: &Member, thread: &Thread) {
     // A one-shot request is confirmed by its commit, or else before it is answered.

@@ -72,19 +72,43 @@ async fn a_replica_that_is_behind_denies_no_table_to_a_session_that_was_reset() 
     assert_eq!(ask(&mut shower, "SHOW TABLE STATUS").await, "t");
 }
 
-/// A known issue: the library hears of this request only once the server has looked for the table.
+async fn error_of_field_list(session: &mut Connection, table: &str) -> Option<u16> {
+    session.send_command(synod_mysql_protocol::command::FIELD_LIST, format!("{table}\0").as_bytes());
+    session.flush().await.unwrap();
+    session.receive().await.unwrap().error.map(|it| it.code)
+}
+
 #[tokio::test]
-#[should_panic(expected = "the table was denied")]
 async fn a_replica_that_is_behind_denies_no_table_to_a_list_of_fields() {
     let cluster = mariadb(3).start().await;
     let replica = cluster.others(cluster.primary().await)[0];
     let mut session = cluster.connect(replica).await;
     let behind = async {
         cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
-        session.send_command(synod_mysql_protocol::command::FIELD_LIST, b"t\0");
-        session.receive().await.unwrap().error.map(|it| it.code)
+        error_of_field_list(&mut session, "t").await
     };
-    assert_ne!(holding_commits(&cluster, replica, behind).await, Some(1146), "the table was denied");
+    assert_eq!(holding_commits(&cluster, replica, behind).await, Some(1040));
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
+    assert_eq!(error_of_field_list(&mut session, "missing").await, Some(1146));
+}
+
+/// A known issue: the library hears of this request only if it fails.
+#[tokio::test]
+#[should_panic(expected = "a former column was listed")]
+async fn a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let mut session = cluster.connect(replica).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, gone INT)").await;
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
+    let behind = async {
+        cluster.write("ALTER TABLE t DROP gone").await;
+        session.send_command(synod_mysql_protocol::command::FIELD_LIST, b"t\0gone");
+        session.flush().await.unwrap();
+        session.read_packet().await.unwrap()
+    };
+    let first = holding_commits(&cluster, replica, behind).await;
+    assert!(!first.windows(4).any(|it| it == b"gone"), "a former column was listed");
 }
 
 #[tokio::test]
