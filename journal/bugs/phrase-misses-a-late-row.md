@@ -5,7 +5,15 @@ It takes only two rows that share a word and commit in the other order. A stock 
 
 **Cause,** probably: InnoDB goes through the documents of the phrase's words side by side, and takes each list to be in the order of their numbers. They are in the order of their commits.
 
-**No fix has been tried.** Letting one transaction at a time write such a table would end this and [the loss of late rows](fulltext-loses-late-rows.md). But those transactions would wait for each other, on a lock that
+**What was tried,** by hand on a stock 10.11.19. None of it was built into the library.
+
+- Having InnoDB save its words after the late commit, as [the library can](fulltext-loses-late-rows.md). After an `OPTIMIZE TABLE` with `innodb_optimize_fulltext_only`, the test's row is found. But it is not if an earlier
+  row has the shared word too, not even after a second one. So this would pass the test and leave the bug.
+- Searching otherwise. Natural language mode and `"..." @2` miss the row as well. `+common +fresh` finds it, but then the library would have to match phrases itself, by InnoDB's rules for words.
+- Refusing a late commit with 1213. Of 1,000 transactions by four writers, each of one insert, 70 were late. That is too many for SQL that works today.
+- Numbering the row anew. Changing its text and changing it back mends it, and so does `ALTER TABLE ... FORCE`. The library would have to write rows again as their transaction commits, on appliers too.
+
+Letting one transaction at a time write such a table would end this and [the loss of late rows](fulltext-loses-late-rows.md). But those transactions would wait for each other, on a lock that
 InnoDB's search for deadlocks does not see.
 
 **Test.** `mariadb::fulltext::a_phrase_is_found_in_a_row_that_has_committed_after_a_later_one`, which is expected to fail.
