@@ -1831,34 +1831,32 @@ as an earlier build answers. The messages and their order are the same.
 
 `finishing_the_upgrade_takes_old_passwords_from_a_primary_that_has_replayed_them` was expected to fail, and could never pass: it had a sole member keep `app` and lose `gone`, which one `GRANT` had made alike.
 `an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords` has its scene, and demands a refusal. `a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another` has it with three members,
-and demands the same passwords on each with no operator's SQL. Check: pending.
+and demands the same passwords on each with no operator's SQL.
 
-### A removed user before the end of an upgrade
-
-`a_member_that_replays_an_old_grant_has_no_removed_user_before_the_upgrade_is_finished` is no longer expected to fail. It also tries the replaced password, a plain account that must still work, and all three after a restart. Check: pending.
+*Check:* as strict with three members. A sole member's passwords are now mended by an operator, so there the test shows only that the upgrade is not finished with the old ones.
 
 ### The script on the row store's collations shows a key's order
 
 Its three cases are fixed, and are in `sql::oracle::collations`, which demands MariaDB's own answers for the first two and 1235 for the third. It now shows what is left.
 
-Check: pending
+*Check,* by reading and running: as strict. The test has a `TEXT` in `utf8mb4_bin` against `'a '`, a `VARCHAR` in `CHARSET=utf8mb4` against `'A'`, and the key in such a database.
+It takes no refusal for the first two, which the script did.
 
 ### A call waits for a switchover by `@@read_only`
 
 The procedure of `a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover` looped until `synod_role()` changed, which was [a bug](bugs/router-leads-to-a-replica.md).
 It now loops until `@@read_only` is set, which the end of the term does. The other statements and the assertion are the same.
 
-*Check:* pending.
-and demands the same passwords on each with no operator's SQL.
-
-*Check:* as strict with three members. A sole member's passwords are now mended by an operator, so there the test shows only that the upgrade is not finished with the old ones.
+*Check,* by reading: as strict. The pipeline sets `@@read_only` in the statement before the one that ends the role, and the loop used to wait for that end. `EXECUTE` would have to get a whole round
+from a majority between the two to pass its wait, and must give 1180 even then. It passed 10 runs of 10 on a busy machine.
 
 ### Plain `/health` is waited for
 
 `monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas` asked each process once. [The check now needs a primary](bugs/health-passes-in-a-minority.md), of which each process
 learns in its own time, so the test waits for 200. It now also demands 503 of a member that is cut off, and 200 of all afterwards.
 
-Check: pending
+*Check:* stricter on the whole. It gives up only that 200 comes at the first asking, which was never promised, and the answer now follows a gauge that is refreshed once a period.
+Every process must still reach 200, and the old code, which passes on a member that is cut off, cannot meet the new demand.
 
 ### A late write waits for a switchover by `@@read_only`
 
@@ -1873,9 +1871,3 @@ Check: pending
 The same wait, with the same limit, now takes that for no block so far.
 
 *Check,* by reading: as strict. The wait still ends only at a count above zero, so a metric that never comes fails it at the same limit. The flood and the login are the same.
-*Check,* by reading and running: as strict. The test has a `TEXT` in `utf8mb4_bin` against `'a '`, a `VARCHAR` in `CHARSET=utf8mb4` against `'A'`, and the key in such a database.
-It takes no refusal for the first two, which the script did.
-*Check,* by reading: as strict. The pipeline sets `@@read_only` in the statement before the one that ends the role, and the loop used to wait for that end. `EXECUTE` would have to get a whole round
-from a majority between the two to pass its wait, and must give 1180 even then. It passed 10 runs of 10 on a busy machine.
-*Check:* stricter on the whole. It gives up only that 200 comes at the first asking, which was never promised, and the answer now follows a gauge that is refreshed once a period.
-Every process must still reach 200, and the old code, which passes on a member that is cut off, cannot meet the new demand.
