@@ -1863,7 +1863,8 @@ Every process must still reach 200, and the old code, which passes on a member t
 The function of `a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_switchover` looped until `synod_role()` changed, which it [no longer does](bugs/router-leads-to-a-replica.md) within a session.
 So the session was closed in its loop. It now loops until `@@read_only` is set, like its sibling. The other statements and the assertion are the same.
 
-Check: pending
+*Check,* by reading and running: as strict. `@@read_only` is set in the statement before the one that ends the role, and the write would need a whole round from a majority between the two to get 1062.
+That would fail the test, not pass it. It passed 12 runs of 12 on a busy machine. With [its fix](bugs/call-loses-its-answer-to-a-late-error.md) taken out it failed 3 of 3, so it still reaches the late round.
 
 ### A flood's metric may come after the port
 
