@@ -579,6 +579,33 @@ async fn a_handler_that_repeats_its_update_and_then_declines_has_not_paid() {
     assert_ne!(outcomes_of(&[[&first, &second]]).await, ["committed"], "a declined payment reads committed");
 }
 
+/// What an ID reads if `program` declines with autocommit on, and the session then writes something else.
+async fn outcome_after_another_write(program: &str) -> String {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id SERIAL PRIMARY KEY);
+        CREATE PROCEDURE decline() BEGIN START TRANSACTION; INSERT t VALUES (); ROLLBACK; DO synod_txn_id(); END";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, &format!("SET @id = synod_txn_id() | {program} | INSERT t VALUES ()")).await;
+    ask(&mut session, "SELECT synod_txn_status(@id)").await
+}
+
+/// A known issue: the same as a `CALL` reads `aborted`.
+#[tokio::test]
+#[should_panic(expected = "a declined payment reads committed")]
+async fn an_id_does_not_pass_on_from_a_block_that_runs_no_write() {
+    let block = "BEGIN NOT ATOMIC IF (SELECT COUNT(*) FROM t) > 999 THEN INSERT t VALUES (); END IF; END";
+    assert_ne!(outcome_after_another_write(block).await, "committed", "a declined payment reads committed");
+}
+
+/// A known issue: it reads `aborted` if the procedure does not ask.
+#[tokio::test]
+#[should_panic(expected = "a declined payment reads committed")]
+async fn an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id() {
+    let outcome = outcome_after_another_write("CALL decline()").await;
+    assert_ne!(outcome, "committed", "a declined payment reads committed");
+}
+
 #[tokio::test]
 async fn a_try_after_a_deadlock_and_a_note_keep_their_outcomes_on_every_member_and_through_a_crash() {
     let cluster = mariadb(3).start().await;
