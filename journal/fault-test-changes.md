@@ -1872,3 +1872,10 @@ That would fail the test, not pass it. It passed 12 runs of 12 on a busy machine
 The same wait, with the same limit, now takes that for no block so far.
 
 *Check,* by reading: as strict. The wait still ends only at a count above zero, so a metric that never comes fails it at the same limit. The flood and the login are the same.
+
+### A member is left implausibly far behind by promises
+
+`absurd_numbers::a_member_that_is_implausibly_far_behind_still_catches_up` drove two members' epochs up by `Preempted` alone. To follow that across an era was [a bug](bugs/given-up-members-outbid-a-force.md).
+Each now also gets a `Prepare` just above that epoch. The distance, the times and both assertions are the same.
+
+Check: pending

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use synod_types::{Entry, NodeId, Position, Revocations, Survivor};
+use synod_types::{Entry, Epoch, NodeId, Position, Revocations, Survivor};
 
 use super::Forced;
-use crate::{Accept, Core, Halt, Heartbeat, LogSlice, Message, Time};
+use crate::{Accept, Core, Halt, Heartbeat, LogSlice, LogSummary, Message, Time};
 
 impl Core {
     /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
@@ -61,6 +61,21 @@ impl Core {
                 self.end_survey();
             }
             _ => {}
+        }
+    }
+
+    /// A peer has promised `epoch`, and may have described its `log`.
+    ///
+    /// Members that were given up can be a majority of the old voters. If they outbid the recovery, they would overwrite its
+    /// log. So an epoch of a later era counts only if that peer's log shows that the recovery has failed. Otherwise it is
+    /// outbid only by a probe that has the peer's answer, and so is counted among the voters of its log.
+    pub(crate) fn hear_epoch(&mut self, epoch: Epoch, log: Option<&LogSummary>) {
+        let (timer, own) = (&mut self.election_timer, self.local.log.last_epoch());
+        timer.highest_of_all = timer.highest_of_all.max(epoch);
+        if !epoch.is_forced_since(own.max(self.local.promised))
+            || log.is_some_and(|log| !log.last_epoch.is_forced_since(own))
+        {
+            timer.highest_seen = timer.highest_seen.max(epoch);
         }
     }
 

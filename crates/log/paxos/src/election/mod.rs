@@ -18,6 +18,8 @@ mod tally;
 mod timer;
 mod voter;
 
+use synod_types::Epoch;
+
 pub(crate) use self::candidate::Candidate;
 use self::candidate::{Forced, Transition};
 pub(crate) use self::survey::Survey;
@@ -90,12 +92,16 @@ impl Core {
         // The answers to a probe may have named members that this node's own log does not.
         let granted = self.candidate().and_then(Candidate::granted);
         let mut recipients = granted.unwrap_or(&Tally::default()).recipients(self.local.log.membership());
+        let answerers = granted.map(Tally::answerers).unwrap_or_default();
         self.step_down(now, Reason::NewElection);
-        let highest = self.local.promised.max(self.election_timer.highest_seen);
+        let known = self.local.promised.max(self.election_timer.highest_seen);
+        let trusted = answerers.iter().filter(|from| self.local.witnesses.trusts(from));
+        let highest = trusted.map(|from| from.reached.promised).fold(known, Epoch::max);
         let mut epoch = highest.next_for(self.local.member());
         let mut gives_up_at = self.election_timer.back_off(now, &self.local.config);
         if let Some(Forced { voters, since_1970, .. }) = &forced {
-            epoch = highest.forced_for(self.local.member(), *since_1970);
+            epoch =
+                highest.max(self.election_timer.highest_of_all).forced_for(self.local.member(), *since_1970);
             recipients = voters.iter().map(|voter| voter.member).collect();
             gives_up_at += self.local.config.lease;
         }

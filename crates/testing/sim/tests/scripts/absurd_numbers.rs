@@ -90,8 +90,11 @@ fn a_member_that_is_implausibly_far_behind_still_catches_up() {
     let from_c = cluster.intercept(C, A).remove(0);
     for _ in 0..5 {
         let promised = Epoch(cluster.core(A).promised().0 + 10 * LARGE);
+        // Word of a later era only deposes the leader, which goes there once it has promised such an epoch itself.
+        let prepare = Message::Prepare { epoch: promised.next_for(C), vacant: false, forced: false };
         for to in [A, B] {
-            cluster.receive(to, [Envelope { message: Message::Preempted { promised }, ..from_c.clone() }]);
+            let messages = [Message::Preempted { promised }, prepare.clone()];
+            cluster.receive(to, messages.map(|message| Envelope { message, ..from_c.clone() }));
         }
         cluster.run_for(LEASE * 3, &[A, B]);
     }

@@ -214,3 +214,44 @@ fn a_force_that_fails_costs_nobody_its_log() {
         assert!(!is_given_up(&mut cluster, member) && cluster.core(member).has_joined_leader());
     }
 }
+
+/// A and C have gone on by themselves. B comes back and deposes A, and its answers to the probes that follow are late.
+#[test]
+fn members_that_were_given_up_do_not_outbid_the_recovery_that_they_hear_of() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    force_b_alone(&mut cluster);
+    let forced = cluster.core(B).promised();
+    cluster.in_flight.clear();
+    // The oracle knows of only one cluster.
+    (cluster.sends_probes, cluster.has_liar) = (true, true);
+    cluster.poll(A);
+    cluster.round_trip(A, B);
+    assert!(!cluster.core(A).has_joined_leader());
+
+    cluster.run_for(3 * LEASE, &[A, C]);
+    for member in [A, C] {
+        assert!(cluster.core(member).promised() < forced, "member {member} outranks the recovery");
+    }
+    cluster.run_for(LEASE, &[A, B, C]);
+    assert!([A, C].iter().all(|&member| cluster.core(member).promised() >= forced));
+    assert_eq!(cluster.core(B).membership().voters().count(), 1);
+}
+
+/// D has promised the epoch of a force that failed, and its answers to probes come only after the others' have elected.
+#[test]
+fn a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.now += LEASE;
+    let kept = [C, D].map(|member| cluster.core(member).node());
+    cluster.step(C, |core, now| core.force(now, kept.into(), SINCE_1970));
+    cluster.deliver(C, D);
+    cluster.in_flight.clear();
+    let tried = cluster.core(D).promised();
+
+    cluster.sends_probes = true;
+    for _ in 0..100 {
+        cluster.run_for(LEASE / 20, &[A, B, E]);
+        cluster.settle(&[A, B, D, E]);
+    }
+    assert!(cluster.core(A).promised() > tried && cluster.core(D).has_joined_leader());
+}

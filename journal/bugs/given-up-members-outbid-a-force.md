@@ -1,0 +1,16 @@
+# Members that were given up outbid the recovery, and overwrote its commit
+
+**How it showed.** The test `access::strays::nobody_is_led_back_to_members_that_were_given_up` found it, once. One member of three was forced to go on alone, acknowledged a payment, and crashed.
+The other two came back and formed a second cluster. When the first returned, it followed them, and the payment was gone.
+
+**Cause.** Its higher promise deposed their leader. They elected another before it had answered the probe, and so counted the old voters, but in an epoch above the one that they had just heard of.
+It had not yet saved that its forced entries were chosen, so it cut them like any others.
+
+**Fix.** A member no longer outbids an epoch of a later era on hearing of it. It does so only in an election whose probe that peer has answered, which counts the voters of the highest log,
+or once an answer has shown that the peer's log is of no later era, as after a force that failed.
+
+**Tests.** In `forcing`: `members_that_were_given_up_do_not_outbid_the_recovery_that_they_hear_of`, and `a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late`.
+
+**Cost.** After a force that failed, it can take one more election until a member that had promised its epoch is led again. No format has changed. Members of da5c29de still outbid.
+
+**What is left,** by reading. A member that was given up, and has promised an epoch of the recovery without getting any of its log, can still lead the other such members above it while no kept member answers.
