@@ -250,8 +250,15 @@ fn a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late
 
     cluster.sends_probes = true;
     for _ in 0..100 {
-        cluster.run_for(LEASE / 20, &[A, B, E]);
-        cluster.settle(&[A, B, D, E]);
+        cluster.now += LEASE / 20;
+        for member in [A, B, E] {
+            let _ = cluster.step(member, |core, now| core.renew(now, core.promised()));
+        }
+        while !cluster.in_flight.is_empty() {
+            let next = cluster.in_flight.iter().position(|(_, sent)| sent.from.node.member != D);
+            let (to, envelope) = cluster.in_flight.remove(next.unwrap_or(0));
+            cluster.receive(to, (to != C).then_some(envelope));
+        }
     }
     assert!(cluster.core(A).promised() > tried && cluster.core(D).has_joined_leader());
 }
