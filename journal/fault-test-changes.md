@@ -1878,4 +1878,5 @@ The same wait, with the same limit, now takes that for no block so far.
 `absurd_numbers::a_member_that_is_implausibly_far_behind_still_catches_up` drove two members' epochs up by `Preempted` alone. To follow that across an era was [a bug](bugs/given-up-members-outbid-a-force.md).
 Each now also gets a `Prepare` just above that epoch. The distance, the times and both assertions are the same.
 
-Check: pending
+*Check,* by reading and by a run: as strict. The first assertion still demands that A is more than 50 times `LARGE` ahead while C is below epoch 100, so the test cannot pass without that distance,
+and C must recover as before. `Preempted` is still sent. That it alone raises the next epoch across an era is no longer shown, since that was the bug.

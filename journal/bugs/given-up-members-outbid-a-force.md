@@ -13,4 +13,7 @@ or once an answer has shown that the peer's log is of no later era, as after a f
 
 **Cost.** After a force that failed, it can take one more election until a member that had promised its epoch is led again. No format has changed. Members of da5c29de still outbid.
 
-**What is left,** by reading. A member that was given up, and has promised an epoch of the recovery without getting any of its log, can still lead the other such members above it while no kept member answers.
+**What is left.** A member that has promised an epoch of the recovery without getting any of its log can still lead a majority of the old voters above it, while no holder of that log answers.
+A tester of this fix found that it need not have been given up: a kept member that lags will do. A holder that had saved the forced entries as chosen then stops as diverged, and any other cuts them.
+Both are tests in `forcing` that are expected to fail: `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it` and
+`a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`. No fix has been tried. Such a member's disk looks as it does after a force that failed, when it must go on.

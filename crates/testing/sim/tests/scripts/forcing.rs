@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Halt, Message, Output};
+use synod_paxos::{Config, Core, Halt, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
@@ -261,4 +261,54 @@ fn a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late
         }
     }
     assert!(cluster.core(A).promised() > tried && cluster.core(D).has_joined_leader());
+}
+
+/// The first of `kept` is forced, and commits a payment. `lagging` gets a heartbeat, and the log only if `has_log`. The
+/// members that hold the payment are then down for a while. Returns whether a leader has it once they are back.
+fn keeps_its_payment(size: u8, kept: &[MemberId], lagging: MemberId, has_log: bool) -> bool {
+    let mut cluster = Cluster::led_by_a(size, Cluster::config());
+    // The oracle knows of only one cluster.
+    cluster.has_liar = true;
+    cluster.now += LEASE;
+    let (source, voters) = (kept[0], kept.iter().map(|&member| cluster.core(member).node()).collect());
+    let holders: Vec<_> = kept.iter().copied().filter(|&member| member != lagging).collect();
+    cluster.step(source, |core, now| core.force(now, voters, SINCE_1970));
+    kept[1..].iter().for_each(|&member| cluster.round_trip(source, member));
+    cluster.settle(&holders);
+    cluster.elect(source, &holders);
+    let payment = cluster.append(source);
+    cluster.settle(&holders);
+    assert_eq!(cluster.core(source).base().tip.position, payment);
+    cluster.now += LEASE / 5;
+    cluster.poll(source);
+    let mut heartbeats = cluster.intercept(source, lagging);
+    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
+    cluster.receive(lagging, heartbeats);
+    assert_eq!(cluster.core(lagging).promised(), cluster.core(source).promised());
+    if has_log {
+        cluster.run_for(LEASE, &[holders.as_slice(), &[lagging]].concat());
+    }
+
+    cluster.sends_probes = true;
+    let everyone = cluster.members();
+    let others: Vec<_> = everyone.iter().copied().filter(|member| !holders.contains(member)).collect();
+    cluster.run_for(5 * LEASE, &others);
+    holders.iter().for_each(|&member| cluster.restart(member));
+    cluster.run_for(5 * LEASE, &everyone);
+    let has_payment = |member| cluster.core(member).base().tip.position == payment;
+    everyone.into_iter().any(|member| cluster.role(member) == Role::Leader && has_payment(member))
+}
+
+#[test]
+#[should_panic(expected = "the recovery has lost its payment")]
+fn a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it() {
+    assert!(keeps_its_payment(3, &[B], C, true), "even with the log");
+    assert!(keeps_its_payment(3, &[B], C, false), "the recovery has lost its payment");
+}
+
+#[test]
+#[should_panic(expected = "the recovery has lost its payment")]
+fn a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it() {
+    assert!(keeps_its_payment(5, &[C, D, E], E, true), "even with the log");
+    assert!(keeps_its_payment(5, &[C, D, E], E, false), "the recovery has lost its payment");
 }
