@@ -12,6 +12,7 @@ or once an answer has shown that the peer's log is of no later era, as after a f
 **Tests.** In `forcing`: `members_that_were_given_up_do_not_outbid_the_recovery_that_they_hear_of`, and `a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late`.
 
 **Cost.** After a force that failed, it can take one more election until a member that had promised its epoch is led again. No format has changed. Members of da5c29de still outbid.
+By reading, if a force has opened its log on one member and the other kept one then dies, the first keeps deposing the old majority's leaders until it is stopped or forced again.
 
 **What is left.** A member that has promised an epoch of the recovery without getting any of its log can still lead a majority of the old voters above it, while no holder of that log answers.
 A tester of this fix found that it need not have been given up: a kept member that lags will do. A holder that had saved the forced entries as chosen then stops as diverged, and any other cuts them.
