@@ -1880,3 +1880,10 @@ Each now also gets a `Prepare` just above that epoch. The distance, the times an
 
 *Check,* by reading and by a run: as strict. The first assertion still demands that A is more than 50 times `LARGE` ahead while C is below epoch 100, so the test cannot pass without that distance,
 and C must recover as before. `Preempted` is still sent. That it alone raises the next epoch across an era is no longer shown, since that was the bug.
+
+### A member without the forced log does not outbid the recovery
+
+In `forcing`, `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it` and `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`
+are no longer expected to fail, since [their bug](bugs/given-up-members-outbid-a-force.md) is fixed. Their bodies are the same.
+
+*Check: pending*

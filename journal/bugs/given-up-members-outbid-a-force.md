@@ -14,7 +14,16 @@ or once an answer has shown that the peer's log is of no later era, as after a f
 **Cost.** After a force that failed, it can take one more election until a member that had promised its epoch is led again. No format has changed. Members of da5c29de still outbid.
 By reading, if a force has opened its log on one member and the other kept one then dies, the first keeps deposing the old majority's leaders until it is stopped or forced again.
 
-**What is left.** A member that has promised an epoch of the recovery without getting any of its log can still lead a majority of the old voters above it, while no holder of that log answers.
-A tester of this fix found that it need not have been given up: a kept member that lags will do. A holder that had saved the forced entries as chosen then stops as diverged, and any other cuts them.
-Both are tests in `forcing` that are expected to fail: `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it` and
-`a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`. No fix has been tried. Such a member's disk looks as it does after a force that failed, when it must go on.
+**A second way.** A tester of this fix found that a member can promise an epoch of the recovery without getting any of its log, be it one that was given up or a kept one that lags.
+While no holder of that log answers, it can lead a majority of the old voters above it. A holder that had saved the forced entries as chosen then stopped as diverged, and any other cut them.
+That election cannot be forbidden, since such a member's disk looks as it does after a force that failed, when it must go on.
+
+**Its fix.** Epochs no longer decide between such logs. A member whose log has a transaction after a recovery takes no slice that lacks that recovery. It ignores that log from then on, and stands.
+Its own slices then stop the other side as given up, whatever epoch that has reached, so they set their logs and rows aside. Neither side cuts anything.
+Nor does a member of a forced or restored cluster trim on a leader's word before that has compared their logs.
+
+**Its tests.** In `forcing`: `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it`, `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`,
+`a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything`, `a_recovery_that_has_committed_nothing_does_not_stop_its_rival` and `a_holder_of_the_recovery_takes_no_permission_to_trim_from_a_rival_s_heartbeat`.
+
+**Its cost.** A holder that meets such a log waits a lease period for each of its epochs. No format has changed. What the other side has acknowledged to clients that went past the routers is only in its `diverged-*` folders.
+No fix can keep both histories: a majority of the old voters that has heard of no force cannot know of it. So the runbook says to bring them back one at a time.

@@ -34,9 +34,12 @@ pub(crate) struct FollowerState {
 pub(crate) enum Mismatch {
     /// This log lacks the entry that the slice follows, or can no longer tell.
     Gap,
-    /// The slice contradicts an entry that this node knows to be chosen, or that a forced
-    /// recovery has given up.
+    /// The slice contradicts an entry that this node knows to be chosen.
     Diverged,
+    /// The slice has a forced recovery that has given up entries of this log.
+    GivenUp,
+    /// The slice lacks a forced recovery after which this log has transactions.
+    Rival,
     /// Both logs have this slot with the same epoch, and yet they differ there or before.
     Differs(Slot),
     /// No sound peer can have sent the slice: it breaks the chain, or it contradicts what the same
@@ -61,6 +64,11 @@ impl Core {
                 self.local.send(leader, Message::Reject { epoch, attempt, hint });
             }
             Err(Mismatch::Diverged) => self.local.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::GivenUp) => self.local.out.push(Output::Halt(self.given_up())),
+            Err(Mismatch::Rival) => {
+                self.rivals.insert(epoch);
+                self.follower.leader = None;
+            }
             Err(Mismatch::Differs(slot)) => self.local.out.push(Output::Halt(Halt::Differs { slot })),
             Err(Mismatch::Unsound) => self.local.emit(Event::Implausible { from: leader }),
         }
@@ -92,10 +100,10 @@ impl Core {
         }
     }
 
-    /// Whether a recovery was forced since this log's last entry, and the leader has not yet compared logs.
+    /// Whether a recovery may lie between this log and the leader's, which has not yet compared them.
     /// The same positions may then mean other transactions there, and this log may have the only copy of its own.
     fn may_be_given_up(&self) -> bool {
-        self.follower.matched == Slot(0) && self.local.promised.is_forced_since(self.local.log.last_epoch())
+        self.follower.matched == Slot(0) && self.local.promised.is_forced_since(Epoch(0))
     }
 
     /// Follows `leader`, promising its epoch if that is new. Returns false, and tells the sender, if
@@ -129,8 +137,11 @@ impl Core {
 
     /// Makes this log agree with a slice of another, and returns the slot up to which it does.
     pub(crate) fn take_slice(&mut self, now: Time, slice: LogSlice) -> Result<Slot, Mismatch> {
+        if self.is_of_a_rival(&slice) {
+            return Err(Mismatch::Rival);
+        }
         if self.is_given_up_by(&slice) {
-            return Err(Mismatch::Diverged);
+            return Err(Mismatch::GivenUp);
         }
         if let Some(slot) = self.first_difference(&slice) {
             return Err(Mismatch::Differs(slot));

@@ -44,8 +44,7 @@ impl Log {
         // A recovery may lie before the oldest row. Where it branched off is forgotten, so the start of
         // the log is assumed, and whoever has missed it keeps all that it has.
         let oldest = base.horizon().filter(|oldest| oldest.epoch.is_forced_since(Epoch(0)));
-        let forgotten =
-            oldest.map(|oldest| Fork { epoch: oldest.epoch, from: (Epoch(0), Base::FOUNDING_SLOT) });
+        let forgotten = oldest.map(|oldest| Fork { epoch: oldest.epoch, from: Fork::FORGOTTEN });
         let (forks, entries) = (forgotten.into_iter().chain(forks).collect(), VecDeque::new());
         Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
     }
@@ -94,6 +93,22 @@ impl Log {
     /// The voter that an unchosen record removes, if any.
     pub fn leaving(&self) -> Option<MemberId> {
         self.change.as_ref()?.leaving
+    }
+
+    /// Every forced recovery in this log, oldest first.
+    pub fn forks(&self) -> &[Fork] {
+        &self.forks
+    }
+
+    /// The last forced recovery that a transaction follows. It is chosen even if this node has not saved that, since a
+    /// primary appends nothing before its epoch record is.
+    pub fn fork_in_use(&self) -> Option<&Fork> {
+        self.forks.iter().rfind(|fork| {
+            let row = self.base.epochs.iter().find(|row| row.epoch == fork.epoch).map(|row| row.after);
+            let opened_after =
+                row.or_else(|| Some(self.unchosen().find(|it| it.epoch == fork.epoch)?.position));
+            opened_after.is_none_or(|position| position < self.tip.position)
+        })
     }
 
     pub fn summary(&self) -> LogSummary {

@@ -164,6 +164,19 @@ pub struct Fork {
     pub from: (Epoch, Slot),
 }
 
+impl Fork {
+    /// What stands for `from` if the epoch table does not reach back to the recovery, or to a restore. The epoch is
+    /// then that of the table's oldest row.
+    pub(crate) const FORGOTTEN: (Epoch, Slot) = (Epoch(0), Base::FOUNDING_SLOT);
+
+    /// Whether a log with `forks` has surely neither this recovery nor a later one.
+    pub(crate) fn is_missing_from(&self, forks: &[Self]) -> bool {
+        self.from != Self::FORGOTTEN
+            && self.epoch.can_be_forced()
+            && forks.iter().all(|it| it.epoch < self.epoch)
+    }
+}
+
 impl LogSlice {
     pub(crate) fn end(&self) -> Slot {
         self.entries.last().map_or(self.after, |entry| entry.slot)

@@ -4,6 +4,8 @@
 //! [`Core::poll`], which runs the timers and collects the outputs. A [`Core`] is a role ([`State`]) and
 //! what every role shares ([`Local`]). Each of the other modules holds one step.
 
+use std::collections::BTreeSet;
+
 use synod_types::planted::{self, Bug};
 use synod_types::{Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness};
 
@@ -49,6 +51,8 @@ pub struct Core {
     pub(crate) is_vouched_for: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
+    /// The epochs of logs that have [gone on without a recovery](Self::is_of_a_rival) which this log has.
+    pub(crate) rivals: BTreeSet<Epoch>,
     pub(crate) owed_promise: Option<OwedPromise>,
     /// The members, with their nonces, whose surveys are answered once the given write is synced, and
     /// the witnesses that came with each request.
@@ -75,6 +79,7 @@ impl Core {
             verified,
             is_vouched_for: false,
             forced_epoch: None,
+            rivals: BTreeSet::new(),
             owed_promise: None,
             owed_surveys: Vec::new(),
             state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
@@ -121,6 +126,7 @@ impl Core {
         let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
         match message {
+            _ if self.offers_a_rival(&message) => {}
             Message::Survey => {
                 // If it was the leader, it has rebooted. Were its lease left to run out, it would be the first to
                 // stand, and a machine that keeps rebooting would always be the primary.

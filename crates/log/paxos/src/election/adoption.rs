@@ -124,6 +124,11 @@ impl Core {
             Ok(matched) => matched,
             // A node that surveys hears no leader, so this is where it learns that it was given up or contradicted.
             Err(Mismatch::Diverged) => return self.local.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::GivenUp) => return self.local.out.push(Output::Halt(self.given_up())),
+            Err(Mismatch::Rival) => {
+                self.rivals.insert(adoption.height.0);
+                return;
+            }
             Err(Mismatch::Differs(slot)) => return self.local.out.push(Output::Halt(Halt::Differs { slot })),
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,

@@ -3,7 +3,8 @@
 //! It is an election in which the named members stand in for a majority, and so it is outside Paxos:
 //! a commit that none of them holds is lost. Its epoch skips an era. By that a member which was given
 //! up, and comes back, knows why the leader lacks entries that it has. It then stops without cutting
-//! any of them, for they may be the only copy of an acknowledged commit.
+//! any of them, for they may be the only copy of an acknowledged commit. So does one that has since gone on
+//! without the recovery, even in a higher epoch.
 
 use std::time::Duration;
 
@@ -82,14 +83,47 @@ impl Core {
     /// Whether `slice` shows that a recovery was forced from a lower log than this one, and so perhaps
     /// without commits that are here. That cannot happen to a member that was kept.
     pub(crate) fn is_given_up_by(&self, slice: &LogSlice) -> bool {
-        let missed = slice.forks.iter().find(|fork| fork.epoch.is_forced_since(self.local.log.last_epoch()));
-        missed.is_some_and(|fork| fork.from < self.local.log.height())
+        let log = &self.local.log;
+        let missed = slice
+            .forks
+            .iter()
+            .find(|fork| fork.epoch.is_forced_since(log.last_epoch()) || fork.is_missing_from(log.forks()));
+        missed.is_some_and(|fork| fork.from < log.height())
+    }
+
+    /// Whether `slice` is of a log that has gone on without a recovery which may have acknowledged commits.
+    ///
+    /// A member can promise a recovery's epoch without getting its log. It cannot tell that from a force that has failed,
+    /// so it may lead the old voters to a higher epoch. Epochs then do not say which log counts. The recovery's does.
+    pub(crate) fn is_of_a_rival(&self, slice: &LogSlice) -> bool {
+        self.local.log.fork_in_use().is_some_and(|fork| fork.is_missing_from(&slice.forks))
+    }
+
+    /// Whether `message` offers a log whose last epoch has turned out to be a [rival's](Self::is_of_a_rival). It is
+    /// then taken for lost, so this node stands, and its log stops that rival as one that was given up.
+    pub(crate) fn offers_a_rival(&self, message: &Message) -> bool {
+        match message {
+            Message::Accept(Accept { epoch, .. })
+            | Message::Heartbeat(Heartbeat { epoch, .. })
+            | Message::Confirmed { epoch, .. }
+            | Message::ProbeGranted { summary: LogSummary { last_epoch: epoch, .. } }
+            | Message::Promise { summary: LogSummary { last_epoch: epoch, .. }, .. }
+            | Message::Surveyed { summary: LogSummary { last_epoch: epoch, .. }, .. } => {
+                self.rivals.contains(epoch)
+            }
+            _ => false,
+        }
+    }
+
+    /// Why this node stops, now that it knows itself to be given up.
+    pub(crate) fn given_up(&self) -> Halt {
+        Halt::GivenUp { through: self.local.log.tip().position }
     }
 
     /// Why this node stops, now that the promised epoch's log has contradicted its own.
     pub(crate) fn divergence(&self) -> Halt {
         match self.local.promised.is_forced_since(self.local.log.last_epoch()) {
-            true => Halt::GivenUp { through: self.local.log.tip().position },
+            true => self.given_up(),
             false => Halt::Diverged { chosen: self.local.log.chosen() },
         }
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Halt, Message, Output, Role};
-use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
+use synod_paxos::{Config, Core, Event, Halt, Message, Output, Role};
+use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
 use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
 const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
@@ -300,15 +300,101 @@ fn keeps_its_payment(size: u8, kept: &[MemberId], lagging: MemberId, has_log: bo
 }
 
 #[test]
-#[should_panic(expected = "the recovery has lost its payment")]
 fn a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it() {
     assert!(keeps_its_payment(3, &[B], C, true), "even with the log");
     assert!(keeps_its_payment(3, &[B], C, false), "the recovery has lost its payment");
 }
 
 #[test]
-#[should_panic(expected = "the recovery has lost its payment")]
 fn a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it() {
     assert!(keeps_its_payment(5, &[C, D, E], E, true), "even with the log");
     assert!(keeps_its_payment(5, &[C, D, E], E, false), "the recovery has lost its payment");
+}
+
+/// The first of `kept` is forced, and commits a payment if `has_paid`. `lagging` gets only a heartbeat, and then elects a
+/// leader with the members that were given up, which commits one. Returns the holders of the forced log too.
+fn with_a_rival(size: u8, kept: &[MemberId], lagging: MemberId, has_paid: bool) -> (Cluster, Vec<MemberId>) {
+    let mut cluster = Cluster::led_by_a(size, Cluster::config());
+    // The oracle knows of only one cluster.
+    cluster.has_liar = true;
+    cluster.now += LEASE;
+    let (source, voters) = (kept[0], kept.iter().map(|&member| cluster.core(member).node()).collect());
+    let holders: Vec<_> = kept.iter().copied().filter(|&member| member != lagging).collect();
+    cluster.step(source, |core, now| core.force(now, voters, SINCE_1970));
+    kept[1..].iter().for_each(|&member| cluster.round_trip(source, member));
+    cluster.settle(&holders);
+    cluster.elect(source, &holders);
+    if has_paid {
+        cluster.append(source);
+        cluster.settle(&holders);
+    }
+    cluster.now += LEASE / 5;
+    cluster.poll(source);
+    let mut heartbeats = cluster.intercept(source, lagging);
+    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
+    cluster.receive(lagging, heartbeats);
+
+    let others: Vec<_> = cluster.members().into_iter().filter(|member| !holders.contains(member)).collect();
+    cluster.now += LEASE;
+    cluster.elect(lagging, &others);
+    cluster.append(lagging);
+    cluster.run_for(LEASE, &others);
+    assert!(cluster.core(lagging).promised() > cluster.core(source).promised());
+    cluster.sends_probes = true;
+    (cluster, holders)
+}
+
+fn has_cut(cluster: &mut Cluster, member: MemberId) -> bool {
+    let is_cut =
+        |output: &Output| matches!(output, Output::Event(Event::Cut { .. }) | Output::Skipped { .. });
+    cluster.machine(member).outputs.iter().any(is_cut)
+}
+
+/// Each side has the only copies of commits that it has acknowledged.
+#[test]
+fn a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything() {
+    for (size, kept, lagging) in [(3, &[B][..], C), (5, &[D, E], A), (5, &[C, D, E], E)] {
+        for (restarts, has_rebooted) in [(false, false), (true, false), (true, true)] {
+            let case = format!("{kept:?} of {size}, restarts: {restarts}, reboots: {has_rebooted}");
+            let (mut cluster, holders) = with_a_rival(size, kept, lagging, true);
+            let (paid, mut running) = (cluster.core(kept[0]).base().tip, cluster.members());
+            for &member in holders.iter().filter(|_| restarts) {
+                cluster.machine(member).disk.verified = !has_rebooted;
+                cluster.restart(member);
+                cluster.machine(member).core.vouch();
+            }
+            for _ in 0..10_000 {
+                cluster.run_for(TICK, &running);
+                running.retain(|&member| !is_given_up(&mut cluster, member));
+            }
+            assert_eq!(running, holders, "{case}");
+            assert!(cluster.members().into_iter().all(|member| !has_cut(&mut cluster, member)), "{case}");
+            let leader = holders.into_iter().find(|&member| cluster.role(member) == Role::Leader);
+            assert_eq!(cluster.core(leader.expect(&case)).base().tip, paid, "{case}");
+        }
+    }
+}
+
+/// The operator may have been told that this force had failed.
+#[test]
+fn a_recovery_that_has_committed_nothing_does_not_stop_its_rival() {
+    let (mut cluster, _) = with_a_rival(3, &[B], C, false);
+    cluster.restart(B);
+    cluster.run_for(5 * LEASE, &[A, B, C]);
+    assert!([A, C].into_iter().all(|member| !is_given_up(&mut cluster, member)));
+    assert_eq!(cluster.role(C), Role::Leader);
+}
+
+#[test]
+fn a_holder_of_the_recovery_takes_no_permission_to_trim_from_a_rival_s_heartbeat() {
+    let (mut cluster, _) = with_a_rival(5, &[D, E], A, true);
+    cluster.now += LEASE / 5;
+    cluster.poll(A);
+    let mut heartbeats = cluster.intercept(A, D);
+    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
+    let Message::Heartbeat(heartbeat) = &mut heartbeats[0].message else { unreachable!() };
+    heartbeat.retention.flushed = Position(1);
+    cluster.receive(D, heartbeats);
+    assert_eq!(cluster.core(D).promised(), cluster.core(A).promised());
+    assert_eq!(cluster.core(D).retention().flushed, Position(0));
 }
