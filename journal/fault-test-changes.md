@@ -1887,3 +1887,9 @@ In `forcing`, `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recove
 are no longer expected to fail, since [their bug](bugs/given-up-members-outbid-a-force.md) is fixed. Their bodies are the same.
 
 *Check: pending*
+
+### A survey before the upgrade is finished
+
+`surveys::nor_do_they_before_the_upgrade_is_finished` is no longer expected to fail, since [its bug](bugs/survey-counts-an-outdated-answer.md) is fixed. Its body is the same.
+
+*Check: pending*

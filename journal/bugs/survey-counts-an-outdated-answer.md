@@ -19,5 +19,6 @@ answerers' witnesses travel now, whatever the table holds.
 **Cost.** With four or more voters, a survey after a power cut to several may take one more heartbeat. A member that answers and then goes down may have to be waited for, or vouched for.
 No message has a new field.
 
-**What is left.** An earlier build sends only its voters' witnesses, and would be waited for in vain. So the rule holds only once the highest log among the answers is at level 3.
-`nor_do_they_before_the_upgrade_is_finished` shows the loss below that level, and is expected to fail.
+**During an upgrade.** At first the rule held only from format level 3, since an earlier build sends only its voters' witnesses, and may be waited for in vain. It now holds at every level.
+`nor_do_they_before_the_upgrade_is_finished` lost the payment before that. The cost: after a power cut to most of four or more voters, a member of da5c29de that has no vote or has lost its disk can keep
+the others waiting until it is upgraded, or they are vouched for. Such a member's own survey still has the bug, which only its upgrade can mend.

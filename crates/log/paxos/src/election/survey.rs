@@ -23,15 +23,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use synod_types::{Epoch, Level, MemberId, Witness, Write};
+use synod_types::{Epoch, MemberId, Witness, Write};
 
 use super::adoption::Adoption;
 use super::tally::{Count, Tally};
 use crate::state::State;
 use crate::{Core, Event, LogSummary, Message, Time};
-
-/// The level from which every member repeats in its answer the witnesses of the request.
-const ECHO_LEVEL: Level = Level(3);
 
 /// For each member, the nonces of the boots that it knew of when it last answered.
 type KnownBoots = BTreeMap<MemberId, BTreeSet<u64>>;
@@ -80,7 +77,7 @@ fn outdated(
     known: &KnownBoots,
 ) -> Vec<MemberId> {
     let membership = &count.best.membership;
-    if membership.voters().count() < 4 || membership.level() < ECHO_LEVEL {
+    if membership.voters().count() < 4 {
         return Vec::new();
     }
     let answerers = count.deciders().into_iter().filter_map(|member| answers.answerer(member));

@@ -52,9 +52,7 @@ fn the_answers_of_everybody_do_not_suffice_if_one_disk_was_repaired_before_anoth
     }
 }
 
-/// An open bug: an earlier build may still be among the members, and its answers do not show what it knew.
 #[test]
-#[should_panic(expected = "is chosen")]
 fn nor_do_they_before_the_upgrade_is_finished() {
     repair_one_disk_and_lose_another(Cluster::led_by_a(5, Cluster::config()), false);
 }
