@@ -197,6 +197,36 @@ async fn a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_co
     assert_eq!(stale, [""; 0]);
 }
 
+/// The server reports no statement for the opening of a cursor.
+#[tokio::test]
+async fn a_cursor_in_the_trigger_of_a_lone_write_sees_what_was_committed_before_it() {
+    let cluster = mariadb(3).options(&["--lease", "10s"]).start().await;
+    let schema =
+        "CREATE TABLE paid (id INT PRIMARY KEY); CREATE TABLE receipt (id INT PRIMARY KEY, seen INT)";
+    let look = "FOR it IN (SELECT COUNT(*) n FROM paid) DO SET NEW.seen = it.n; END FOR";
+    cluster.write(schema).await;
+    cluster.write(&format!("CREATE TRIGGER look BEFORE INSERT ON receipt FOR EACH ROW {look}")).await;
+    let primary = cluster.primary().await;
+    let mut witness = cluster.connect(cluster.others(primary)[0]).await;
+    let (mut payer, mut clerk) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    let id = ask(&mut clerk, "SELECT CONNECTION_ID()").await;
+    let asleep = format!(
+        "SET wsrep_sync_wait = 0; DO SLEEP(0.2); SELECT COUNT(*) FROM information_schema.PROCESSLIST \
+         WHERE ID = {id} AND COMMAND = 'Query'"
+    );
+    holding_commits(&cluster, primary, async {
+        payer.send("INSERT paid VALUES (1)");
+        payer.flush().await.unwrap();
+        wait_until("the commit", async || ask(&mut witness, "SELECT COUNT(*) FROM paid").await == "1").await;
+        clerk.send("INSERT receipt VALUES (1, NULL)");
+        clerk.flush().await.unwrap();
+        wait_until("the wait", async || as_owner(&cluster, primary, &asleep).await.ok().trim() == "1").await;
+    })
+    .await;
+    assert_eq!(clerk.receive().await.unwrap().error.map(|it| it.code), None);
+    assert_eq!(ask(&mut witness, "SELECT seen FROM receipt").await, "1");
+}
+
 /// `query` must give 0. A busy machine may hold a commit up for a second, and the member then says to try again.
 async fn assert_no_lead(reader: &mut Connection, query: &str) {
     let began = std::time::Instant::now();
