@@ -1,4 +1,5 @@
-//! Refuses `FOR PORTION OF` in a stored program. The server crashes if it runs such a statement again after a handled error.
+//! Refuses two clauses that crash the server: `FOR PORTION OF` in a stored program, which may run it again after a handled
+//! error, and a `DELETE`'s `RETURNING` through a cursor.
 
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
@@ -10,6 +11,20 @@ use crate::failure::{self, Failure};
 pub fn check(thread: &Thread) -> Result<(), Failure> {
     if thread.is_in_program() && thread.with_query(changes_portion) {
         let why = "FOR PORTION OF in a stored program can crash the server; send the statement by itself, or use EXECUTE IMMEDIATE";
+        return Err(Failure::new(failure::NOT_SUPPORTED, why));
+    }
+    Ok(())
+}
+
+/// The thread is about to run any statement, which may be a prepared one.
+pub fn check_cursor(thread: &Thread) -> Result<(), Failure> {
+    let returns_rows = |statement: &[u8]| tokens(statement).any(|it| is_listed("returning", it));
+    if thread.is_deleting()
+        && thread.prepared_statement().is_some()
+        && thread.asks_for_cursor()
+        && thread.with_query(returns_rows)
+    {
+        let why = "DELETE ... RETURNING through a cursor crashes the server; execute it without a cursor or a fetch size";
         return Err(Failure::new(failure::NOT_SUPPORTED, why));
     }
     Ok(())

@@ -203,6 +203,27 @@ async fn a_stored_program_changes_no_portion_of_a_period() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM u").await, "2");
 }
 
+#[tokio::test]
+async fn a_delete_returns_no_rows_through_a_cursor() {
+    /// Executes the statement that was prepared last, with a cursor.
+    const WITH_CURSOR: &[u8] = b"\xff\xff\xff\xff\x01\x01\0\0\0";
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1), (2), (3)").await;
+    let mut session = cluster.connect(1).await;
+    for (statement, error) in [
+        ("DELETE FROM t WHERE id = 1 RETURNING id", Some(1235)),
+        ("SET STATEMENT max_statement_time = 9 FOR delete FROM t /*!returning*/ 1", Some(1235)),
+        ("DELETE FROM t WHERE id = 2 AND 'returning' <> ''", None),
+    ] {
+        session.prepare(statement).await.unwrap();
+        session.send_command(synod_mysql_protocol::command::STMT_EXECUTE, WITH_CURSOR);
+        session.flush().await.unwrap();
+        assert_eq!(session.receive().await.unwrap().error.map(|it| it.code), error, "{statement}");
+    }
+    assert_eq!(ask(&mut session, "EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = 3 RETURNING id'").await, "3");
+    assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id) FROM t").await, "1");
+}
+
 /// The first 31 columns of a table `wide`, each followed by `suffix`.
 pub fn list(suffix: &str, between: &str) -> String {
     Vec::from_iter((0..31).map(|n| format!("c{n}{suffix}"))).join(between)
