@@ -41,15 +41,22 @@ impl Options {
         Self(text)
     }
 
+    /// Those of the store or the checkpoint in `dir`, if it has any.
+    pub fn read(dir: &Path) -> Result<Option<Self>, Error> {
+        let path = dir.join(RECORD);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            text => Ok(Some(text.map_err(at(&path))?).filter(|it| !it.is_empty()).map(Self)),
+        }
+    }
+
     /// Takes them out of the checkpoint in `dir`, if it has any.
     pub fn take(dir: &Path) -> Result<Option<Self>, Error> {
-        let path = dir.join(RECORD);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text.map_err(at(&path))?,
-        };
-        fs::remove_file(&path).map_err(at(&path))?;
-        Ok((!text.is_empty()).then_some(Self(text)))
+        let (options, path) = (Self::read(dir)?, dir.join(RECORD));
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(&path)(error)),
+            _ => Ok(options),
+        }
     }
 
     /// The file for a server that replays with that much `memory`. It may run on a small machine, or beside a member

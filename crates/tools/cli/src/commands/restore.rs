@@ -4,14 +4,12 @@
 //! its ID nor its certificates with the old one, and its files are written last, so a restore that fails leaves nothing
 //! that could be started.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use chrono::DateTime;
 use synod_backup::{Backup, Inventory, Point, Standing};
-use synod_config::{Config, EngineKind, Ports};
-use synod_mariadb_server::Options;
+use synod_config::{EngineKind, Ports};
 use synod_telemetry::logging;
 use synod_types::{MemberId, Position, Timestamp, TxnId};
 
@@ -82,7 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (position, replayed) = replay(&args, &inventory, &replayer).await?;
     draft.template = replayed.template;
     if let Some(options) = replayed.options {
-        give_options(&folder, &mut draft.template, &options)?;
+        folder.give_options(&mut draft.template, &options)?;
     }
     folder.write_cluster(&plan, draft, Some(replayed.rows))?;
 
@@ -170,21 +168,6 @@ fn tell_standing(backup: &Backup) {
         ),
         Standing::Confirmed => {}
     }
-}
-
-/// Gives each member the MariaDB options that came with the backup.
-fn give_options(folder: &Folder, template: &mut Config, options: &Options) -> Result<()> {
-    for peer in &template.peers {
-        let member = folder.member_folder(peer.id);
-        fs::create_dir_all(&member)?;
-        fs::write(member.join(Options::FILE), options.to_string())?;
-    }
-    template.mariadb.options_file = Some(Options::FILE.into());
-    eprintln!(
-        "note: each member has the old cluster's MariaDB options in {}; see that they suit it",
-        Options::FILE
-    );
-    Ok(())
 }
 
 /// `humantime` would read this too, but it passes over a zone that follows a fraction of a second.

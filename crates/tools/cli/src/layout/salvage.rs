@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use synod_config::{Config, ConfigFile, EngineKind};
-use synod_mariadb_server::{Founding, Launcher};
+use synod_mariadb_server::{Founding, Launcher, Options};
 use synod_rowstore::RowStore;
 use synod_runtime::{Engine, copy_stopped_rows, engine_folder};
 use synod_types::Tip;
@@ -20,6 +20,12 @@ impl Folder {
         let scratch = self.scratch()?;
         let mut alone = Config { tls: None, ..template.clone() };
         (alone.store.dir, alone.store.require_tls) = (scratch.path().join("store"), false);
+        let options = Options::read(store)?.filter(|_| template.mariadb.options_file.is_none());
+        if let Some(options) = &options {
+            let file = scratch.path().join(Options::FILE);
+            fs::write(&file, options.for_replay(alone.store.memory))?;
+            alone.mariadb.options_file = Some(file);
+        }
         let config_file = scratch.path().join("synod.toml");
         alone.save(&config_file)?;
         let config = Config::load(&config_file)?;
@@ -54,6 +60,24 @@ impl Folder {
                 Founding::begin(&dir, found_at(launcher.replay(&Default::default(), std::iter::empty())?)?)?;
             }
         }
+        if let Some(options) = &options {
+            self.give_options(template, options)?;
+        }
         Ok(FoundingRows { dir, scratch })
+    }
+
+    /// Gives each member the MariaDB options that came with its rows.
+    pub fn give_options(&self, template: &mut Config, options: &Options) -> Result<()> {
+        for peer in &template.peers {
+            let member = self.member_folder(peer.id);
+            fs::create_dir_all(&member)?;
+            fs::write(member.join(Options::FILE), options.to_string())?;
+        }
+        template.mariadb.options_file = Some(Options::FILE.into());
+        eprintln!(
+            "note: each member has the old cluster's MariaDB options in {}; see that they suit it",
+            Options::FILE
+        );
+        Ok(())
     }
 }

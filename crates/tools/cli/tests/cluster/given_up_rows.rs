@@ -120,6 +120,30 @@ async fn rows_that_outlive_every_log_found_a_cluster_on_mariadb() {
     rows_that_outlive_every_log_found_a_cluster(mariadb(3), "mariadb").await;
 }
 
+/// The options decide what an index on a virtual column holds, among much else.
+#[tokio::test]
+async fn a_stores_rows_found_a_cluster_with_their_mariadb_options() {
+    let home = Home::new(1);
+    let options = home.path().join("options.cnf");
+    std::fs::write(&options, "[mariadbd]\ndefault_time_zone = +09:00\n").unwrap();
+    let old = mariadb(1).set(&format!("mariadb.options_file={}", options.display())).start().await;
+    old.write(TABLE).await;
+    old.stop(store(1)).await;
+    let adopt = format!(
+        "up --dir {} --port {} --user {USER} --password {PASSWORD} --members 1 --set store.memory=64MiB --engine mariadb \
+         --no-start --adopt {}",
+        home.path().join("new").display(),
+        home.port(),
+        old.data(store(1)).display()
+    );
+    synod(&adopt).await.ok();
+    std::fs::remove_file(options).unwrap();
+
+    let new = Cluster::laid_out_in(home, "new");
+    new.folder.processes().into_iter().for_each(|process| new.spawn(process));
+    assert_eq!(new.write("SELECT @@time_zone").await.text(), [["+09:00"]]);
+}
+
 #[tokio::test]
 async fn a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of() {
     let cluster = Cluster::start().await;
