@@ -15,8 +15,8 @@ Found by a tester of the fix for [collations](row-store-ignores-collations.md), 
 A tester of this fix found that `CONCAT(id, N'a') = '1A'` was compared as bytes too, and likewise under a connection's collation that ignores case: a column of numbers hid the literals from their check.
 It now gets 1235 as they do, which [a test](../../crates/engines/rowstore/sql/tests/session/like_mariadb.rs) shows.
 
-Another tester sent 12,000 random comparisons to both. The row store refused about a quarter, and gave MariaDB's answer wherever both gave one. But once a session has named a collation that is not binary, `DATABASE() = 'bank'` does get 1235:
-the older check of two literals takes any text that is the same for all rows for one. That refusal is [still there](../../docs/known-issues.md#moving-in).
+Another tester sent 12,000 random comparisons to both. The row store refused about a quarter, and gave MariaDB's answer wherever both gave one. But once a session has named a collation that is not binary, `DATABASE() = 'bank'` got 1235.
+That is [mended](named-collation-refuses-too-much.md).
 
 **Still open.** MariaDB keeps these strings in `utf8mb3`. In `MAX(DATABASE()) < MAX('😀')` it seems to turn the other side into `?`, and the row store does not. No fix was tried.
 [The script](../../tests/known-bugs/answers-differ-from-mariadb.py) shows it.

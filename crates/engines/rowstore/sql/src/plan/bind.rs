@@ -110,11 +110,13 @@ impl<'c, 'q> Binder<'c, 'q> {
             }
             ExprKind::List(operator, list) => {
                 let mut list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+                let mut is_doubtful = false;
                 if matches!(operator, Listed::In | Listed::Between) {
                     list[1..].iter().try_for_each(|item| self.check_constants(&list[0], item))?;
+                    is_doubtful = self.has_unknown_collation(&list)?;
                     self.collate(&mut list, *operator == Listed::Between)?;
                 }
-                listed(*operator, list)
+                listed(*operator, list).map(|typed| guarded(typed, is_doubtful))
             }
             ExprKind::Call(function, arguments) => self.call(*function, arguments.first()),
             ExprKind::Aggregate(aggregate, argument) => self.aggregate(*aggregate, argument.as_deref()),
@@ -157,9 +159,8 @@ impl<'c, 'q> Binder<'c, 'q> {
         let mut pair = [self.bind(left)?, self.bind(right)?];
         pair[0].kind.meets(pair[1].kind)?;
         self.check_constants(&pair[0], &pair[1])?;
-        let is_equality =
-            matches!(comparison, Comparison::Equal | Comparison::NullSafeEqual | Comparison::NotEqual);
-        self.collate(&mut pair, !is_equality)?;
+        let is_doubtful = self.has_unknown_collation(&pair)?;
+        self.collate(&mut pair, comparison.is_of_order())?;
         // Only exact numbers are compared without a quotient's spare digits.
         let is_approximate = pair.iter().any(|it| it.kind.class() == Class::Double);
         let compared = |typed: Typed<'q>| match typed.expr {
@@ -167,7 +168,7 @@ impl<'c, 'q> Binder<'c, 'q> {
             _ if is_approximate => typed.expr,
             _ => typed.shown(),
         };
-        Ok(logical(Expr::Compare(comparison, Box::new(pair.map(compared)))))
+        Ok(guarded(logical(Expr::Compare(comparison, Box::new(pair.map(compared)))), is_doubtful))
     }
 
     /// Has the first operand compare with the others by the collation of their columns.
@@ -175,7 +176,7 @@ impl<'c, 'q> Binder<'c, 'q> {
         if operands.iter().any(|typed| typed.kind.class().is_number()) {
             return Ok(());
         }
-        let Some(collation) = self.collation(operands)? else { return self.check_numerals(operands) };
+        let collation = self.collation(operands)?.unwrap_or_default();
         if collation == Collation::Bytes {
             return Ok(());
         }
@@ -196,17 +197,16 @@ impl<'c, 'q> Binder<'c, 'q> {
         Ok(())
     }
 
-    /// Text that is made of literals and columns of numbers has the collation of the literals.
-    fn check_numerals(&self, operands: &[Typed<'_>]) -> Result<()> {
-        let is_text = operands.iter().map(|typed| typed.kind.class()).max() == Some(Class::Text);
-        if !is_text || operands.iter().all(|typed| typed.expr.is_constant()) {
-            Ok(())
+    /// Text that is made of literals and numbers has the collation of the literals, which may be one that the store lacks.
+    fn has_unknown_collation(&self, operands: &[Typed<'q>]) -> Result<bool> {
+        let is_text = operands.iter().all(|typed| matches!(typed.kind.class(), Class::Null | Class::Text))
+            && operands.iter().any(|typed| typed.kind.class() == Class::Text);
+        if !is_text || self.collation(operands)?.is_some() {
+            Ok(false)
         } else if matches!(self.context.parameters, Binding::TypesOf(_)) {
             Err(needs_values())
-        } else if self.saw_introducer || self.context.variables.has_other_collation() {
-            Err(Error::unsupported("comparing text made of numbers in a collation other than utf8mb4_bin"))
         } else {
-            Ok(())
+            Ok(self.saw_introducer || self.context.variables.has_other_collation())
         }
     }
 
@@ -249,29 +249,17 @@ impl<'c, 'q> Binder<'c, 'q> {
     /// Refuses a comparison that MariaDB, with no column to go by, would make by other rules than the store's.
     fn check_constants(&self, left: &Typed<'_>, right: &Typed<'_>) -> Result<()> {
         let classes = [left.kind.class(), right.kind.class()];
-        let is_doubtful = classes.contains(&Class::Text)
-            && classes.iter().all(|class| matches!(class, Class::Text | Class::Decimal));
+        let is_doubtful = classes.contains(&Class::Text) && classes.contains(&Class::Decimal);
         if !is_doubtful || !left.expr.is_constant() || !right.expr.is_constant() {
             return Ok(());
         }
         if matches!(self.context.parameters, Binding::TypesOf(_)) {
             return Err(needs_values());
         }
-        let values = match (&left.expr, &right.expr) {
-            (Expr::Constant(left) | Expr::Setting(left), Expr::Constant(right) | Expr::Setting(right)) => {
-                Some([left, right])
-            }
-            _ => None,
-        };
-        if classes == [Class::Text; 2] {
-            let is_collated = self.saw_introducer || self.context.variables.has_other_collation();
-            if is_collated && values.is_none_or(|[left, right]| left != right) {
-                return Err(Error::unsupported(
-                    "comparing two literals in a collation other than utf8mb4_bin",
-                ));
-            }
-        } else if let Some(values) = values
-            && let [Ok(Some(left)), Ok(Some(right))] = values.map(|it| Number::of(it, Strictness::Lenient))
+        if let (Expr::Constant(left) | Expr::Setting(left), Expr::Constant(right) | Expr::Setting(right)) =
+            (&left.expr, &right.expr)
+            && let [Ok(Some(left)), Ok(Some(right))] =
+                [left, right].map(|it| Number::of(it, Strictness::Lenient))
             && left.to_double() == right.to_double()
             && left.compare(right)?.is_ne()
         {
@@ -382,6 +370,10 @@ fn calculates_with_null(expr: &ast::Expr<'_>) -> bool {
 
 fn logical(expr: Expr<'_>) -> Typed<'_> {
     Typed { expr, kind: ColumnType::BigInt }
+}
+
+fn guarded(comparison: Typed<'_>, is_doubtful: bool) -> Typed<'_> {
+    if is_doubtful { logical(Expr::InAnyCollation(Box::new(comparison.expr))) } else { comparison }
 }
 
 fn unary(operator: Unary, operand: Typed<'_>) -> Result<Typed<'_>> {

@@ -35,6 +35,8 @@ pub enum Expr<'q> {
     Round(u8, Box<Expr<'q>>),
     /// Turns a string into bytes that compare as it does in this collation.
     SortKey(Collation, Box<Expr<'q>>),
+    /// A comparison of text as bytes, which is refused if some collation might give another answer.
+    InAnyCollation(Box<Expr<'q>>),
     /// Drops a string's last blanks.
     Trim {
         for_order: bool,
@@ -142,8 +144,27 @@ impl Expr<'_> {
             Self::SortKey(collation, operand) => {
                 Ok(operand.evaluate(scope)?.sort_key(*collation)?.into_owned())
             }
+            Self::InAnyCollation(comparison) => {
+                comparison.check_in_any_collation(scope).and_then(|()| comparison.evaluate(scope))
+            }
             Self::Trim { for_order, operand } => operand.evaluate(scope)?.trimmed(*for_order),
         }
+    }
+
+    fn check_in_any_collation(&self, scope: Scope<'_>) -> Result<()> {
+        let (operands, for_order) = match self {
+            Self::Compare(comparison, pair) => (&pair[..], comparison.is_of_order()),
+            Self::List(operator, list) => (&list[..], *operator == Listed::Between),
+            Self::Among(subject, sorted) => {
+                let subject = subject.evaluate(scope)?;
+                return sorted.iter().try_for_each(|item| subject.check_in_any_collation(item, false));
+            }
+            _ => unreachable!("only a comparison is guarded"),
+        };
+        let subject = operands[0].evaluate(scope)?;
+        operands[1..]
+            .iter()
+            .try_for_each(|item| subject.check_in_any_collation(&item.evaluate(scope)?, for_order))
     }
 
     pub fn truth(&self, scope: Scope<'_>) -> Result<Option<bool>> {
@@ -159,6 +180,7 @@ impl Expr<'_> {
             | Self::Among(operand, _)
             | Self::Widen(_, operand)
             | Self::SortKey(_, operand)
+            | Self::InAnyCollation(operand)
             | Self::Trim { operand, .. }
             | Self::Round(_, operand) => operand.is_constant(),
             Self::Arithmetic(_, pair, _) | Self::Compare(_, pair) => pair.iter().all(Self::is_constant),

@@ -175,6 +175,12 @@ pub enum Comparison {
     NullSafeEqual,
 }
 
+impl Comparison {
+    pub fn is_of_order(self) -> bool {
+        !matches!(self, Self::Equal | Self::NullSafeEqual | Self::NotEqual)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Listed {
     And,

@@ -28,6 +28,16 @@ fn without_last_blanks(text: &[u8]) -> &[u8] {
     &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
 }
 
+/// What no collation overlooks in printable ASCII. Those of some languages take `ch` for `c`, or one of these letters for another.
+fn outline(text: &[u8]) -> impl Iterator<Item = u8> {
+    text.iter().filter_map(|byte| match byte.to_ascii_lowercase() {
+        b' ' | b'h' => None,
+        b'j' | b'y' => Some(b'i'),
+        b'v' | b'w' => Some(b'u'),
+        other => Some(other),
+    })
+}
+
 /// Keys are ordered as bytes. That is also the order of padded text, unless it has a character below the blank.
 pub fn check_byte_order(text: &[u8]) -> Result<()> {
     if text.iter().any(|&byte| byte < b' ') {
@@ -46,6 +56,21 @@ impl Value<'_> {
             check_byte_order(text)?;
         }
         work::allocate(text.len()).map(|()| Self::Bytes(without_last_blanks(text).to_vec().into()))
+    }
+
+    /// Refuses two strings unless every collation compares them as their bytes do: for order, or else only for equality.
+    pub(crate) fn check_in_any_collation(&self, other: &Value<'_>, for_order: bool) -> Result<()> {
+        let (Self::Bytes(left), Value::Bytes(right)) = (self, other) else { return Ok(()) };
+        work::spend(work::NODE + left.len() + right.len())?;
+        let mut both = left.iter().chain(right.iter());
+        let is_certain = match for_order {
+            true => both.all(|byte| matches!(byte, b'0'..=b'9' | b'-' | b'.')),
+            false => both.all(|byte| matches!(byte, b' '..=b'~')) && outline(left).ne(outline(right)),
+        };
+        if is_certain || left == right {
+            return Ok(());
+        }
+        Err(Error::unsupported("comparing these literals in a collation other than utf8mb4_bin"))
     }
 
     /// What a string is compared by.

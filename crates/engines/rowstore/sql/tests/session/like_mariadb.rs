@@ -72,6 +72,33 @@ async fn small_cases_get_mariadbs_answer_or_are_refused() {
 }
 
 #[tokio::test]
+async fn a_named_collation_refuses_only_what_it_might_change() {
+    let server = Server::start().await;
+    let mut client = fresh_table(&server).await;
+    client.ok("UPDATE t SET a = NULL WHERE id = 1; SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci").await;
+    for (test, wanted) in [
+        ("DATABASE() = 'other'", "0"),
+        ("@@sql_mode <> ''", "1"),
+        ("@@tx_isolation IN ('repeatable-read', 'b')", "1"),
+        ("MAX(v) = 'a'", "1"),
+        ("MAX(v) = 'A'", "0"),
+        ("COALESCE(a, '') = ''", "1"),
+        ("COALESCE(b, '') = ''", "0"),
+        ("COALESCE(b, 'none') IN ('none', '100')", "1"),
+        ("CONCAT(d, '') BETWEEN '-1' AND '2'", "1"),
+        ("'paid' = 'open'", "0"),
+        ("COALESCE(a, '') = ' '", REFUSED),
+        ("COALESCE(a, '') = '\\0'", REFUSED),
+        ("COALESCE(a, 'e') IN ('é', NULL)", REFUSED),
+        ("CONCAT(id, '_') < '10'", REFUSED),
+        ("'a' BETWEEN 'A' AND 'B'", REFUSED),
+        ("'cy' = 'chi'", REFUSED),
+    ] {
+        assert_eq!(client.ask(&format!("SELECT {test} FROM t WHERE id = 1")).await, wanted, "{test}");
+    }
+}
+
+#[tokio::test]
 async fn no_new_table_keeps_apart_keys_that_its_collation_takes_for_one() {
     let server = Server::start().await;
     let mut client = server.client().await;
