@@ -18,5 +18,4 @@ It now gets 1235 as they do, which [a test](../../crates/engines/rowstore/sql/te
 Another tester sent 12,000 random comparisons to both. The row store refused about a quarter, and gave MariaDB's answer wherever both gave one. But once a session has named a collation that is not binary, `DATABASE() = 'bank'` got 1235.
 That is [mended](named-collation-refuses-too-much.md).
 
-**Still open.** MariaDB keeps these strings in `utf8mb3`. In `MAX(DATABASE()) < MAX('😀')` it seems to turn the other side into `?`, and the row store does not. No fix was tried.
-[The script](../../tests/known-bugs/answers-differ-from-mariadb.py) shows it.
+That tester also found [a difference for characters of four bytes](own-strings-meet-four-bytes.md).

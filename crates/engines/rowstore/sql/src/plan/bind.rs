@@ -110,6 +110,9 @@ impl<'c, 'q> Binder<'c, 'q> {
             }
             ExprKind::List(operator, list) => {
                 let mut list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+                if !matches!(operator, Listed::And | Listed::Or) {
+                    self.check_repertoire(&list)?;
+                }
                 let mut is_doubtful = false;
                 if matches!(operator, Listed::In | Listed::Between) {
                     list[1..].iter().try_for_each(|item| self.check_constants(&list[0], item))?;
@@ -159,6 +162,7 @@ impl<'c, 'q> Binder<'c, 'q> {
         let mut pair = [self.bind(left)?, self.bind(right)?];
         pair[0].kind.meets(pair[1].kind)?;
         self.check_constants(&pair[0], &pair[1])?;
+        self.check_repertoire(&pair)?;
         let is_doubtful = self.has_unknown_collation(&pair)?;
         self.collate(&mut pair, comparison.is_of_order())?;
         // Only exact numbers are compared without a quotient's spare digits.
@@ -210,13 +214,54 @@ impl<'c, 'q> Binder<'c, 'q> {
         }
     }
 
+    /// The columns, literals and calls that these values are put together from.
+    fn sources<'e>(&'e self, operands: &'e [Typed<'q>]) -> Vec<&'e Expr<'q>> {
+        let (mut open, mut sources) = (Vec::from_iter(operands.iter().map(|typed| &typed.expr)), Vec::new());
+        while let Some(expr) = open.pop() {
+            match expr {
+                Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
+                Expr::Widen(_, operand) => open.push(operand),
+                Expr::Register(index) => match &self.registers[*index] {
+                    Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) => {
+                        open.extend(argument)
+                    }
+                    _ => sources.push(expr),
+                },
+                _ => sources.push(expr),
+            }
+        }
+        sources
+    }
+
+    fn is_servers_own(&self, source: &Expr<'_>) -> bool {
+        use Function::{Database, User, Version};
+        matches!(source, Expr::Setting(_))
+            || matches!(source, Expr::Register(index) if matches!(self.registers[*index], Register::Call(Database | User | Version, _)))
+    }
+
+    /// MariaDB keeps its own strings in `utf8mb3`. A literal that yields to one loses each character of four bytes, or gets 1267.
+    fn check_repertoire(&self, operands: &[Typed<'q>]) -> Result<()> {
+        let columns = self.source.map_or(&[][..], |(table, _)| &table.columns[..]);
+        let has_strings = |source: &&Expr<'_>| matches!(source, Expr::Column(index) if ColumnType::stored(columns[*index].kind).class() >= Class::Text);
+        let sources = self.sources(operands);
+        if !sources.iter().any(|source| self.is_servers_own(source)) || sources.iter().any(has_strings) {
+            return Ok(());
+        }
+        sources.into_iter().try_for_each(|source| match source {
+            Expr::Parameter(_) => Err(needs_values()),
+            Expr::Constant(Value::Bytes(text)) if text.iter().any(|&byte| byte >= 0xf0) => {
+                Err(Error::unsupported("a character of four bytes beside DATABASE(), USER(), VERSION() or a variable; select that by itself"))
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// The collation of the columns whose strings make up these values. A literal yields to a column, and text to binary.
     /// The server's own strings ignore case, and yield only to a column.
     fn collation(&self, operands: &[Typed<'q>]) -> Result<Option<Collation>> {
         let columns = self.source.map_or(&[][..], |(table, _)| &table.columns[..]);
-        let mut open = Vec::from_iter(operands.iter().map(|typed| &typed.expr));
         let (mut found, mut is_mixed, mut otherwise) = (None, false, None);
-        while let Some(expr) = open.pop() {
+        for expr in self.sources(operands) {
             match expr {
                 Expr::Column(index) => {
                     match (ColumnType::stored(columns[*index].kind).class(), columns[*index].collation) {
@@ -225,18 +270,7 @@ impl<'c, 'q> Binder<'c, 'q> {
                         _ => {}
                     }
                 }
-                Expr::List(Listed::Concat | Listed::Coalesce, list) => open.extend(list),
-                Expr::Widen(_, operand) => open.push(operand),
-                Expr::Setting(_) => otherwise = Some(Collation::Usual),
-                Expr::Register(index) => match &self.registers[*index] {
-                    Register::Aggregate(Aggregate::Min | Aggregate::Max, argument, _) => {
-                        open.extend(argument)
-                    }
-                    Register::Call(Function::Database | Function::User | Function::Version, _) => {
-                        otherwise = Some(Collation::Usual)
-                    }
-                    _ => {}
-                },
+                _ if self.is_servers_own(expr) => otherwise = Some(Collation::Usual),
                 _ => {}
             }
         }
