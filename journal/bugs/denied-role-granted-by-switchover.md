@@ -33,6 +33,13 @@ The fix made `mariadb::schema::a_crash_of_every_server_during_a_migration_costs_
 A replica now waits 0.4 s before it voids another's change, which a failover inside a schema change pays: two took 1.2 and 1.3 s, which is over the lease. [The time in which the lease ran out now counts](void-change-delays-a-failover.md). Servers that die further apart can still cost the primary its rows.
 No test holds that moment, so only that one shows it, and seldom.
 
+## Before the upgrade is finished
+
+`mariadb::provisional::a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished` shows what is left, and is expected to fail. Nothing was built against it, for these reasons.
+Below level 3 any member may run da5c29de. As the primary, that logs the statement before the server denies it, and as a replica it runs one that has no result. No newer member can keep it from either,
+and one that left the statement out would differ from it. A newer primary could only keep its own sessions' statements out of the log. For that it would have to copy the server's late checks of rights,
+or refuse every grant of a role and every `DEFINER` until the upgrade is finished, and dumps have those.
+
 ## The rebuild of the former primary
 
 It is ended for a change that has succeeded and changed nothing: `OPTIMIZE` and its like, which can run for long, and a `CREATE` or `DROP` that has found nothing to do. The primary tells that from the kind
