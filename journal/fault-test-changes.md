@@ -1893,3 +1893,10 @@ are no longer expected to fail, since [their bug](bugs/given-up-members-outbid-a
 `surveys::nor_do_they_before_the_upgrade_is_finished` is no longer expected to fail, since [its bug](bugs/survey-counts-an-outdated-answer.md) is fixed. Its body is the same.
 
 *Check: pending*
+
+### Plain `/health` is also asked of a replica that is cut off
+
+`monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas` passed with the store's half of [that fix](bugs/health-passes-in-a-minority.md) taken out, since it asked only a deposed primary.
+It now ends by cutting off a replica, whose store must answer 503 and say that it hears from no primary. All before that is the same.
+
+Check: pending

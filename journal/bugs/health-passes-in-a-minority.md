@@ -6,6 +6,7 @@
 
 **Fix.** Both fail while the log node hears from no primary.
 
-**Test.** `monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas`.
+**Test.** `monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas`. It fails with either half of the fix taken out. For the store's half that took
+[a change](../fault-test-changes.md).
 
 **Cost.** They also fail during a failover, and a replica's for up to a lease period after it.

@@ -106,6 +106,15 @@ async fn health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas()
     cluster.heal();
     expect(first, 503, 200).await;
     expect_plain(&cluster.folder.processes(), 200).await;
+
+    // A deposed primary fails for a moment anyway, so only a replica shows that a store minds the silence.
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.isolate(replica);
+    wait_until("the replica to miss its primary", async || {
+        let (code, why) = cluster.get(store(replica), "/health").await;
+        code == 503 && why.contains("hears from no primary")
+    })
+    .await;
 }
 
 #[tokio::test]
