@@ -6,7 +6,10 @@
 
 **Fix.** They are refused by name, with what to do instead.
 
-**Test.** `settings::tests::an_option_is_recognised_however_it_is_spelled`.
+**Test.** `settings::tests::an_option_is_recognised_however_it_is_spelled`, which fails without the fix.
 
 A tester of this fix found that it also refused `skip-sql-safe-updates`, with which the last release starts, so that an upgraded store would not have. And `skip-autocommit` got the old message.
 `skip-` and `disable-` now count as the value 0.
+
+**Cost.** No format changes, and the check runs only at a start. The options file must spell the harmless values as `0`, `off` or `false`, and for `autocommit` as `1`, `on` or `true`.
+Any other spelling is refused, and so is a harmful value that a later line would override.

@@ -9,4 +9,6 @@ The session then read the server's status, after the shutdown had freed a part o
 
 **Test.** `mariadb::false_alarms::a_stop_waits_for_a_scrub_that_waits_for_the_disk`.
 
+**Cost.** That wait has no limit, so on a disk that hangs, an orderly stop hangs until the process is killed. No format changes. The time of a stop was not measured.
+
 **What is left.** The sessions of a comparison and of the catalog still get five seconds. None has been seen to outlast them.
