@@ -20,3 +20,8 @@ or of bytes that are not UTF-8 with a column that ignores case. Such a column's 
 **Still open.** The log and the catalog have nothing of the clauses of older tables and databases, so no fix is possible for those. Nor can they get any while an earlier build may read them, until `synod finish-upgrade`.
 The order of a `CHAR` key in `utf8mb4_bin` was [mended later](padded-key-is-ordered-as-bytes.md).
 `sql::oracle::collations::text_compares_by_its_collation_before_the_upgrade_is_finished` shows the rest, and is expected to fail.
+
+**An attempt that failed** logged the collation below level 3 too, in fields that an earlier build passes over. One member of three ran it as the primary, beside two of da5c29de, and made a table with `CHARSET=utf8mb4`.
+`WHERE v = 'A'` then found `'a'` on that member alone, and `synod verify` said that the stores differ. The other two still missed the row once they were upgraded and the upgrade was finished, since they had stored
+their catalogs without the clause. Members that disagree are worse than the bug, so it was undone. However the clause is carried, da5c29de compares bytes, and the others must answer as it does.
+To refuse the clause until then would fail the usual `CREATE TABLE` of a dump or a migration. Make such a table anew after the upgrade, and copy its rows.

@@ -22,3 +22,11 @@ member's, there is no route. Speed was not measured.
 
 **What is left.** A router that has heard from no member that knows of the removal, and watches the removed one being forced, sees just
 what it would see in a real recovery. Two removed members can second each other. A deployed `revocations` ends both.
+
+**Why the router cannot know.** Take a router that hears only member 3, at first in an old epoch and then forced. In one history 3 was removed while it was down, and the others are out of reach. In the other
+they are lost, and the operator has forced 3. Member 3 has the same disk and certificate in both, and the router the same folder, so it does the same in both. Only something from the operator can tell them apart.
+
+**An attempt that failed** therefore had the router believe a lone recovery only by `forced-epoch` or a second member. That made the known issue's test stop failing as expected. But after a real
+`synod member force --config`, the running router led nowhere: `nobody_is_led_back_to_members_that_were_given_up` and two more tests of real recoveries failed. Every recovery to one member would
+leave all clients out until each router had been given the file and a SIGHUP, where the runbook promises writes within seconds. And by reading, the removed member's keeper could still give it a second voter.
+It was undone. The test is `access::strays::a_router_that_sees_a_removed_member_being_forced_does_not_follow_it`, which is expected to fail.
