@@ -1,10 +1,14 @@
-# An ID passes on from a block that declines (open)
+# An ID passed on from a block that declined
 
 A tester of [the fixes for IDs](id-before-a-begin-says-aborted.md) found it.
 
-**How it shows.** On MariaDB with autocommit on, a client takes an ID and sends a `BEGIN NOT ATOMIC` block that runs no write, as when an `IF` declines the payment. After the session's next write the ID reads `committed`.
-The same as a `CALL` reads `aborted`, and so does a block whose write matches no row. [The documents](../../docs/lost-answers.md#one-id-one-attempt) do not name blocks, but a client would take that for its payment.
+**How it showed.** On MariaDB with autocommit on, a client took an ID and sent a `BEGIN NOT ATOMIC` block that ran no write, as when an `IF` declines the payment. After the session's next write the ID read `committed`.
+So it did after a bare `IF` or `WHILE`, and after a block that ended in a `SIGNAL`.
 
-**Cause.** It was not traced. Such a block seems to count as a read, which spends no ID. No fix has been tried.
+**Cause.** A `CALL` spends an ID that it has not asked for. The server has another kind of statement for a block, which passed for a read.
 
-**Test.** `mariadb::id_owners::an_id_does_not_pass_on_from_a_block_that_runs_no_write`, which is expected to fail.
+**Fix.** A block counts as a `CALL`, so that ID reads `aborted`.
+
+**Test.** `mariadb::id_owners::an_id_does_not_pass_on_from_a_block_that_runs_no_write`.
+
+**Cost.** A client that sends a block between taking an ID and its payment must ask again, as after a `CALL`: the first ID reads `aborted` whatever it pays later.

@@ -1,12 +1,15 @@
-# An ID passes on from a call that rolls back and asks for an ID (open)
+# An ID passed on from a call that rolled back and asked for an ID
 
 A tester of [the fixes for IDs](id-before-a-begin-says-aborted.md) found it.
 
-**How it shows.** On MariaDB with autocommit on, a client takes an ID and calls a procedure, which starts a transaction, pays, rolls back and asks for an ID. It gets the client's.
-After the session's next write that ID reads `committed`, though nothing was paid. A `BEGIN NOT ATOMIC` block does the same. If the procedure does not ask, the ID reads `aborted`.
+**How it showed.** On MariaDB with autocommit on, a client took an ID and called a procedure, which started a transaction, paid, rolled back and asked for an ID. It got the client's.
+After the session's next write that ID read `committed`, though nothing was paid. A block did the same, and so did a handler that asked after a failed write.
 
-[The documents](../../docs/lost-answers.md#one-id-one-attempt) let a call that writes nothing give an ID for the next transaction. But after one that was rolled back, they allow `committed` only for a second try.
+**Cause.** To ask made the ID that of the next transaction. Only inside a client's transaction, or with autocommit off, was it remembered that its own had ended.
 
-**Cause.** It was not traced. The ID seems to be kept as one that the call has given, and its rollback forgotten. No fix has been tried.
+**Fix.** That is remembered whenever a program asks for an ID whose transaction has failed or been rolled back. The client may hold it for either payment, so it reads `unclear` after the next commit.
+It reads `aborted` if the client first asks for an ID itself, or gets an error that means "no". A new ID for the procedure would not do: the old one would read `aborted` though the call might still pay.
 
-**Test.** `mariadb::id_owners::an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id`, which is expected to fail.
+**Test.** `mariadb::id_owners::an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id`.
+
+**Cost.** A client that takes its next ID from such a procedure gets `unclear` for that next payment. Until `synod finish-upgrade` that commit gets 1235 or 1213 instead, once.

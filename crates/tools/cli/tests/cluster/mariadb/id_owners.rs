@@ -579,31 +579,73 @@ async fn a_handler_that_repeats_its_update_and_then_declines_has_not_paid() {
     assert_ne!(outcomes_of(&[[&first, &second]]).await, ["committed"], "a declined payment reads committed");
 }
 
-/// What an ID reads if `program` declines with autocommit on, and the session then writes something else.
-async fn outcome_after_another_write(program: &str) -> String {
+/// Plays each script with autocommit on, after an ID is taken and before the session writes something else.
+async fn assert_outcomes_after_another_write(scripts: &[(&str, &str)]) {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id SERIAL PRIMARY KEY);
-        CREATE PROCEDURE decline() BEGIN START TRANSACTION; INSERT t VALUES (); ROLLBACK; DO synod_txn_id(); END";
+        CREATE PROCEDURE decline() BEGIN START TRANSACTION; INSERT t VALUES (); ROLLBACK; DO synod_txn_id(); END;
+        CREATE PROCEDURE fail() BEGIN
+            DECLARE EXIT HANDLER FOR SQLEXCEPTION DO synod_txn_id();
+            INSERT t VALUES ('x');
+        END";
     cluster.write(schema).await;
-    let mut session = cluster.connect_primary().await;
-    play(&mut session, &format!("SET @id = synod_txn_id() | {program} | INSERT t VALUES ()")).await;
-    ask(&mut session, "SELECT synod_txn_status(@id)").await
+    let mut wrong = Vec::new();
+    for (script, status) in scripts {
+        let steps = format!("ID | {script} | PAY").replace("ID", "SET @id = synod_txn_id()");
+        let steps = steps.replace("DECLINE", "IF (SELECT COUNT(*) FROM t) > 999 THEN PAY; END IF");
+        let mut session = cluster.connect_primary().await;
+        play(&mut session, &steps.replace("PAY", "INSERT t VALUES ()")).await;
+        let found = ask(&mut session, "SELECT synod_txn_status(@id)").await;
+        if found != *status {
+            wrong.push(format!("{script}: {found}"));
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
 }
 
-/// A known issue: the same as a `CALL` reads `aborted`.
 #[tokio::test]
-#[should_panic(expected = "a declined payment reads committed")]
 async fn an_id_does_not_pass_on_from_a_block_that_runs_no_write() {
-    let block = "BEGIN NOT ATOMIC IF (SELECT COUNT(*) FROM t) > 999 THEN INSERT t VALUES (); END IF; END";
-    assert_ne!(outcome_after_another_write(block).await, "committed", "a declined payment reads committed");
+    assert_outcomes_after_another_write(&[
+        ("BEGIN NOT ATOMIC DECLINE; END", "aborted"),
+        ("BEGIN NOT ATOMIC DECLINE; END; DO 0", "aborted"),
+        ("BEGIN NOT ATOMIC DO 0; DECLINE; SELECT 1; END", "aborted"),
+        ("DECLINE", "aborted"),
+        ("WHILE FALSE DO PAY; END WHILE", "aborted"),
+        ("EXECUTE IMMEDIATE 'BEGIN NOT ATOMIC DECLINE; END'", "aborted"),
+        ("1644 BEGIN NOT ATOMIC SIGNAL SQLSTATE '45000'; END", "aborted"),
+        ("SET sql_mode = ORACLE | BEGIN NULL; END", "aborted"),
+        ("BEGIN NOT ATOMIC DECLINE; PAY; END", "committed"),
+        ("BEGIN NOT ATOMIC DECLINE; ID; END", "committed"),
+        ("PREPARE p FROM 'BEGIN NOT ATOMIC DECLINE; END'", "committed"),
+        ("BEGIN | DECLINE | PAY | COMMIT", "committed"),
+        ("SET autocommit = 0 | DO 0 | BEGIN NOT ATOMIC DO 0; END | PAY | COMMIT", "committed"),
+    ])
+    .await;
 }
 
-/// A known issue: it reads `aborted` if the procedure does not ask.
+/// The client holds one ID for its declined payment and for its next, so neither `committed` nor `aborted` would be true.
 #[tokio::test]
-#[should_panic(expected = "a declined payment reads committed")]
 async fn an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id() {
-    let outcome = outcome_after_another_write("CALL decline()").await;
-    assert_ne!(outcome, "committed", "a declined payment reads committed");
+    assert_outcomes_after_another_write(&[
+        ("CALL decline()", "unclear"),
+        ("CALL decline(); DO 0", "unclear"),
+        ("CALL decline() | CALL decline()", "unclear"),
+        ("CALL decline() | ROLLBACK | BEGIN | PAY | COMMIT", "unclear"),
+        ("CALL fail()", "unclear"),
+        ("EXECUTE IMMEDIATE 'CALL decline()'", "unclear"),
+        ("BEGIN NOT ATOMIC START TRANSACTION; PAY; ROLLBACK; ID; END", "unclear"),
+        ("BEGIN NOT ATOMIC START TRANSACTION; DECLINE; ROLLBACK; ID; END", "unclear"),
+        ("1644 BEGIN NOT ATOMIC CALL decline(); SIGNAL SQLSTATE '45000'; END", "unclear"),
+        (
+            "1213 BEGIN NOT ATOMIC CALL decline(); SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213; END",
+            "aborted",
+        ),
+        // The client itself asks, and gets a new one.
+        ("CALL decline() | DO synod_txn_id()", "aborted"),
+        ("CALL decline() | ID", "committed"),
+        ("CALL decline() | PAY | BEGIN NOT ATOMIC ID; END", "committed"),
+    ])
+    .await;
 }
 
 #[tokio::test]
