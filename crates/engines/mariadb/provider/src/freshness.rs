@@ -7,6 +7,8 @@
 //! The server asks before most statements, but not before `SET`, `DO`, `CALL`, `IF`, `HANDLER` or `LOCK TABLES`, nor
 //! within a transaction, however that was opened.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
@@ -22,6 +24,8 @@ pub struct Freshness {
     is_request_fresh: bool,
     /// The last transaction that such a request left open.
     fresh_transaction: Option<u64>,
+    /// The last `COM_FIELD_LIST` whose answer has been checked.
+    checked_list: Option<u64>,
 }
 
 impl Freshness {
@@ -108,6 +112,26 @@ pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Opti
         && !session::with(thread, |local| local.freshness.is_fresh(thread));
     let why = "this member cannot tell yet whether that table exists; try again, or use another member";
     (is_unasked && reads::confirm(member, thread).is_err()).then(|| Failure::new(failure::UNAVAILABLE, why))
+}
+
+/// Whether the thread may send its answer, or a part. A `COM_FIELD_LIST` that succeeds is first seen here, so it can only wait
+/// afterwards. Its list is right if no change has been applied since it began. Otherwise the client is told to try again.
+pub fn may_send_fields(member: &Member, thread: &Thread, is_last: bool) -> bool {
+    let is_unchecked = |local: &mut session::Local| {
+        let is_first_part =
+            local.freshness.checked_list.replace(thread.statement()) != Some(thread.statement());
+        is_first_part && local.session.is_remote && !local.freshness.is_fresh(thread)
+    };
+    let must_check = thread.is_listing_fields()
+        && thread.error() == 0
+        && thread.wants_strong_reads()
+        && session::with(thread, is_unchecked);
+    let is_right = || {
+        reads::confirm(member, thread).is_ok()
+            && thread.statement() >= member.schema.first_statement_after.load(SeqCst)
+    };
+    let why = "this member cannot tell yet which columns that table has; try again, or use another member";
+    !must_check || is_right() || (is_last && thread.answer_with_error(failure::UNAVAILABLE, why))
 }
 
 /// A statement is about to use a table.

@@ -56,6 +56,11 @@ impl Server {
         symbols().abort_loop.load(SeqCst) != 0
     }
 
+    /// No [statement](crate::Thread::statement) that has begun has so high a number, and no later one has a lower.
+    pub fn next_statement(&self) -> u64 {
+        symbols().global_query_id.load(SeqCst)
+    }
+
     /// Whether it has a database of this name.
     pub fn has_database(&self, name: &[u8]) -> bool {
         // SAFETY: the name is a C string.

@@ -92,23 +92,51 @@ async fn a_replica_that_is_behind_denies_no_table_to_a_list_of_fields() {
     assert_eq!(error_of_field_list(&mut session, "missing").await, Some(1146));
 }
 
-/// A known issue: the library hears of this request only if it fails.
+/// The number of columns that are listed, or the error, which is `None` for a closed connection.
+async fn list_fields(session: &mut Connection, table: &str) -> Result<usize, Option<u16>> {
+    session.send_command(synod_mysql_protocol::command::FIELD_LIST, format!("{table}\0").as_bytes());
+    session.flush().await.unwrap();
+    let mut columns = 0;
+    while session.read_packet().await.map_err(|it| it.code())?[0] != 0xfe {
+        columns += 1;
+    }
+    Ok(columns)
+}
+
 #[tokio::test]
-#[should_panic(expected = "a former column was listed")]
 async fn a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields() {
     let cluster = mariadb(3).start().await;
     let replica = cluster.others(cluster.primary().await)[0];
-    let mut session = cluster.connect(replica).await;
+    let (mut session, mut wide_session) = (cluster.connect(replica).await, cluster.connect(replica).await);
+    let mut local = cluster.connect(replica).await;
+    // The server sends a part of so long a list while it has the table open.
+    let many = String::from_iter((0..400).map(|number| format!("a_column_with_a_long_name_{number} INT, ")));
+    cluster.write(&format!("CREATE TABLE wide (gone INT, {many} id INT PRIMARY KEY)")).await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY, gone INT)").await;
-    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
+    play(&mut local, "SELECT * FROM t | SET wsrep_sync_wait = 0").await;
     let behind = async {
-        cluster.write("ALTER TABLE t DROP gone").await;
-        session.send_command(synod_mysql_protocol::command::FIELD_LIST, b"t\0gone");
-        session.flush().await.unwrap();
-        session.read_packet().await.unwrap()
+        cluster.write("ALTER TABLE t DROP gone; ALTER TABLE wide DROP gone").await;
+        tokio::join!(
+            list_fields(&mut session, "t"),
+            list_fields(&mut wide_session, "wide"),
+            list_fields(&mut local, "t")
+        )
     };
-    let first = holding_commits(&cluster, replica, behind).await;
-    assert!(!first.windows(4).any(|it| it == b"gone"), "a former column was listed");
+    assert_eq!(holding_commits(&cluster, replica, behind).await, (Err(Some(1040)), Err(None), Ok(2)));
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");
+    assert_eq!(list_fields(&mut session, "t").await, Ok(1));
+    assert_eq!(list_fields(&mut session, "wide").await, Ok(401));
+
+    // This time the replica catches up while the former list waits to be sent.
+    let behind = async {
+        cluster.write("ALTER TABLE t ADD new INT").await;
+        let list = tokio::spawn(async move { list_fields(&mut session, "t").await });
+        let lists = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE COMMAND = 'Field List'";
+        wait_until("the request", async || list.is_finished() || ask(&mut local, lists).await == "1").await;
+        Some(list)
+    };
+    let list = holding_commits(&cluster, replica, behind).await.unwrap().await.unwrap();
+    assert!(matches!(list, Ok(2) | Err(Some(1040))), "{list:?}");
 }
 
 #[tokio::test]
