@@ -65,7 +65,7 @@ pub enum Event<'a> {
     },
     /// The statement is about to read or write a table that is not temporary.
     UsingTable {
-        /// It is in the database `mysql`, from which the server also reads stored programs and time zones.
+        /// It is in one of the server's own databases, such as `mysql`, from which that also reads stored programs and time zones.
         is_servers: bool,
     },
     /// The statement has created a table that is not temporary.

@@ -3,7 +3,7 @@
 use synod_mysql_protocol::client::Connection;
 
 use super::{ask, error_of, mariadb};
-use crate::support::Cluster;
+use crate::support::{Cluster, wait_until};
 
 const TEXT: u8 = 3;
 const PREPARE: u8 = 22;
@@ -66,13 +66,66 @@ async fn half_a_payment_does_not_commit_after_an_error_that_drivers_hide() {
 }
 
 #[tokio::test]
+async fn half_a_payment_does_not_commit_after_a_query_that_reads_none_of_the_programs_tables() {
+    let cluster = bank().await;
+    let (debit, credit) =
+        (DEBIT.replace("account", "synod.account"), CREDIT.replace("account", "synod.account"));
+    let mut wrong = Vec::new();
+    for (setting, query) in [
+        ("DO 0", "SELECT * FROM performance_schema.threads"),
+        ("DO 0", "SELECT * FROM `sys`.version"),
+        ("DO 0", "SELECT * FROM (SELECT 1) one"),
+        ("DO 0", "SELECT * FROM ((SELECT * FROM information_schema.engines)) engines"),
+        ("DO 0", "SELECT * FROM (VALUES (1)) one"),
+        ("DO 0", "WITH one AS (SELECT 1), two (n) AS (SELECT * FROM one) SELECT * FROM two"),
+        ("DO 0", "SELECT EXTRACT(YEAR FROM CURRENT_DATE)"),
+        ("DO 0", "SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (n INT PATH '$')) one"),
+        ("SET sql_mode = ANSI_QUOTES", "SELECT * FROM \"information_schema\".engines"),
+        ("USE information_schema", "SELECT * FROM engines"),
+    ] {
+        let mut session = cluster.connect(1).await;
+        session.query(format!("{setting}; BEGIN; {debit}")).await.unwrap();
+        cluster.write("ALTER TABLE account FORCE").await;
+        let _ = session.query(query).await;
+        if session.query(format!("{credit}; COMMIT")).await.is_ok() {
+            wrong.push(query);
+        }
+    }
+    assert_eq!((wrong, &*rows(&cluster).await), (vec![], "100,100"));
+}
+
+#[tokio::test]
+async fn half_a_payment_does_not_commit_after_an_abort_within_a_query_of_the_servers_state() {
+    let cluster = bank().await;
+    let (mut session, mut changer) = (cluster.connect(1).await, cluster.connect(1).await);
+    session.query(format!("BEGIN; {DEBIT}")).await.unwrap();
+    let change = async {
+        let sleepers = "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'";
+        wait_until("the query to pause", async || ask(&mut changer, sleepers).await == "1").await;
+        changer.query("ALTER TABLE account FORCE").await.unwrap();
+    };
+    let _ =
+        tokio::join!(session.query("SELECT COUNT(*), SLEEP(999) FROM performance_schema.threads"), change);
+    let answer = session.query(format!("{CREDIT}; COMMIT")).await;
+    assert_eq!((answer.is_ok(), &*rows(&cluster).await), (false, "100,100"));
+}
+
+#[tokio::test]
 async fn a_programs_own_statement_hears_of_the_abort_and_keeps_its_session() {
     let cluster = bank().await;
     let mut session = cluster.connect(1).await;
     let credit = session.prepare(CREDIT).await.unwrap();
-    for next in
-        [CREDIT, "/* why */ select id\nfrom account", "(SELECT 1 FROM account)", "SAVEPOINT a", "COMMIT"]
-    {
+    for next in [
+        CREDIT,
+        "/* why */ select id\nfrom account",
+        "(SELECT 1 FROM account)",
+        "SELECT * FROM (SELECT id FROM `synod`.account) ids",
+        "SELECT 1 FROM (account a JOIN account b)",
+        "WITH ids AS (SELECT id FROM account) SELECT * FROM ids",
+        "SELECT EXTRACT(YEAR FROM NOW()) FROM account",
+        "SAVEPOINT a",
+        "COMMIT",
+    ] {
         lose_a_debit(&cluster, &mut session, "BEGIN").await;
         assert_eq!(error_of(&mut session, next).await, Some(1213), "{next}");
     }
