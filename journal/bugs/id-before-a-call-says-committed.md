@@ -24,6 +24,9 @@ No narrower rule can be right. The check's procedure appends to list `a`, signal
 and the server would see no difference. So a build was made in which every later transaction reads `unclear`. It passed that test, but `tests/promises` then found B15, D22, D23 and D25 broken, and it was undone:
 it took the answer from every procedure that retries after a deadlock, and D25 promises of `committed` only that the call has committed something.
 
+That leaves no small fix. The answer can depend only on what the server sees, and that is the same for both applications, so one of them gets the other's. `committed` is false for the one that declines, and `aborted` for the one that pays.
+`unclear` is the build that was undone, and a refusal is the first fix below. A rule that tells this test's procedure from the check's, as by the columns that it sets, would pass both and leave the bug. Only the procedure could say which it means, and that would be a new interface.
+
 **Attempts that failed.** The first fix refused every later commit of the call, with 1235, or 1213 after a deadlock. That broke procedures that try again in a handler, which had worked. It remains only
 below format level 3, where an older log node would call the ID `aborted`, and there it spares second tries. An earlier form also counted nested statements, and the server reports their beginnings unevenly.
 
