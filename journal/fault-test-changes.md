@@ -1900,3 +1900,11 @@ are no longer expected to fail, since [their bug](bugs/given-up-members-outbid-a
 It now ends by cutting off a replica, whose store must answer 503 and say that it hears from no primary. All before that is the same.
 
 Check: pending
+
+### A page of outcomes needs two flipped bits to be lost
+
+[A parity now mends one](bugs/aborted-turns-into-forgotten.md). So the tests that lose a page flip a second bit, 64 bytes after the first, and assert what they did: `a_damaged_page_is_fetched_again_from_a_peer`,
+`a_page_that_is_damaged_during_a_transfer_voids_the_transfer`, `no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent`, `a_damaged_page_is_found_unasked_and_gathered_again_from_the_node_s_own_files`
+and those that use `lose_the_first_page`. The script `aborted-turns-into-forgotten.py` passed with its one bit, and now wipes a sector to show what is left. The simulator is unchanged: it still cuts and deletes those files.
+
+*Check: pending.*

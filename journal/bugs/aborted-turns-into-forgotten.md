@@ -1,4 +1,6 @@
-# An `aborted` ID turns into `forgotten` (open)
+# An `aborted` ID turns into `forgotten` (partly open)
+
+A tester found it, in going through what the journal had left open.
 
 **How it shows.** An ID reads `aborted`, and the log is trimmed. Two members of three are lost, the survivor's files of outcomes are damaged, and the cluster is forced.
 The ID then reads `forgotten`.
@@ -9,13 +11,18 @@ The ID then reads `forgotten`.
 its outcomes has a size that does not grow with n, such as the base and its checksum. So for a large n, two of those histories leave the same bytes there, and some ID is committed in one and aborted in the other. Once the outcomes are destroyed, the survivor
 must give that ID the same answer in both. `aborted` would make a client pay twice in one, and `committed` would lose a payment in the other. Any file that told them apart would be one more file of outcomes.
 
-**The attempt, for lesser damage.** That leaves the script's own fault, one flipped bit in each file, which redundancy can outlast. Beside each file of outcomes a spare was written, with two more copies, and read if the file was damaged.
+**The first attempt, for lesser damage.** That leaves the fault with which it was found, one flipped bit in each file, which redundancy can outlast. Beside each file of outcomes a spare was written, with two more copies, and read if the file was damaged.
 In a test of the storage, the ID stayed known as absent after one flipped bit in the middle of every file. With two in each it was lost as before. It was not kept:
 
 - It triples the files: ten million IDs with gaps took 3.9 MB, which fails the test of their size. It also adds a write and a sync to each save, which trimming waits for.
 - It hides damage. Five tests failed since a damaged page was no longer noticed and fetched again from a peer, so a member would wear its spares out in silence. That would need a repair of its own.
 - A build that is rolled back to would leave the spares stale. A wrong spare could give a false `aborted`, which is far worse than a vague answer after three faults.
 
-The first two could be mended with more work, so a fix for small damage is possible. The script was not run on that build.
+**Fix, for lesser damage.** Each file now ends in a parity of its rows of 64 bytes, and a hash of 128 bits. If the checksum fails, each row in turn is mended by the parity, and only bytes with that hash are believed.
+The trailer is in the file itself, so it cannot be stale. A mended page counts as damage, as a lost one does. With one flipped bit the script now gets `aborted`.
 
-**Test.** [The script](../../tests/known-bugs/aborted-turns-into-forgotten.py), which is expected to fail.
+**Cost.** 80 bytes a file, which earlier builds ignore. A mended page is not written anew, and a file beyond repair is hashed once for each row before it is given up. Speed was not measured.
+
+**Still open.** A lost file, one of over 1 MiB, or damage in more than one row, such as a lost sector.
+
+**Tests.** In the storage's tests: `outcomes_outlast_a_flipped_bit_anywhere_in_each_of_their_files`. [The script](../../tests/known-bugs/aborted-turns-into-forgotten.py) now wipes a sector, and is expected to fail.

@@ -1,5 +1,5 @@
-"""A transaction is looked up, and is `aborted`, which is final. The log is trimmed. Two members are lost, one file of
-the survivor's outcomes is damaged, and the cluster is forced. The control damages nothing.
+"""A transaction is looked up, and is `aborted`, which is final. The log is trimmed. Two members are lost, so is the first sector
+of each of the survivor's files of outcomes, and the cluster is forced. The control damages nothing.
 """
 
 import glob
@@ -25,10 +25,7 @@ files = [
 assert files, os.listdir(cluster.dir + "/m3/log")
 for path in () if CONTROL else files:
     with open(path, "r+b") as file:
-        file.seek(os.path.getsize(path) // 2)
-        byte = file.read(1)
-        file.seek(-1, 1)
-        file.write(bytes([byte[0] ^ 1]))
+        file.write(bytes(min(512, os.path.getsize(path))))
 cluster.start(3)
 wait_for("the force", lambda: "goes on in epoch" in cluster.operator("member", "force", "--yes"))
 assert cluster.seconds_until(3, "SELECT synod_txn_id()", 30) is not None, run.message

@@ -48,7 +48,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         if outcomes.losses() > losses {
             losses += 1;
             shared.host.count_damage();
-            tracing::warn!("a file of outcomes is damaged or missing; they will be gathered again");
+            tracing::warn!("a file of outcomes is damaged or missing; they will be mended or gathered again");
         }
         let idle_every = IDLE_SAVE_EVERY.min(shared.settings.outcome_retention);
         if shared.host.now() - saved_at

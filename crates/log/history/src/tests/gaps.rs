@@ -7,6 +7,8 @@ use synod_types::Outcome::{Aborted, Committed, Forgotten};
 
 use super::cluster::*;
 
+/// Bits in two rows of a page, which its parity cannot mend.
+const BEYOND_REPAIR: [u64; 2] = [300, 812];
 const FIRST: Epoch = Epoch(11);
 const NEXT: Epoch = Epoch(22);
 
@@ -20,7 +22,7 @@ fn lose_the_first_page(cluster: &mut Cluster, next: Epoch) -> Node {
     a.allow_trimming(60, 60);
     cluster.run_for(10 * SECOND);
     assert!(a.holds()[0].0 > 50);
-    a.disk.flip_bit("outcomes-00000001", 300);
+    BEYOND_REPAIR.iter().for_each(|&bit| a.disk.flip_bit("outcomes-00000001", bit));
     assert_ne!(a.outcome(FIRST, 15, 30), Committed);
     cluster.run_for(10 * SECOND);
     a

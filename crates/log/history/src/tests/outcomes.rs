@@ -11,6 +11,8 @@ use synod_types::{Epoch, Outcome};
 use super::cluster::*;
 use crate::{Request, Response, outcomes};
 
+/// Bits in two rows of a page, which its parity cannot mend.
+const BEYOND_REPAIR: [u64; 2] = [300, 812];
 const FIRST: Epoch = Epoch(11);
 const NEXT: Epoch = Epoch(22);
 
@@ -172,7 +174,7 @@ fn a_damaged_page_is_found_unasked_and_gathered_again_from_the_node_s_own_files(
     cluster.settings.scrub_interval = 60 * SECOND;
     let (a, _b) = (cluster.start(A, &[(0, 40)]), cluster.add(B, &[(0, 40)]));
     cluster.run_for(300 * SECOND);
-    a.disk.flip_bit("outcomes-00000001", 300);
+    BEYOND_REPAIR.iter().for_each(|&bit| a.disk.flip_bit("outcomes-00000001", bit));
     cluster.run_for(120 * SECOND);
     assert_eq!(cluster.world.lock().damage, 1);
     assert_eq!(verdicts(&a, NEXT), [Committed, Aborted, Aborted]);

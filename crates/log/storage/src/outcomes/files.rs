@@ -11,7 +11,7 @@ use synod_types::{ClusterId, codec};
 
 use super::anchor::Anchor;
 use super::page::PageSummary;
-use super::{Completeness, Page};
+use super::{Completeness, Page, parity};
 
 const INDEX: &str = "outcomes";
 const DRAFT: &str = "outcomes.new";
@@ -37,10 +37,10 @@ pub struct Files {
 }
 
 impl Files {
-    /// Reads the index. A damaged one counts as empty, since the outcomes can be gathered again from the log
-    /// or from a peer.
+    /// Reads the index. One that is damaged beyond repair counts as empty, since the outcomes can be gathered
+    /// again from the log or from a peer.
     pub fn read_index(&self) -> io::Result<Index> {
-        Ok(self.read(INDEX)?.unwrap_or_default())
+        Ok(self.read(INDEX, || {})?.unwrap_or_default())
     }
 
     /// Replaces the index, atomically and durably.
@@ -50,8 +50,8 @@ impl Files {
         self.folder.sync()
     }
 
-    pub fn read_page(&self, summary: &PageSummary) -> io::Result<Option<Page>> {
-        let page = self.read::<Page>(&page_name(summary.number))?;
+    pub fn read_page(&self, summary: &PageSummary, note_repair: impl FnOnce()) -> io::Result<Option<Page>> {
+        let page = self.read::<Page>(&page_name(summary.number), note_repair)?;
         Ok(page.filter(|page| (page.span, page.closed_at) == (summary.span, summary.closed_at)))
     }
 
@@ -75,9 +75,12 @@ impl Files {
         Ok(())
     }
 
-    fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+    fn read<T: DeserializeOwned>(&self, name: &str, note_repair: impl FnOnce()) -> io::Result<Option<T>> {
         let Some(file) = self.folder.open(name)? else { return Ok(None) };
-        let bytes = file.read_all()?;
+        let mut bytes = file.read_all()?;
+        if WRAPPER.open(&bytes)?.is_none() {
+            bytes = parity::mend(&bytes).inspect(|_| note_repair()).unwrap_or_default();
+        }
         let Some(body) = WRAPPER.open(&bytes)? else { return Ok(None) };
         let read = codec::decode_stored::<(ClusterId, T)>(body)?;
         Ok(read.filter(|(cluster, _)| *cluster == self.cluster).map(|(_, value)| value))
@@ -86,7 +89,7 @@ impl Files {
     fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
         let body = codec::encode(&(self.cluster, value));
         let file = self.folder.create(name)?;
-        file.write_at(&WRAPPER.wrap(&body), 0)?;
+        file.write_at(&parity::add(&WRAPPER.wrap(&body)), 0)?;
         file.sync()
     }
 }

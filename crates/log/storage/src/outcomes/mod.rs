@@ -6,15 +6,17 @@
 //! that has expired.
 //!
 //! New IDs go into one open page in memory. A full page is written to disk and leaves only a small summary in
-//! memory, so memory hardly grows with the commit rate. If a page turns out to be damaged, its entries are
+//! memory, so memory hardly grows with the commit rate. If a page is damaged beyond repair, its entries are
 //! no longer covered, and their IDs are gathered again from history or from a peer.
 
 mod anchor;
 mod clock;
 mod files;
 mod page;
+mod parity;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,6 +92,8 @@ struct State {
     saved: Spans,
     /// How many pages have proved damaged.
     losses: u64,
+    /// The numbers of those among them that their parity mends at each reading.
+    mended: BTreeSet<u64>,
     /// The reading of the clock at the last save.
     clock: Duration,
     /// How often pages have expired.
@@ -289,7 +293,10 @@ impl Outcomes {
     }
 
     fn read_page(&self, summary: &PageSummary) -> io::Result<Option<Page>> {
-        let page = self.files.read_page(summary)?;
+        let page = self.files.read_page(summary, || {
+            let mut state = self.state.lock();
+            state.losses += u64::from(state.mended.insert(summary.number));
+        })?;
         if page.is_none() {
             self.state.lock().lose(summary);
         }

@@ -12,6 +12,8 @@ use synod_types::*;
 
 use crate::support::*;
 
+/// Bits in two rows of a page, which its parity cannot mend.
+const BEYOND_REPAIR: [u64; 2] = [300, 812];
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 fn hour(hours: u64) -> Duration {
@@ -123,10 +125,30 @@ fn a_damaged_page_is_fetched_again_from_a_peer() {
             outcomes.save(hour(entry.slot.0), DAY).unwrap();
         }
     }
-    disk.flip_bit("outcomes-00000001", 300);
+    BEYOND_REPAIR.iter().for_each(|&bit| disk.flip_bit("outcomes-00000001", bit));
     assert_eq!(lookup(&ours, 6), absent(0));
     transfer(&theirs, &ours, hour(20)).unwrap();
     assert_eq!([6, 99].map(|number| lookup(&ours, number)), [Lookup::Committed, absent(36)]);
+}
+
+/// After a force there may be no peer to ask.
+#[test]
+fn outcomes_outlast_a_flipped_bit_anywhere_in_each_of_their_files() {
+    let chain = Chain::through(6);
+    let (disk, outcomes) = beside(&chain);
+    record_hourly(&outcomes, &chain);
+    let answers = |outcomes: &Outcomes| Vec::from_iter((0..20).map(|number| lookup(outcomes, number)));
+    let (right, files) = (answers(&outcomes), disk.files());
+    for (name, size) in files.iter().filter(|(name, _)| name.starts_with("outcomes")) {
+        for bit in 0..size * 8 {
+            disk.flip_bit(name, bit);
+            assert_eq!(answers(&outcomes_of(&disk)), right, "bit {bit} of {name}");
+            disk.flip_bit(name, bit);
+        }
+    }
+    // The damage is reported all the same, and once.
+    disk.flip_bit("outcomes-00000001", 300);
+    assert_eq!((answers(&outcomes), outcomes.losses()), (right, 1));
 }
 
 #[test]
@@ -156,7 +178,8 @@ fn no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent() {
                 10 => {
                     let files = disk.files();
                     let mut ours = files.iter().filter(|(name, _)| name.starts_with("outcomes")).cycle();
-                    ours.nth(random.random_range(0..9)).inspect(|(name, _)| disk.flip_bit(name, 200));
+                    ours.nth(random.random_range(0..9))
+                        .inspect(|(name, _)| [200, 712].iter().for_each(|&bit| disk.flip_bit(name, bit)));
                 }
                 _ => {
                     disk.fail_after(random.random_range(0..10));
@@ -344,7 +367,7 @@ fn a_page_that_is_damaged_during_a_transfer_voids_the_transfer() {
     while let Some(page) = export.next_page().unwrap() {
         import.add_page(page, hour(20)).unwrap();
     }
-    disk.flip_bit("outcomes-00000001", 300);
+    BEYOND_REPAIR.iter().for_each(|&bit| disk.flip_bit("outcomes-00000001", bit));
     assert_eq!((ours.losses(), lookup(&ours, 6), ours.losses()), (0, absent(0), 1));
 
     import.finish(export.completeness());
