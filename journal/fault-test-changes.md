@@ -1908,3 +1908,10 @@ Check: pending
 and those that use `lose_the_first_page`. The script `aborted-turns-into-forgotten.py` passed with its one bit, and now wipes a sector to show what is left. The simulator is unchanged: it still cuts and deletes those files.
 
 *Check: pending.*
+
+### A damaged page is found, so its script has a compressed table
+
+`damaged-page-is-taken-for-a-dispute.py` [passes now](bugs/damaged-page-is-taken-for-a-dispute.md), and its case is in `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`.
+The script spoils a compressed table instead, and is still expected to fail. It puts older rows back in the place of a crash, so that the update is sure to be applied again. The verdict is the same.
+
+Check: pending

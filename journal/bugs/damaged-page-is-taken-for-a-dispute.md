@@ -1,12 +1,18 @@
-# A damaged page is taken for a dispute (open)
+# A damaged page is taken for a dispute (partly open)
 
 A tester of the promises found it, also in da5c29de.
 
 **How it shows.** A MariaDB store is killed, four bytes of a table's page are spoiled, and it is started. Its replay gets 1034, and it says that it cannot apply the record. Status asks for a ruling, though the record is sound.
 A sole member with the whole log took no writes after 95 s. One of three, with another down, served nothing after 95 s, while writes went on. With both others up it was outvoted, and served after 6 s. Nothing was lost, and no answer was wrong.
 
-**Cause.** By reading, every failure of an applier is a `Fault::Mismatch`. An error among `SIGNS_OF_DAMAGE` only wakes the scrub, which gives no verdict before the store stops at the record.
+**Cause.** Every failure of an applier was a `Fault::Mismatch`. An error among `SIGNS_OF_DAMAGE` only woke the scrub, which gave no verdict before the store stopped at the record.
 
-**Why it stays.** No fix has been tried. The store might scrub before it reports a mismatch with such an error.
+**Fix.** An applier that has met such an error, in a write set or in a schema change, scrubs before it blames the record. Only a wrong checksum or a missing file costs the rows. The error alone does not,
+since all members could get it from one record.
 
-**Test.** The [script](../../tests/known-bugs/damaged-page-is-taken-for-a-dispute.py) plays the sole member, and is expected to fail.
+**Test.** `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`. The script that first showed the bug passed three runs of three.
+
+**Cost.** A real dispute with such an error is reported one scrub later, at no more than 250 MiB a second. That was not measured.
+
+**What is left.** The scrub passes over compressed files and those from before MariaDB 10.5, so damage there is still a dispute. `CHECK TABLE` could judge them, but it can fail on all members alike, and was not tried.
+The [script](../../tests/known-bugs/damaged-page-is-taken-for-a-dispute.py) now plays a compressed table, and is expected to fail.
