@@ -1915,3 +1915,10 @@ and those that use `lose_the_first_page`. The script `aborted-turns-into-forgott
 The script spoils a compressed table instead, and is still expected to fail. It puts older rows back in the place of a crash, so that the update is sure to be applied again. The verdict is the same.
 
 Check: pending
+
+### A replacement outlasts an I/O error, so its script fails a sync
+
+`failed-replacement-loses-the-table.py` failed the making of a file with `EIO` for good, and such a statement now waits. It fails the sync of the new definition instead, and is still expected to fail. The statement and the verdict are the same.
+The former fault is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`, where it passes once the statement waits. The shim has a new knob for the error's number.
+
+Check: pending

@@ -24,7 +24,10 @@ No `KILL` ends that wait. A store that is killed in it has half a schema change,
 A tester of this fix found, on a small file system, that a new table with a `FULLTEXT` index still cost the old one: InnoDB gives a general error if that index's files find no room.
 So `room.rs` now notes itself that the disk has refused a file, for which it takes the place of `fallocate64`. The same test has that case.
 
-**What is left.** After another fault of the machine, such as an I/O error, no wait need help. Without a running replica that has rows, as in a cluster of one, the table is still lost then. The member's rows may be the last copy there, and giving them up could cost every table.
+**Other faults of the machine** now get the same wait, if they keep a file from being made or grown: `EIO`, `ENOMEM`, `EMFILE` and `ENFILE`. The warning names the fault. The script had shown the loss with `EIO`.
+Test: `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`. The cost is the same, and a disk that never recovers holds up all writes until its store is killed.
+
+**What is left.** That wait does not reach a failed write or sync of the definition, which the server cannot be asked to repeat, nor the server's own allocations. With the wait in place, a failed sync gave error 27 and lost the table. Without a running replica that has rows, as in a cluster of one, the table is still lost then. The member's rows may be the last copy there, and giving them up could cost every table.
 Replicas that start later succeed with the statement, and all writes stop for a dispute. That was seen in a cluster of three, just after its start.
 So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
 the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.

@@ -1,4 +1,4 @@
-"""A `CREATE OR REPLACE TABLE` passes its trial, and an I/O error keeps InnoDB from making the new table's file.
+"""A `CREATE OR REPLACE TABLE` passes its trial, and an I/O error fails the sync of the new table's definition.
 The control leaves the disk alone.
 """
 
@@ -8,17 +8,19 @@ from lib import CONTROL, WORK, Cluster, command, failed, succeed, verdict, wait_
 
 BAD_DISK = r"""
 #include <errno.h>
-#include <fcntl.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-static int open_unless_bad(const char *path, int flags, int mode) {
-    if ((flags & O_CREAT) && strstr(path, "/payment.ibd") && !access(FLAG, F_OK))
+static int sync_unless_bad(long call, int fd) {
+    char name[32], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (readlink(name, path, 4095) > 0 && strstr(path, "/payment.frm") && !access(FLAG, F_OK))
         return errno = EIO, -1;
-    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    return syscall(call, fd);
 }
-int plain(const char *, int, int) __asm__("open") __attribute__((alias("open_unless_bad")));
-int open64(const char *, int, int) __attribute__((alias("open_unless_bad")));
+int fsync(int fd) { return sync_unless_bad(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_unless_bad(SYS_fdatasync, fd); }
 """
 
 succeed(command("cc", "-shared", "-fPIC", f'-DFLAG="{WORK}/bad"', "-xc", "-o", "bad.so", "-", input=BAD_DISK))

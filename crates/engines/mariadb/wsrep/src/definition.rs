@@ -57,8 +57,8 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
-    /// Fail since the disk has no room for such a table. Set the flag to have it try again instead.
-    LackingRoom(&'a Cell<bool>),
+    /// Fail since the disk has no room for such a table, or with another such `errno`. Set the flag to have it try again instead.
+    LackingRoom(i32, &'a Cell<bool>),
     /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
     SkippingRebuild,
     /// Rename such a table, from the first path to the second.

@@ -1,4 +1,5 @@
-//! Lets a `CREATE OR REPLACE TABLE` wait for room on the disk. It has dropped the old table by the time that it needs any.
+//! Lets a `CREATE OR REPLACE TABLE` wait for room on the disk, or for another fault of the machine to pass. It has dropped the old
+//! table by the time that it meets one.
 //!
 //! InnoDB cleans up after a table that it could not make, and can be asked again. The server's writing of the definition cannot be
 //! repeated, so those files get their room as they are opened.
@@ -20,22 +21,23 @@ const DEFINITION_BYTES: i64 = 2 << 20;
 thread_local! {
     /// The last statement that has dropped a table.
     static DROPPER: Cell<Option<u64>> = const { Cell::new(None) };
-    /// Whether a file could not be made or grown for want of room. InnoDB does not say so for those of a `FULLTEXT` index.
-    static HAS_LACKED_ROOM: Cell<bool> = const { Cell::new(false) };
+    /// The fault of the machine for which a file could not be made or grown. InnoDB mostly gives a general error for that.
+    static FAULT: Cell<Option<c_int>> = const { Cell::new(None) };
 }
 
 fn errno() -> c_int {
     std::io::Error::last_os_error().raw_os_error().unwrap_or(0)
 }
 
-fn is_full(error: c_int) -> bool {
-    [libc::ENOSPC, libc::EDQUOT].contains(&error)
+/// No statement is to blame for these. One that is would wait for ever.
+fn is_of_machine(error: c_int) -> bool {
+    [libc::ENOSPC, libc::EDQUOT, libc::EIO, libc::ENOMEM, libc::EMFILE, libc::ENFILE].contains(&error)
 }
 
 /// Passes on the `result` of a call of the C library.
 fn noted(result: c_int) -> c_int {
-    if result < 0 && is_full(errno()) {
-        HAS_LACKED_ROOM.set(true);
+    if result < 0 && is_of_machine(errno()) {
+        FAULT.set(Some(errno()));
     }
     result
 }
@@ -54,9 +56,9 @@ fn has_dropped() -> bool {
     DROPPER.get().is_some() && DROPPER.get() == Thread::current_if_any().map(|it| it.statement())
 }
 
-fn waits() -> bool {
+fn waits(error: c_int) -> bool {
     let tries_again = Cell::new(false);
-    guarded(|| allows(Step::LackingRoom(&tries_again))) && tries_again.get()
+    is_of_machine(error) && guarded(|| allows(Step::LackingRoom(error, &tries_again))) && tries_again.get()
 }
 
 /// Opens the file `path`, which is what `own` does.
@@ -71,12 +73,11 @@ pub(crate) fn open(path: &CStr, flags: c_int, own: impl Fn() -> c_int) -> c_int 
         unsafe {
             if file >= 0 {
                 while libc::fallocate(file, libc::FALLOC_FL_KEEP_SIZE, 0, DEFINITION_BYTES) != 0
-                    && is_full(errno())
-                    && waits()
+                    && waits(errno())
                 {}
                 return file;
             }
-            if !is_full(error) || !waits() {
+            if !waits(error) {
                 *libc::__errno_location() = error;
                 return file;
             }
@@ -95,10 +96,10 @@ pub(crate) fn create(path: &Path, own: impl Fn() -> c_int) -> c_int {
         let _ = file.and_then(|file| file.set_len(file.metadata()?.len()));
     }
     loop {
-        HAS_LACKED_ROOM.set(false);
+        FAULT.set(None);
         let error = own();
-        let lacks_room = error == DISK_FULL || (error != 0 && HAS_LACKED_ROOM.get());
-        if !lacks_room || !waits() {
+        let fault = FAULT.get().or((error == DISK_FULL).then_some(libc::ENOSPC));
+        if error == 0 || !fault.is_some_and(waits) {
             return error;
         }
     }

@@ -221,6 +221,32 @@ async fn a_replacement_that_no_replica_can_undo_waits_for_room() {
     }
 }
 
+/// The disk fails after the trial, with EIO, ENOMEM or EMFILE, and no replica could take over with the old table.
+#[tokio::test]
+async fn a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine() {
+    let cluster = mariadb(1).start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    cluster.stop(store(1)).await;
+    cluster.spawn_with(store(1), |command| shim.preload(Process::Store(1), command).unwrap());
+    cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
+    let waits = || cluster.output(store(1)).matches("has dropped its old table, and waits").count();
+    for (file, error, rest) in
+        [(2, 5, ""), (1, 5, ""), (3, 5, ", t TEXT, FULLTEXT (t)"), (2, 12, ""), (1, 24, "")]
+    {
+        let (before, mut session) = (waits(), cluster.connect(1).await);
+        shim.set(Process::Store(1), Knob::StarvedBy, error).unwrap();
+        shim.set(Process::Store(1), Knob::Starved, file).unwrap();
+        let script = format!(
+            "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest}) | INSERT starved (id) VALUES (1)"
+        );
+        let mend = async {
+            wait_until("the statement to wait", async || waits() > before).await;
+            shim.set(Process::Store(1), Knob::Starved, 0).unwrap();
+        };
+        tokio::join!(play(&mut session, &script), mend);
+    }
+}
+
 /// Each of these once passed its trial, and failed after the drop.
 #[tokio::test]
 async fn a_trial_has_the_real_names_and_the_sessions_clock() {
