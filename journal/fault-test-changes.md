@@ -1922,3 +1922,9 @@ Check: pending
 The former fault is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`, where it passes once the statement waits. The shim has a new knob for the error's number.
 
 Check: pending
+
+### The wrapping of a server is shared
+
+`one_crash_of_a_check_at_the_start_costs_no_rows` installs its wrapper through `wrap_the_server`, and so after its store has stopped instead of before. The wrapper and the assertions are the same.
+
+Check: pending

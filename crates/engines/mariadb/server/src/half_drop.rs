@@ -74,7 +74,7 @@ impl HalfDrop {
             drop.split(dir)
                 .1
                 .iter()
-                .for_each(|it| script += &format!("DROP TABLE `{}`;\n", it.replace('/', "`.`")));
+                .for_each(|it| script += &format!("DROP TABLE IF EXISTS `{}`;\n", it.replace('/', "`.`")));
             script +=
                 &format!("IF NOT ({}) THEN SIGNAL SQLSTATE '45000'; END IF;\n", are_unknown(&drop.tables));
             let has_left_files = |table: &String| ["frm", "TRG"].iter().any(|it| has(dir, table, it));

@@ -383,6 +383,16 @@ async fn a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows
     cluster.synod("verify").await.ok();
 }
 
+/// From its next start, the first member runs `wrapper` in the place of its server.
+pub async fn wrap_the_server(cluster: &Cluster, wrapper: &str) {
+    let usr = cluster.folder.path().display();
+    let script = format!(
+        "cd {usr}; mkdir sbin; ln -s /usr/lib /usr/share .; printf %s \"$0\" > sbin/mariadbd; chmod +x sbin/mariadbd"
+    );
+    run("sh", &["-ec", &script, wrapper]).await.ok();
+    cluster.edit(1, |config| config.mariadb.server = Some(cluster.folder.path().join("sbin/mariadbd")));
+}
+
 /// The first run of each kind that checks the rows crashes.
 const CRASHING_ONCE: &str = r#"#!/bin/sh
 ulimit -c 0
@@ -396,13 +406,8 @@ exec /usr/sbin/mariadbd "$@"
 async fn one_crash_of_a_check_at_the_start_costs_no_rows() {
     let cluster = mariadb(1).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
-    let usr = cluster.folder.path().display();
-    let script = format!(
-        "cd {usr}; mkdir sbin; ln -s /usr/lib /usr/share .; printf %s \"$0\" > sbin/mariadbd; chmod +x sbin/mariadbd"
-    );
-    run("sh", &["-ec", &script, CRASHING_ONCE]).await.ok();
     cluster.stop(store(1)).await;
-    cluster.edit(1, |config| config.mariadb.server = Some(cluster.folder.path().join("sbin/mariadbd")));
+    wrap_the_server(&cluster, CRASHING_ONCE).await;
     cluster.restart(store(1)).await;
     cluster.write("INSERT t VALUES (1)").await;
     let output = cluster.output(store(1));

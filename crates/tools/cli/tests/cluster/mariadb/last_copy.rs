@@ -416,6 +416,49 @@ async fn a_sole_member_comes_back_unaided_from_half_a_drop_of_tables() {
     cluster.write(tables).await;
 }
 
+/// The first server that lists the triggers, and the first that drops tables, crash when their work is done.
+const CRASHING_LATE: &str = r#"#!/bin/sh
+ulimit -c 0
+case "$*" in *--bootstrap*) for work in 'INTO OUTFILE' 'DROP TABLE'; do
+    if grep -q "$work" ../tmp/read.sql && [ ! -e "$0 $work" ]; then
+        : > "$0 $work"; /usr/sbin/mariadbd "$@"; kill -SEGV $$
+    fi
+done ;; esac
+exec /usr/sbin/mariadbd "$@"
+"#;
+
+async fn crash_again_in_the_recovery_of(statement: &str, held: &str) {
+    let cluster = mariadb(1).trimming().start().await;
+    let tables = "CREATE TABLE kept (id INT PRIMARY KEY); CREATE TABLE a LIKE kept; CREATE TABLE b LIKE a";
+    cluster
+        .write(&format!(
+            "{tables}; CREATE TABLE c LIKE a; CREATE TRIGGER g BEFORE INSERT ON kept FOR EACH ROW DO 1"
+        ))
+        .await;
+    outgrow_the_log(&cluster).await;
+    super::false_alarms::wrap_the_server(&cluster, CRASHING_LATE).await;
+    kill_between(&cluster, statement, "synod/a", held).await;
+    let said = |words| cluster.output(store(1)).matches(words).count();
+    wait_until("the second crash", async || said("has crashed while it checked its rows") == 1).await;
+    let is_lost = || said("the rows are damaged") > said("are tried again");
+    let is_back = || {
+        cluster.output(store(1)).rsplit("has crashed while").take(1).any(|it| it.contains("taking writes"))
+    };
+    wait_until("a verdict", async || is_lost() || is_back()).await;
+    assert!(!is_lost(), "the last copy is set aside for good");
+    cluster.write("INSERT kept VALUES (1); CREATE TABLE a LIKE kept").await;
+}
+
+#[tokio::test]
+async fn a_crash_after_the_listing_of_triggers_costs_no_rows() {
+    crash_again_in_the_recovery_of("DROP TABLE a", "synod/a").await;
+}
+
+#[tokio::test]
+async fn a_crash_after_the_finishing_of_a_drop_costs_no_rows() {
+    crash_again_in_the_recovery_of("DROP TABLE a, b, c", "synod/b").await;
+}
+
 /// InnoDB's recovery would remove the file itself if the table had been written since its last checkpoint.
 #[tokio::test]
 async fn a_kill_in_a_drop_of_one_table_leaves_its_name_free() {
