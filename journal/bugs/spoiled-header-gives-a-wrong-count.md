@@ -1,0 +1,12 @@
+# A spoiled header gave a wrong count of a system table
+
+**How it showed.** A tester found it. A member with a spoiled header in `mysql/proc.MAI` passed the checks at its start, and gave a wrong `COUNT(*)` of `mysql.proc`.
+
+**Cause.** Aria answers that from a number in the header, which has no checksum. The checks only read the rows.
+
+**Fix.** A start compares that number with a count of the rows. If they differ, and the index agrees with the rows, it repairs the table. It never sets the rows aside for this,
+since a crash or a copy might leave such a number on every member. Damage while the server runs is mended at its next start.
+
+**Test.** `mariadb::copies::a_spoiled_count_in_the_header_of_a_system_table_is_mended`.
+
+**Cost.** Each start reads those tables once more. That was not measured.
