@@ -23,7 +23,11 @@ have been checked. The rows are then kept as a spare, and once they are taken ba
 If a foreign key has kept a table, or keeps one now, the rows wait for an operator as before. A sweep of kills through the statement found that the server can leave a dropped table's file, so that is removed too.
 The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_tables`. It costs two more syncs in such a statement, and a file that earlier builds ignore. That was not measured, and no power was cut in it.
 
-The rest is open, and was not tried: partitions, `DROP DATABASE`, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
+Half of a `DROP DATABASE` is finished in the same way, once any of its tables without partitions is gone, and unless a table of another database refers to one of its own. Its folder, InnoDB's tables, its routines and its events must
+then all be gone. The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_a_database`. It costs a reading of that database's definitions and two syncs, which was not measured, and a word in `synod-drop`
+for which earlier builds ignore that file. No sweep of kills was run through it.
+
+The rest is open, and was not tried: partitions, a `DROP DATABASE` that has dropped no table yet, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
 
 An attack killed the server inside such statements, with a temporary table, a trigger, a sequence and foreign keys among their tables. It found that `DROP TABLE a, p` was finished though a child of `p`
 would have failed it: the server that drops the rest does not object, whatever `foreign_key_checks` is. A parent's rows were lost so. InnoDB's dictionary is now asked first, and such rows wait for an operator.

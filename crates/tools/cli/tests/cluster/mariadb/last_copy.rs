@@ -459,6 +459,20 @@ async fn a_crash_after_the_finishing_of_a_drop_costs_no_rows() {
     crash_again_in_the_recovery_of("DROP TABLE a, b, c", "synod/b").await;
 }
 
+#[tokio::test]
+async fn a_sole_member_comes_back_unaided_from_half_a_drop_of_a_database() {
+    let cluster = mariadb(1).trimming().start().await;
+    let shop = "CREATE DATABASE shop; CREATE TABLE shop.a LIKE kept; CREATE TABLE shop.b LIKE kept;
+        CREATE TABLE shop.c (id INT PRIMARY KEY REFERENCES shop.b (id)); CREATE VIEW shop.v AS SELECT 1;
+        CREATE TABLE shop.d (id INT PRIMARY KEY) PARTITION BY HASH (id); CREATE PROCEDURE shop.p() DO 1;
+        CREATE TRIGGER shop.g BEFORE INSERT ON shop.c FOR EACH ROW DO 1";
+    cluster.write(&format!("CREATE TABLE kept (id INT PRIMARY KEY); INSERT kept VALUES (1); {shop}")).await;
+    outgrow_the_log(&cluster).await;
+    crash_between(&cluster, "DROP DATABASE shop", "shop/a", "shop/b").await;
+    assert_eq!(cluster.write("SELECT id FROM kept FOR UPDATE").await.text(), [["1"]]);
+    cluster.connect(1).await.query(shop).await.unwrap();
+}
+
 /// InnoDB's recovery would remove the file itself if the table had been written since its last checkpoint.
 #[tokio::test]
 async fn a_kill_in_a_drop_of_one_table_leaves_its_name_free() {
