@@ -12,3 +12,6 @@
 **Cost.** Such a restore fetches two backups, replays the log between them, and sums all rows twice; not measured. With one member, or without the comparison, that is every restore that has an older backup.
 
 **Attack.** Two sound backups were not taken to differ, with partitions, history, a sequence, computed columns, `FULLTEXT`, rolled back inserts and another time zone, character set and mode between them.
+
+**What is left.** An unconfirmed backup with no older one is restored with its wrong row, and a note. Once the log no longer starts at the founding, the archive has that row from one member alone, so no check of it can tell.
+A refusal would also hit every first backup of a cluster of one, which nobody can confirm. No fix was built. `a_restore_of_a_first_backup_has_no_wrong_row` is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `outages::a_replicas_unreadable_table_shows_in_fleet_status_and_a_lost_majority_in_wsrep_status`.
 
 **Cost.** One more of the server's variables is written to.
+
+**What is left.** `wsrep_ready` stays `ON`. `outages::wsrep_ready_is_off_without_a_majority` is expected to fail.

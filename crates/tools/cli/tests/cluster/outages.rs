@@ -224,3 +224,17 @@ async fn a_replicas_unreadable_table_shows_in_fleet_status_and_a_lost_majority_i
     cluster.restart(log(replica)).await;
     wait_until("a majority again", async || says(primary, "Primary").await).await;
 }
+
+/// A known issue: the server would refuse stale reads too.
+#[tokio::test]
+#[should_panic(expected = "it says that it is ready")]
+async fn wsrep_ready_is_off_without_a_majority() {
+    let cluster = mariadb(2).start().await;
+    cluster.wait_until_settled().await;
+    cluster.kill(log(2));
+    let show = async |name| {
+        as_owner(&cluster, 1, &format!("SET wsrep_sync_wait = 0; SHOW STATUS LIKE '{name}'")).await.stdout
+    };
+    wait_until("no majority", async || show("wsrep_cluster_status").await.contains("non-Primary")).await;
+    assert!(show("wsrep_ready").await != "wsrep_ready\tON\n", "it says that it is ready");
+}

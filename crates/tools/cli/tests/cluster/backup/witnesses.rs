@@ -119,6 +119,20 @@ async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
     assert_balances(&place.restore(1, &format!("--backup {right}")).await, "100 99 100").await;
 }
 
+/// A known issue: no other backup can contradict the first.
+#[tokio::test]
+#[should_panic(expected = "the restore has the wrong row")]
+async fn a_restore_of_a_first_backup_has_no_wrong_row() {
+    let ((cluster, _, [wrong, _]), place) = (ledger("rowstore", "0s").await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    spoil(&cluster, wrong).await;
+    cluster.wait_until_settled().await;
+    assert!(place.back_up(&cluster).await.contains(&format!("from member {wrong},")));
+    place.catch_up(&cluster).await;
+    let restored = place.restore(1, "").await.write("SELECT balance FROM account ORDER BY id").await.text();
+    assert!(restored.concat() == ["100"; 3], "the restore has the wrong row: {restored:?}");
+}
+
 /// What `verify` says once a member has run `sql` alone, and has been backed up.
 async fn verify_after(sql: &str) -> Run {
     let ((cluster, _, [wrong, _]), place) = (ledger("mariadb", "0s").await, Place::folder());
