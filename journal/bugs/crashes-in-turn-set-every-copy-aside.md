@@ -25,7 +25,7 @@ The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_tables`. It co
 
 Half of a `DROP DATABASE` is finished in the same way, once any of its tables without partitions is gone, and unless a table of another database refers to one of its own. Its folder, InnoDB's tables, its routines and its events must
 then all be gone. The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_a_database`. It costs a reading of that database's definitions and two syncs, which was not measured, and a word in `synod-drop`
-for which earlier builds ignore that file. No sweep of kills was run through it.
+for which earlier builds ignore that file. Of 12 kills at its removals of files or just after the last, only that at the first left the member down. No power was cut in it.
 
 The rest is open, and was not tried: partitions, a `DROP DATABASE` that has dropped no table yet, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
 
