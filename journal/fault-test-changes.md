@@ -1928,3 +1928,50 @@ Check: pending
 `one_crash_of_a_check_at_the_start_costs_no_rows` installs its wrapper through `wrap_the_server`, and so after its store has stopped instead of before. The wrapper and the assertions are the same.
 
 Check: pending
+
+### The script on searches that miss rows for a moment is gone (4d3cc644)
+
+`mariadb::fulltext::no_search_misses_a_row_whose_words_are_being_saved` has its four readers. It wrote 12 rows and waited for the saving of each, where the script wrote for 120 s.
+
+*Check,* by running both without the fix: **it was weaker.** The script showed the bug in 5 runs of 5, and the test in 8 of 10. The test now writes 60 rows, and failed 10 of 10, by the 21st row at the latest.
+It takes 20 to 60 s on a busy machine. With the fix it passed 12 of 12, and the old script missed none of 352 rows.
+
+### The script on a `FULLTEXT` index beside a virtual column is gone (e5634350)
+
+Its statement gets 1235, which the case `apart` of `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row` demands.
+
+*Check:* as strict for the bug. The test has the script's table, deletions, purge and kill, and asks three members. It lacked the script's control, which adds the column after the index.
+That is the way round the refusal, so `apart` now does it too. The old script stops at the 1235, and its control passes.
+
+### An earlier build's key on `DEFAULT()` (d17e94af)
+
+`unrepeatable::such_a_key_from_an_earlier_build_shows_each_row_once` is no longer expected to fail. It has two members, more tables and more reads, and a schema change now follows the planting.
+
+*Check:* stricter. The old key, writes and read are there, and both members must count one row. The old test also passes word for word, so the new schema change hides nothing.
+
+### A cascade into an earlier build's versioned table (aabf4868)
+
+`inherited::a_cascade_leaves_the_same_history_on_all_members` is no longer expected to fail. Its `DELETE` must now get 1451, as must four other ways to a cascade.
+
+*Check:* as strict about the history, which is still compared with its times, and has more rows. It no longer demands that the `DELETE` succeeds: the fix is a refusal, and the old test stops there.
+A cascade that ran would fail the test at once, and the way round the refusal is played.
+
+### An ID from before a `BEGIN` (ca36e25d, 202d3b2d)
+
+`id_owners::an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later` is no longer expected to fail. It has a table of cases, each with four openings and one exact outcome.
+
+*Check:* stricter in its cases and answers, but **weaker in two points.** Each lookup came only after a further commit, which could turn an ID that was wrongly still held, and so read `aborted`, into `unclear`.
+And the procedure paid by an `UPDATE`, for which a second try has other rules than for the old `INSERT`. Each case is now also looked up at once, and the old scene is back and must read `unclear`. All pass.
+
+### A `KILL` amid a renaming costs no rows (6a86c471)
+
+`kills::a_kill_amid_a_renaming_of_tables_with_triggers_costs_no_rows` is no longer expected to fail.
+
+*Check,* by reading: stricter. Only the mark is gone. The scene, which sends its `KILL` only once the change is seen to wait, and the assertion are the same.
+
+### The script on the row store's answers has no padded key (f9f88a1a)
+
+That case is in `like_mariadb::a_padded_key_is_never_ordered_against_a_character_below_the_blank`.
+
+*Check:* as strict. The script took MariaDB's order or a refusal of any statement. The test has the same key, demands the refusal of the `INSERT`, and that none of its rows stays.
+It runs no separate processes, but on those the old script's case passes too.

@@ -206,7 +206,8 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
         (
             "apart",
             "",
-            "1235 ALTER TABLE $ ADD FULLTEXT k (t), ADD v INT AS (id) | ALTER TABLE $ ADD FULLTEXT k (t)",
+            "1235 ALTER TABLE $ ADD FULLTEXT k (t), ADD v INT AS (id) | ALTER TABLE $ ADD FULLTEXT k (t)
+            | ALTER TABLE $ ADD v INT AS (id)",
         ),
         (
             "copied",
@@ -235,7 +236,7 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
     cluster.wait_until_settled().await;
     for (table, _, change) in cases {
         let sql = format!(
-            "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40 | {change} | INSERT $ VALUES (41, 'fresh')"
+            "INSERT $ SELECT seq, 'fresh' FROM seq_21_to_40 | {change} | INSERT $ (id, t) VALUES (41, 'fresh')"
         );
         play(&mut cluster.connect_primary().await, &sql.replace('$', table)).await;
     }
@@ -286,7 +287,8 @@ async fn no_search_misses_a_row_whose_words_are_being_saved() {
         let number = "SET GLOBAL innodb_ft_aux_table = 'synod/a';
             SELECT VALUE FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'";
         let saved = async || as_owner(&cluster, 1, number).await.ok();
-        for _ in 0..12 {
+        // Without the guard, about one saving in ten makes a search miss.
+        for _ in 0..60 {
             let before = saved().await;
             cluster
                 .write("INSERT a (t) SELECT CONCAT('fresh ', GROUP_CONCAT(MD5(seq))) FROM seq_1_to_10000")

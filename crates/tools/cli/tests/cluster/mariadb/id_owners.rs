@@ -378,17 +378,27 @@ async fn an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later() {
         };
         cluster.write(&format!("CREATE OR REPLACE PROCEDURE p() BEGIN {}; END", spell(body))).await;
         for opening in ["ID | BEGIN", "BEGIN | ID", "MANUAL | BEGIN | ID", "MANUAL | ID"] {
-            let mut session = cluster.connect_primary().await;
-            play(&mut session, &spell(&format!("UPDATE t SET n = 0 | {opening} | {script}"))).await;
-            // An ID that is still held by mistake would go to this commit.
-            play(&mut session, "INSERT other VALUES () | COMMIT").await;
-            let found = ask(&mut session, "SELECT CONCAT(synod_txn_status(@id), ' ', n) FROM t").await;
-            if found != outcome {
-                wrong.push(format!("{opening} | {script}, {body}: {found}"));
+            // An ID that is still held by mistake would go to a later commit, and read `aborted` before it.
+            for later in ["", " | INSERT other VALUES () | COMMIT"] {
+                let mut session = cluster.connect_primary().await;
+                play(&mut session, &spell(&format!("UPDATE t SET n = 0 | {opening} | {script}{later}")))
+                    .await;
+                let found = ask(&mut session, "SELECT CONCAT(synod_txn_status(@id), ' ', n) FROM t").await;
+                if found != outcome {
+                    wrong.push(format!("{opening} | {script}{later}, {body}: {found}"));
+                }
             }
         }
     }
     assert_eq!(wrong, [""; 0]);
+
+    let body = "INSERT t VALUES (2, 0); ROLLBACK; INSERT t VALUES (2, 0)";
+    cluster.write(&format!("CREATE OR REPLACE PROCEDURE p() BEGIN {body}; END")).await;
+    let mut session = cluster.connect_primary().await;
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    play(&mut session, "BEGIN | CALL p() | COMMIT").await;
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t WHERE id = 2").await, "1");
+    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "unclear");
 }
 
 /// A procedure gets the ID that its caller holds, and the caller may take that for the ID of its next transaction.
