@@ -80,13 +80,17 @@ impl Sql {
         // SAFETY: the client is open. A row has a pointer and a length for each column, and is copied before the
         // result is freed.
         unsafe {
-            if (service.query)(self.0, statement.as_ptr(), statement.len() as c_ulong) != 0 {
+            let error = || {
                 let message = CStr::from_ptr((service.error_text)(self.0)).to_string_lossy().into();
-                return Err(SqlError { code: (service.error_number)(self.0), message });
+                SqlError { code: (service.error_number)(self.0), message }
+            };
+            if (service.query)(self.0, statement.as_ptr(), statement.len() as c_ulong) != 0 {
+                return Err(error());
             }
             let result = (service.store_result)(self.0);
             if result.is_null() {
-                return Ok(Vec::new());
+                // A query that fails after it has named its columns says so only here.
+                return if (service.error_number)(self.0) == 0 { Ok(Vec::new()) } else { Err(error()) };
             }
             let columns = (service.columns)(result) as usize;
             let next_row = || Some((service.next_row)(result)).filter(|row| !row.is_null());
