@@ -10,6 +10,19 @@ use super::definitions::assert_members_are_unharmed;
 use super::{ask, error_of, mariadb};
 use crate::support::*;
 
+/// The rest of such a value is the second of the server's start and a counter, which may well be the same on all.
+#[tokio::test]
+async fn no_member_can_give_the_short_uuid_of_another() {
+    let home = Home::new(1);
+    let options = home.path().join("options.cnf");
+    std::fs::write(&options, "[mariadbd]\nserver_id = 7\n[client]\n").unwrap();
+    let cluster = mariadb(3).set(&format!("mariadb.options_file={}", options.display())).start().await;
+    for member in 1..=3 {
+        let series = ask(&mut cluster.connect(member).await, "SELECT UUID_SHORT() >> 56").await;
+        assert_eq!(series, member.to_string());
+    }
+}
+
 #[tokio::test]
 async fn a_transaction_of_too_many_rows_is_refused_also_if_they_cascade() {
     let cluster = mariadb(1).options(&["--lease", "5s"]).not_comparing().start().await;
