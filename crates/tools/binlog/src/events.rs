@@ -10,7 +10,7 @@
 //! ```
 
 use bytes::BufMut;
-use synod_mariadb_record::{Event, Record, events, statements};
+use synod_mariadb_record::{Event, Record, events, spell_out_zone, statements};
 use synod_mysql_protocol::Outbox;
 use synod_types::{Position, Timestamp, Txn, Voids};
 
@@ -276,6 +276,7 @@ impl Encoder {
             events(change).flatten().filter(|it| it.kind == QUERY).last().ok_or_else(unreadable)?;
         let mut body = statement.body.to_vec();
         body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
+        spell_out_zone(&mut body);
         // Only a copy of a temporary table has a statement before it. The text is the end of the event.
         let reworded = match statements.pop() {
             Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),

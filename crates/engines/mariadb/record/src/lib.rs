@@ -13,8 +13,8 @@ mod json;
 
 pub use binlog::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
 pub use binlog::{
-    Digest, Event, NetChanges, Summary, Version, events, sequence_step, statements, tables, with_clock,
-    with_text, without_foreign_key_checks,
+    Digest, Event, NetChanges, Summary, Version, events, sequence_step, spell_out_zone, statements, tables,
+    with_clock, with_text, without_foreign_key_checks,
 };
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

@@ -23,6 +23,17 @@ pub fn with_clock(events: &[u8], microseconds: u32, zone: &[u8]) -> Option<Vec<u
     change_settings(events, |settings| Some([&added, settings].concat()))
 }
 
+/// Has the `body` of a statement's event from [`with_clock`] name UTC in place of `SYSTEM`. They are the same on a member, but
+/// not on a binlog reader's machine.
+pub fn spell_out_zone(body: &mut [u8]) {
+    let settings = body.get_mut(SETTINGS_LENGTH.end - HEADER_BYTES..).unwrap_or_default();
+    if let [MICROSECONDS, _, _, _, TIME_ZONE, 6, rest @ ..] = settings
+        && let Some(zone) = rest.first_chunk_mut().filter(|zone| *zone == b"SYSTEM")
+    {
+        *zone = *b"+00:00";
+    }
+}
+
 /// The same events, as from a session that has turned `foreign_key_checks` off.
 pub fn without_foreign_key_checks(events: &[u8]) -> Option<Vec<u8>> {
     change_settings(events, |settings| {

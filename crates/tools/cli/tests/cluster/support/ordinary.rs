@@ -20,6 +20,11 @@ pub struct OrdinaryServer {
 impl OrdinaryServer {
     /// Installs and starts one, and runs `script` on it.
     pub async fn start(script: &str) -> Self {
+        Self::start_in(None, script).await
+    }
+
+    /// The same, on a machine that is in that time zone.
+    pub async fn start_in(zone: Option<&str>, script: &str) -> Self {
         let home = Home::new(1);
         let datadir = format!("--datadir={}", home.path().join("data").display());
         // A server that starts deletes every temporary table in its `tmpdir`, even those of another.
@@ -40,6 +45,7 @@ impl OrdinaryServer {
             .arg(format!("--port={}", home.port()))
             .arg(tmpdir)
             .args(SMALL)
+            .envs(zone.map(|zone| ("TZ", zone)))
             .stderr(Stdio::null())
             .kill_on_drop(true)
             .spawn();

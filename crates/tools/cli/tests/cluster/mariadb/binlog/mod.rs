@@ -64,8 +64,10 @@ impl Replica {
     }
 
     async fn seed_as(cluster: &Cluster, user: &str, by_gtid: bool) -> Self {
-        let server =
-            OrdinaryServer::start(&format!("SET GLOBAL server_id = {}", 2 + u8::from(by_gtid))).await;
+        // Its sessions show times as the cluster's do, but its machine is elsewhere.
+        let settings =
+            format!("SET GLOBAL time_zone = '+00:00', GLOBAL server_id = {}", 2 + u8::from(by_gtid));
+        let server = OrdinaryServer::start_in(Some("JST-9"), &settings).await;
         let file = server.datadir().join("seed.sql").display().to_string();
         let port = server.options().address.replace("127.0.0.1:", "");
         let dump = documented(cluster, user, "Seeding a replica").replace("seed.sql", &file);
