@@ -11,12 +11,13 @@
 
 use bytes::BufMut;
 use synod_mariadb_record::{Event, Record, events, spell_out_zone, statements};
+use synod_mariadb_server::Changes;
 use synod_mysql_protocol::Outbox;
 use synod_types::{Position, Timestamp, Txn, Voids};
 
 use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
-use crate::statement::{creates_table_with_strictness, with_columns_of, with_definer};
+use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
 
 const QUERY: u8 = 2;
@@ -267,6 +268,12 @@ impl Encoder {
             _ if next.dropped_views().is_some() => return self.transaction(point, time, &[], out),
             Record::SchemaResult { is_void: true, .. }
             | Record::SchemaResult { error: 1.., digest: None, .. } => {
+                return self.transaction(point, time, &[], out);
+            }
+            // A replica crashes on this if the name is a view's. A stock source sends no such statement either.
+            Record::SchemaResult { error: 0, digest: Some(digest), .. }
+                if Changes::are_none_in(digest) && creates_if_missing(&text) =>
+            {
                 return self.transaction(point, time, &[], out);
             }
             Record::SchemaResult { error, .. } => error as u16,

@@ -33,6 +33,16 @@ pub fn with_columns_of(temporary: &[u8], copy: &[u8]) -> Option<Vec<u8>> {
     Some([spelled.trim_ascii_start(), b" ", &temporary[end_of_name(temporary)?..]].concat())
 }
 
+/// Whether it is a `CREATE TABLE` or a `CREATE SEQUENCE` with `IF NOT EXISTS`.
+pub fn creates_if_missing(statement: &[u8]) -> bool {
+    let mut words = tokens(statement).map(<[u8]>::to_ascii_lowercase).peekable();
+    while words.next_if(|word| word == b"set").is_some() {
+        words.find(|word| word == b"for");
+    }
+    let start = Vec::from_iter(words.take(3)).join(&b' ');
+    start == b"create table if" || start == b"create sequence if"
+}
+
 /// Where a `CREATE TABLE` goes on after the table's name.
 fn end_of_name(statement: &[u8]) -> Option<usize> {
     let mut words = tokens(statement).skip_while(|word| !word.eq_ignore_ascii_case(b"table"));

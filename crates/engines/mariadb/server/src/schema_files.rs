@@ -181,6 +181,14 @@ impl SchemaFiles {
 pub struct Changes(BTreeMap<PathBuf, Option<u64>>);
 
 impl Changes {
+    /// The bits of a schema change's digest that stand for the server's release. The others are those of its [sum](Self::sum).
+    pub const RELEASE_BITS: u64 = 0xffff;
+
+    /// Whether `digest` is that of a change which has made none, with any release.
+    pub fn are_none_in(digest: u64) -> bool {
+        (digest ^ Self::default().sum()) & !Self::RELEASE_BITS == 0
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
