@@ -18,16 +18,25 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
 
 /// The thread is about to run any statement, which may be a prepared one.
 pub fn check_cursor(thread: &Thread) -> Result<(), Failure> {
-    let returns_rows = |statement: &[u8]| tokens(statement).any(|it| is_listed("returning", it));
     if thread.is_deleting()
         && thread.prepared_statement().is_some()
         && thread.asks_for_cursor()
-        && thread.with_query(returns_rows)
+        && thread.with_query(may_return_rows)
     {
         let why = "DELETE ... RETURNING through a cursor crashes the server; execute it without a cursor or a fetch size";
         return Err(Failure::new(failure::NOT_SUPPORTED, why));
     }
     Ok(())
+}
+
+/// A keyword may follow a number without a blank. Where a quoted text ends after a backslash depends on `sql_mode`.
+fn may_return_rows(statement: &[u8]) -> bool {
+    let is_keyword = |token: &[u8]| {
+        is_listed("returning", token)
+            || (matches!(token[0], b'0'..=b'9' | b'.') && token.to_ascii_lowercase().ends_with(b"returning"))
+    };
+    statement.windows(9).any(|it| it.eq_ignore_ascii_case(b"returning"))
+        && (statement.contains(&b'\\') || tokens(statement).any(is_keyword))
 }
 
 fn changes_portion(statement: &[u8]) -> bool {

@@ -207,11 +207,15 @@ async fn a_stored_program_changes_no_portion_of_a_period() {
 async fn a_delete_returns_no_rows_through_a_cursor() {
     /// Executes the statement that was prepared last, with a cursor.
     const WITH_CURSOR: &[u8] = b"\xff\xff\xff\xff\x01\x01\0\0\0";
-    let cluster = mariadb(1).start().await;
+    let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1), (2), (3)").await;
-    let mut session = cluster.connect(1).await;
+    let mut session = cluster.connect_primary().await;
+    session.query("SET sql_mode = NO_BACKSLASH_ESCAPES").await.unwrap();
     for (statement, error) in [
         ("DELETE FROM t WHERE id = 1 RETURNING id", Some(1235)),
+        ("DELETE FROM t WHERE id = 1.0RETURNING id", Some(1235)),
+        ("DELETE FROM t WHERE id = 1e0RETURNING id", Some(1235)),
+        (r"DELETE FROM t WHERE '\' <> '' RETURNING id", Some(1235)),
         ("SET STATEMENT max_statement_time = 9 FOR delete FROM t /*!returning*/ 1", Some(1235)),
         ("DELETE FROM t WHERE id = 2 AND 'returning' <> ''", None),
     ] {
