@@ -258,9 +258,9 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
-    /// Whether no recovery lies between the last check of the rows and `epoch`.
+    /// Whether no recovery can have given up the rows between their last check and `epoch`. After one, any election can.
     fn is_checked(&self, epoch: Epoch) -> bool {
-        !epoch.is_forced_since(*self.state.borne_out_by.lock())
+        !epoch.is_forced_since(Epoch(0)) || epoch <= *self.state.borne_out_by.lock()
     }
 
     /// Whether the rows, and what they have yet to apply, lie on the log in which a position was confirmed.

@@ -108,12 +108,15 @@ impl Client {
     /// Whether a forced recovery, at or before `epoch`, went on without the once chosen transaction at `tip`.
     /// This goes by the epoch table, so it works however much of the log has been trimmed.
     pub async fn has_given_up(&self, Tip { id, position, .. }: Tip, epoch: Epoch) -> Result<bool, Error> {
-        if position == Position(0) || !epoch.is_forced_since(id.epoch) {
+        // Members that have outbid a recovery commit in the very era in which it then goes on.
+        if position == Position(0) || epoch <= id.epoch || !epoch.is_forced_since(Epoch(0)) {
             return Ok(false);
         }
         let before = Epoch(id.epoch.0.saturating_sub(1));
-        let (began, ended) = tokio::try_join!(self.closed_at(before), self.closed_at(id.epoch))?;
-        Ok(position <= began || ended < position)
+        match tokio::try_join!(self.closed_at(before), self.closed_at(id.epoch)) {
+            Err(Error::Forgotten { .. }) if !epoch.is_forced_since(id.epoch) => Ok(false),
+            known => known.map(|(began, ended)| position <= began || ended < position),
+        }
     }
 
     /// Returns the positions of the local transactions that were never agreed.

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use synod_types::{Outcome, Position, TxnId};
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::*;
 
@@ -246,4 +248,73 @@ async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again() 
     cluster.restart_member(1).await;
     assert_eq!(outcome(&cluster, 1, lost).await, Outcome::Aborted);
     wait_until("the lost rows to go", async || rows(&cluster, 1).await == ["2"]).await;
+}
+
+/// The address of a way to a log node without TLS, which closes the connections that peers open for entries.
+async fn link_without_entries(target: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = |caller: TcpStream, target: String| async move {
+        let (mut from_caller, mut to_caller) = caller.into_split();
+        let (mut from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut from_target, &mut to_caller).await });
+        let is_call_for_entries =
+            |frame: &[u8]| frame.starts_with(b"\x02\x02\0\0\0") && frame.ends_with(b"\0\x01");
+        let (mut opening, mut piece) = (Vec::new(), [0; 4096]);
+        while let count @ 1.. = from_caller.read(&mut piece).await? {
+            opening.extend(piece[..count].iter().take(256 - opening.len()));
+            if opening.windows(15).any(is_call_for_entries) {
+                break;
+            }
+            to_target.write_all(&piece[..count]).await?;
+        }
+        io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            tokio::spawn(relay(caller, target.clone()));
+        }
+    });
+    address
+}
+
+/// The stores of the members that were given up keep running, and their rows end in the era in which the recovery goes on.
+#[tokio::test]
+async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
+    let cluster = Cluster::of(3).no_tls().start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    let direct = cluster.config(2).peers;
+    for (from, to) in [(2, 3), (3, 2)] {
+        let relay = link_without_entries(direct[to - 1].log.clone()).await;
+        cluster.edit(from, |config| config.peers[to - 1].log = relay);
+    }
+    cluster.restart_member(2).await;
+    force(&cluster, "--yes").await.ok();
+    let paid = commit(&cluster, 1).await;
+
+    // Member 3 promises the recovery's epoch, and gets none of its log.
+    cluster.restart_member(3).await;
+    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
+    wait_until("the promise", has_promised).await;
+    cluster.kill_member(2);
+    cluster.restart_member(1).await;
+    let lost = commit(&cluster, 2).await;
+    assert!(lost.epoch > paid.epoch);
+    for member in [1, 3] {
+        assert_eq!(rows(&cluster, member).await, ["2"]);
+    }
+
+    cluster.edit(2, |config| config.peers = direct);
+    cluster.restart_member(2).await;
+    for member in cluster.members() {
+        wait_until("the recovery to win", async || outcome(&cluster, member, lost).await == Outcome::Aborted)
+            .await;
+        assert_eq!(outcome(&cluster, member, paid).await, Outcome::Committed, "on member {member}");
+        assert_eq!(rows(&cluster, member).await, ["1"], "on member {member}");
+    }
+    for process in [log(1), store(1), log(3), store(3)] {
+        assert!(!diverged(&cluster, process).is_empty(), "{process} has not kept the lost commit");
+    }
 }
