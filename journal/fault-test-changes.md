@@ -1886,7 +1886,8 @@ and C must recover as before. `Preempted` is still sent. That it alone raises th
 In `forcing`, `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it` and `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`
 are no longer expected to fail, since [their bug](bugs/given-up-members-outbid-a-force.md) is fixed. Their bodies are the same.
 
-*Check: pending*
+*Check,* by reading and by a run: stricter. Only the marks have gone, so the assertions that had to fail must now hold. Neither shows what the other side commits meanwhile,
+which `a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` now does.
 
 ### A survey before the upgrade is finished
 
@@ -1975,3 +1976,4 @@ That case is in `like_mariadb::a_padded_key_is_never_ordered_against_a_character
 
 *Check:* as strict. The script took MariaDB's order or a refusal of any statement. The test has the same key, demands the refusal of the `INSERT`, and that none of its rows stays.
 It runs no separate processes, but on those the old script's case passes too.
+*Check,* by reading and by a run: stricter. Only the mark has gone, so the oracle's check that had to fail must now hold.

@@ -25,5 +25,14 @@ Nor does a member of a forced or restored cluster trim on a leader's word before
 **Its tests.** In `forcing`: `a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it`, `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`,
 `a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything`, `a_recovery_that_has_committed_nothing_does_not_stop_its_rival` and `a_holder_of_the_recovery_takes_no_permission_to_trim_from_a_rival_s_heartbeat`.
 
-**Its cost.** A holder that meets such a log waits a lease period for each of its epochs. No format has changed. What the other side has acknowledged to clients that went past the routers is only in its `diverged-*` folders.
+**Its cost.** A holder that meets such a log waits a lease period for each of its epochs. No format has changed. What the other side has acknowledged is only in its `diverged-*` folders.
 No fix can keep both histories: a majority of the old voters that has heard of no force cannot know of it. So the runbook says to bring them back one at a time.
+
+**The stores.** A tester of this fix found, on both engines, that a replica on the other side kept its rows when its log was set aside, and answered strong reads from them while status called it a replica.
+A running store checked its rows only if the log had gone on to a later era than theirs, and these were of the recovery's own era. In a cluster that has been forced or restored, it now checks them after every election,
+and before the first strong read in each epoch. That costs three questions to its own log node. An archiver's check gains the same.
+`force::members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside` plays the whole case on real processes, and fails without this.
+
+**What is left.** The same tester found that routers follow the other side while the holders are down, since its epoch is higher and of the same era. Their clients then read without the recovery's commits,
+and their own are given up later. `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
+A router that knows of the recovery could, if views named the recoveries in their logs. That changes the protocol, and has not been tried.

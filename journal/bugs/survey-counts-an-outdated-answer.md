@@ -22,3 +22,6 @@ No message has a new field.
 **During an upgrade.** At first the rule held only from format level 3, since an earlier build sends only its voters' witnesses, and may be waited for in vain. It now holds at every level.
 `nor_do_they_before_the_upgrade_is_finished` lost the payment before that. The cost: after a power cut to most of four or more voters, a member of da5c29de that has no vote or has lost its disk can keep
 the others waiting until it is upgraded, or they are vouched for. Such a member's own survey still has the bug, which only its upgrade can mend.
+
+A tester of this fix cut the power 20 times to five members, of which none to four ran da5c29de, and emptied up to two disks. No commit was lost. Writes waited in the 7 cases where a member of that build
+was empty and the others of it were no majority, and went on once it was upgraded. Status then suggests the network, so the runbook names the case.

@@ -375,6 +375,14 @@ fn a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything() {
     }
 }
 
+/// An open bug: routers follow the higher epoch, so their clients see a log that lacks the recovery's commits, and lose their own.
+#[test]
+#[should_panic(expected = "the rival has committed")]
+fn a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down() {
+    let (mut cluster, _) = with_a_rival(3, &[B], C, true);
+    assert_eq!(cluster.core(C).base().tip.position, Position(0), "the rival has committed");
+}
+
 /// The operator may have been told that this force had failed.
 #[test]
 fn a_recovery_that_has_committed_nothing_does_not_stop_its_rival() {
