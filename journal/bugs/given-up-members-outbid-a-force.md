@@ -36,3 +36,4 @@ and before the first strong read in each epoch. That costs three questions to it
 **What is left.** The same tester found that routers follow the other side while the holders are down, since its epoch is higher and of the same era. Their clients then read without the recovery's commits,
 and their own are given up later. `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
 A router that knows of the recovery could, if views named the recoveries in their logs. That changes the protocol, and has not been tried.
+If the other side runs da5c29de, the old outcome remains: the holder stops, and the recovery's commits read `aborted`. That build reports its own skip of eras as a recovery.

@@ -379,7 +379,7 @@ fn a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything() {
 #[test]
 #[should_panic(expected = "the rival has committed")]
 fn a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down() {
-    let (mut cluster, _) = with_a_rival(3, &[B], C, true);
+    let (cluster, _) = with_a_rival(3, &[B], C, true);
     assert_eq!(cluster.core(C).base().tip.position, Position(0), "the rival has committed");
 }
 
