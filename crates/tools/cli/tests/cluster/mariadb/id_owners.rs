@@ -613,17 +613,23 @@ async fn assert_outcomes_after_another_write(scripts: &[(&str, &str)]) {
     assert_eq!(wrong, [""; 0]);
 }
 
+/// The block may be a payment that declines, or a check before the payment, so neither `committed` nor `aborted` would be true.
 #[tokio::test]
 async fn an_id_does_not_pass_on_from_a_block_that_runs_no_write() {
     assert_outcomes_after_another_write(&[
-        ("BEGIN NOT ATOMIC DECLINE; END", "aborted"),
-        ("BEGIN NOT ATOMIC DECLINE; END; DO 0", "aborted"),
-        ("BEGIN NOT ATOMIC DO 0; DECLINE; SELECT 1; END", "aborted"),
-        ("DECLINE", "aborted"),
-        ("WHILE FALSE DO PAY; END WHILE", "aborted"),
-        ("EXECUTE IMMEDIATE 'BEGIN NOT ATOMIC DECLINE; END'", "aborted"),
+        ("BEGIN NOT ATOMIC DECLINE; END", "unclear"),
+        ("BEGIN NOT ATOMIC DECLINE; END; DO 0", "unclear"),
+        ("BEGIN NOT ATOMIC DO 0; DECLINE; SELECT 1; END", "unclear"),
+        ("DECLINE", "unclear"),
+        ("WHILE FALSE DO PAY; END WHILE", "unclear"),
+        ("EXECUTE IMMEDIATE 'BEGIN NOT ATOMIC DECLINE; END'", "unclear"),
         ("1644 BEGIN NOT ATOMIC SIGNAL SQLSTATE '45000'; END", "aborted"),
-        ("SET sql_mode = ORACLE | BEGIN NULL; END", "aborted"),
+        ("SET sql_mode = ORACLE | BEGIN NULL; END", "unclear"),
+        ("IF FALSE THEN SIGNAL SQLSTATE '45000'; END IF; BEGIN; PAY; COMMIT", "unclear"),
+        ("DECLINE | DECLINE | BEGIN NOT ATOMIC PAY; END", "unclear"),
+        ("DECLINE | DO synod_txn_id()", "aborted"),
+        ("DECLINE | ID", "committed"),
+        ("BEGIN NOT ATOMIC UPDATE t SET id = 0 WHERE id = 0; END", "aborted"),
         ("BEGIN NOT ATOMIC DECLINE; PAY; END", "committed"),
         ("BEGIN NOT ATOMIC DECLINE; ID; END", "committed"),
         ("PREPARE p FROM 'BEGIN NOT ATOMIC DECLINE; END'", "committed"),
