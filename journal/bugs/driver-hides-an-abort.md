@@ -23,6 +23,7 @@ and after any error goes on to `information_schema`. That query was sent by hand
 A tester of this fix found that a query of `performance_schema` or of a derived table still used up the error. If the client passed over it, the credit committed alone. So it did after a `WITH`, an `EXTRACT(... FROM ...)`, a `JSON_TABLE`,
 a name in double quotes, a query with `information_schema` as the default database, and an abort in the middle of a query of `performance_schema`. No driver is known to send those. A query now counts only if a `SELECT` in it has a table of another
 database right after its `FROM`: see `half_a_payment_does_not_commit_after_a_query_that_reads_none_of_the_programs_tables` and `..._after_an_abort_within_a_query_of_the_servers_state`. One that only joins such a table to a derived one loses its session.
+A tester of that rule found that it took `{ OJ ...}` for a table, and that `WITH ROLLUP` could cost a program's own query its session. The same tests now have both.
 A client that hides the error of a query of its own tables can still commit the rest, as it can after a deadlock on a stock server.
 
 Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.

@@ -35,9 +35,9 @@ pub fn is_heard(command: u8, text: &[u8], database: &[u8], has_sent_values: bool
 /// Whether a query calls one of Synod's functions, or has a program's own table after a `FROM`. Any doubt counts as "no".
 fn is_programs_query(words: &[&[u8]], database: &[u8]) -> bool {
     const DRIVERS_DATABASES: &str = "information_schema mysql performance_schema sys";
-    const NO_TABLES: &str = "dual json_table select values with";
+    const NO_TABLES: &str = "{ dual json_table select values with";
     // These include every name that a `WITH` defines.
-    let has_with = words.iter().any(|word| is_listed("with", word));
+    let has_with = words.windows(2).any(|it| is_listed("with", it[0]) && !is_listed("rollup ties", it[1]));
     let defined: HashSet<_> = (1..words.len())
         .filter(|&at| {
             is_listed("with recursive", words[at - 1]) || (has_with && words[..at].ends_with(&[b")", b","]))

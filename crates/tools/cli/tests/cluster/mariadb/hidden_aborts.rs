@@ -76,6 +76,7 @@ async fn half_a_payment_does_not_commit_after_a_query_that_reads_none_of_the_pro
         ("DO 0", "SELECT * FROM `sys`.version"),
         ("DO 0", "SELECT * FROM (SELECT 1) one"),
         ("DO 0", "SELECT * FROM ((SELECT * FROM information_schema.engines)) engines"),
+        ("DO 0", "SELECT * FROM { OJ information_schema.engines }"),
         ("DO 0", "SELECT * FROM (VALUES (1)) one"),
         ("DO 0", "WITH one AS (SELECT 1), two (n) AS (SELECT * FROM one) SELECT * FROM two"),
         ("DO 0", "SELECT EXTRACT(YEAR FROM CURRENT_DATE)"),
@@ -123,6 +124,7 @@ async fn a_programs_own_statement_hears_of_the_abort_and_keeps_its_session() {
         "SELECT 1 FROM (account a JOIN account b)",
         "WITH ids AS (SELECT id FROM account) SELECT * FROM ids",
         "SELECT EXTRACT(YEAR FROM NOW()) FROM account",
+        "SELECT COUNT(*), account.id FROM account GROUP BY id WITH ROLLUP",
         "SAVEPOINT a",
         "COMMIT",
     ] {
