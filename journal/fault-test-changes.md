@@ -1977,3 +1977,5 @@ That case is in `like_mariadb::a_padded_key_is_never_ordered_against_a_character
 *Check:* as strict. The script took MariaDB's order or a refusal of any statement. The test has the same key, demands the refusal of the `INSERT`, and that none of its rows stays.
 It runs no separate processes, but on those the old script's case passes too.
 *Check,* by reading and by a run: stricter. Only the mark has gone, so the oracle's check that had to fail must now hold.
+*Check,* by reading and by a run: as strict. Bits 300 and 812 are in the same column of two rows, so the page is lost as it was with one, and each test asserts what it did. In the random test, bit 712 of a short file
+falls into its trailer, which leaves it beyond repair too. The simulator's single flipped bits in those files are now mostly mended, so only its cut and deleted files make it gather outcomes again.
