@@ -265,13 +265,19 @@ impl<'a> Parser<'a> {
         if !matches!(self.ahead(), [TokenKind::String { .. } | TokenKind::Hex]) {
             return Ok(None);
         }
-        let binary = match &self.token_text().to_ascii_lowercase()[..] {
-            b"_binary" => true,
-            b"_utf8" | b"_utf8mb3" | b"_utf8mb4" | b"n" => false,
+        let (binary, is_narrow) = match &self.token_text().to_ascii_lowercase()[..] {
+            b"_binary" => (true, false),
+            b"_utf8mb4" => (false, false),
+            b"_utf8" | b"_utf8mb3" | b"n" => (false, true),
             _ => return Err(self.unsupported()),
         };
         self.advance();
         let bytes = self.string().unwrap_or_else(|| lexer::unhex(self.advance()).into());
+        if is_narrow && bytes.iter().any(|&byte| byte >= 0xf0) {
+            return Err(Error::unsupported(
+                "a character of four bytes in N'...' or _utf8'...'; write a plain literal",
+            ));
+        }
         Ok(Some(if binary { ExprKind::Binary(bytes) } else { ExprKind::Literal(Value::Bytes(bytes)) }))
     }
 
