@@ -372,6 +372,12 @@ impl<'c, 'q> Binder<'c, 'q> {
         let argument = self.argument(argument)?;
         let kind = match (aggregate, &argument) {
             (Aggregate::Count, _) | (_, None) => ColumnType::BigInt,
+            // MariaDB makes that a binary string, and with it any `COALESCE` around it.
+            (Aggregate::Min | Aggregate::Max, Some(Typed { kind: ColumnType::Null, .. }))
+                if !matches!(self.context.parameters, Binding::Unknown) =>
+            {
+                return Err(Error::unsupported("MIN or MAX of NULL; write NULL alone"));
+            }
             (Aggregate::Min | Aggregate::Max, Some(typed)) => typed.kind,
             (Aggregate::Sum, Some(typed)) => {
                 ColumnType::computed(typed.kind.numeric()?.class().max(Class::Decimal), typed.kind.scale())

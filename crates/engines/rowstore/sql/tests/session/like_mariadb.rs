@@ -50,6 +50,7 @@ async fn small_cases_get_mariadbs_answer_or_are_refused() {
         ("SELECT CONCAT(@@tx_isolation, COALESCE(a, '😀')) FROM t", REFUSED),
         ("SELECT id FROM t WHERE CONCAT(v, DATABASE(), '😀') <> 'é' AND DATABASE() <> '€'", "1, 2"),
         ("SELECT 9007199254740993.0 = '9007199254740992'", REFUSED),
+        ("SELECT DATABASE() < COALESCE(MAX(a), MAX(NULL)) FROM t", REFUSED),
         ("SELECT COALESCE(d + NULL, d) FROM t WHERE id = 2", REFUSED),
         ("SELECT -(0 - 5) * 9223372036854775807", "46116860184273879035"),
         ("UPDATE t SET a = '1e-400' WHERE id = 1", REFUSED),
