@@ -1979,3 +1979,4 @@ It runs no separate processes, but on those the old script's case passes too.
 *Check,* by reading and by a run: stricter. Only the mark has gone, so the oracle's check that had to fail must now hold.
 *Check,* by reading and by a run: as strict. Bits 300 and 812 are in the same column of two rows, so the page is lost as it was with one, and each test asserts what it did. In the random test, bit 712 of a short file
 falls into its trailer, which leaves it beyond repair too. The simulator's single flipped bits in those files are now mostly mended, so only its cut and deleted files make it gather outcomes again.
+*Check,* by reading and by a run: stricter. It only adds a step, which waits for a condition, and a store's plain `/health` has those words from that half of the fix alone.
