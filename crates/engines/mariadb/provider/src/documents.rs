@@ -1,4 +1,4 @@
-//! Mends what a crash has done to `FULLTEXT` indexes, before anything is applied.
+//! Keeps rows in `FULLTEXT` indexes, and mends what a crash has done to those before anything is applied.
 //!
 //! InnoDB numbers a table's documents, and hides those whose numbers are in a list of deleted ones. A crash spoils that in two ways:
 //!
@@ -10,12 +10,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
-use synod_mariadb_server::Definition;
+use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
-use wsrep::{Server, Sql, SqlError};
+use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
+use crate::failure::{self, Failure};
+use crate::inherited::schema_version;
 use crate::member::Member;
 
 /// Each table's number in InnoDB, its name there and in SQL, and which partition it is if any. InnoDB's name for a partition ends
@@ -45,6 +48,51 @@ pub fn are_changed_by(member: &Member, events: &[u8]) -> bool {
             })
         })
     })
+}
+
+/// The bytes of an updated row's old record that InnoDB is to see as zeros.
+///
+/// A commit looks each new document up by its number, and misses it if the row had a higher primary key under the same number.
+/// InnoDB gives a row a new number only if it sees its text change. So a row whose key changes is shown to have had no text.
+pub fn to_hide(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<Vec<Range<usize>>, Failure> {
+    type Known = (BTreeMap<Vec<u8>, Option<Indexes>>, (Position, bool));
+    thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
+    KNOWN.with_borrow_mut(|(known, known_version)| {
+        let version @ (_, has_ended) = schema_version(member);
+        if std::mem::replace(known_version, version) != version || !has_ended {
+            known.clear();
+        }
+        let Some(indexes) = known.entry(row.table.into()).or_insert_with(|| numbered_by_innodb(row.table))
+        else {
+            return Ok(Vec::new());
+        };
+        let changes = |key: &Vec<usize>| key.iter().any(|&place| row.changes(place));
+        if !indexes.ordered_keys().next().is_some_and(|primary| changes(&primary))
+            || indexes.texts().any(|(place, _)| row.changes(place))
+        {
+            return Ok(Vec::new());
+        }
+        // InnoDB takes a write set's keys from both records. Those of the new one stand for the old one's that do not change.
+        let is_in_changed_key =
+            |place| indexes.ordered_keys().any(|key| key.contains(&place) && changes(&key));
+        if thread.is_replicated() && indexes.texts().any(|(place, _)| is_in_changed_key(place)) {
+            return Err(Failure::new(
+                failure::NOT_SUPPORTED,
+                "the FULLTEXT index could lose this row, since its text is also in a key that changes; \
+                 change the primary key before the transaction writes any indexed text, or in one of its own",
+            ));
+        }
+        Ok(indexes.texts().map(|(_, bytes)| bytes).collect())
+    })
+}
+
+/// The indexes of a table that has documents. An earlier build's is left alone if it has history, or numbers them itself.
+fn numbered_by_innodb(table: &[u8]) -> Option<Indexes> {
+    let mut names = table.split(|&byte| byte == 0);
+    let file = std::fs::read(wsrep::file_name([names.next()?, names.next()?]) + ".frm").ok()?;
+    Definition::parse(&file)
+        .filter(|it| it.has_fulltext_key && !it.has_document_id && it.versioning.is_none())?;
+    Indexes::parse(&file)
 }
 
 /// A table that has lost its last index keeps its list, which no start can read. So its next index comes with a new table,

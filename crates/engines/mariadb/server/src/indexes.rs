@@ -1,5 +1,7 @@
 //! Reads a table's columns and indexes from its `.frm` file, and says whether InnoDB would find a foreign key to fit them.
 
+use std::ops::Range;
+
 use crate::definitions::{HEADER_BYTES, TABLE};
 use crate::frm::{
     COLUMN_BYTES, EXPRESSIONS_GAP, FULLTEXT, LONG_HASH, SUMMARY_BYTES, extension, number, part,
@@ -33,6 +35,8 @@ struct Column {
     kind: Kind,
     /// The bytes that an index takes of a string unless it is on a prefix.
     length: Option<usize>,
+    /// The bytes of a record that make a string empty, or wordless, if they are zero.
+    telling_bytes: Range<usize>,
     is_nullable: bool,
     is_virtual: bool,
 }
@@ -52,6 +56,7 @@ struct Key {
     parts: Vec<(usize, bool)>,
     is_hashed: bool,
     is_ordered: bool,
+    is_fulltext: bool,
     is_unique: bool,
 }
 
@@ -104,7 +109,14 @@ impl Indexes {
             let is_hashed = number(rest, 5, 1)? == LONG_HASH;
             let is_ordered = !is_hashed && number(rest, 0, 2)? & (FULLTEXT | SPATIAL) == 0;
             let is_unique = is_hashed || number(rest, 0, 2)? & NOT_UNIQUE == 0;
-            keys.push(Key { parts: parts.collect::<Option<_>>()?, is_hashed, is_ordered, is_unique });
+            let is_fulltext = number(rest, 0, 2)? & FULLTEXT != 0;
+            keys.push(Key {
+                parts: parts.collect::<Option<_>>()?,
+                is_hashed,
+                is_ordered,
+                is_fulltext,
+                is_unique,
+            });
             rest = &rest[8 + records.len()..];
         }
         Some(Self { columns, keys, has_primary_key: rest.starts_with(b"\xffPRIMARY\xff") })
@@ -139,6 +151,17 @@ impl Indexes {
                 |it: &&(usize, bool)| !key.parts.contains(it) && !key.parts.contains(&(it.0, true));
             key.parts.iter().chain(primary.iter().filter(is_missing)).copied().collect()
         })
+    }
+
+    /// The places of the columns of each ordered index, as it is declared. The primary key is the first.
+    pub fn ordered_keys(&self) -> impl Iterator<Item = Vec<usize>> {
+        self.keys.iter().filter(|key| key.is_ordered).map(|key| key.parts.iter().map(|it| it.0).collect())
+    }
+
+    /// The place of each column of a `FULLTEXT` index, with the bytes of a record that leave it no words if they are zero.
+    pub fn texts(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let parts = self.keys.iter().filter(|key| key.is_fulltext).flat_map(|key| &key.parts);
+        parts.map(|&(place, _)| (place, self.columns[place].telling_bytes.clone()))
     }
 
     /// The most parts that an index has, with those that it takes from the primary key.
@@ -226,7 +249,24 @@ impl Column {
             249..=252 | 255 => (Kind::Other(code), Some(usize::MAX)),
             _ => (Kind::Other(code), None),
         };
+        // All strings but a `CHAR` begin with their length.
+        let (start, bytes) = (number(record, 5, 3)?.saturating_sub(1), number(record, 3, 2)?);
+        let telling = match code {
+            15 => 1 + usize::from(bytes > 255),
+            249 => 1,
+            252 => 2,
+            250 => 3,
+            251 => 4,
+            _ => bytes,
+        };
         let name = String::from_utf8_lossy(name).to_lowercase();
-        Some(Self { name, kind, length, is_nullable: flags & NULLABLE != 0, is_virtual: false })
+        Some(Self {
+            name,
+            kind,
+            length,
+            telling_bytes: start..start + telling,
+            is_nullable: flags & NULLABLE != 0,
+            is_virtual: false,
+        })
     }
 }

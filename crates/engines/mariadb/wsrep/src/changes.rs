@@ -337,6 +337,16 @@ pub(crate) fn unlock_table(thread: Thread, own: impl FnOnce() -> c_int) -> c_int
 pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Change) -> c_int) -> c_int {
     // SAFETY: the caller vouches for the handler.
     let table = unsafe { Fields::table_of(handler) };
+    // SAFETY: and for the records.
+    let Some(disguised) = (unsafe { fulltext::disguised_record(&Thread::current(), table, change) }) else {
+        return FAILED;
+    };
+    let own = |change| match change {
+        Change::Update { new, .. } if !disguised.is_empty() => {
+            own(Change::Update { old: disguised.as_ptr().cast_mut().cast(), new })
+        }
+        _ => own(change),
+    };
     let Some(session) = Session::of(Thread::current()) else {
         let thread = Thread::current();
         // `CREATE VIEW` may run a function to learn the type of a column. Its rows would be in no write set.

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::ptr::null_mut;
@@ -78,6 +79,13 @@ pub enum Step<'a> {
     CheckingLate,
     /// Change a row that goes into a write set.
     Changing(&'a ChangingRow<'a>),
+    /// Update a row, on any member, in a transaction that has changed a `FULLTEXT` index. That comes first.
+    UpdatingBesideDocuments {
+        /// That row.
+        row: &'a ChangingRow<'a>,
+        /// Set this to the bytes of the old record that InnoDB is to see as zeros, if the row needs a new document.
+        hidden: &'a Cell<Vec<Range<usize>>>,
+    },
     /// Open the tables that a change of a parent may cascade into.
     OpeningChildren,
     /// Open a table in which some default is an expression. This cannot be refused.

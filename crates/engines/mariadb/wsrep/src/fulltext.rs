@@ -8,16 +8,19 @@
 //! InnoDB exports no function for that. But it copies the list for a savepoint, and frees the original when that is
 //! released, which is a way to have it make a list of ours its own.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::Thread;
 use crate::abi::Opaque;
+use crate::changes::Change;
+use crate::definition::{allows, field};
 use crate::fields::Fields;
+use crate::generated::TABLE_RECORDS;
 use crate::snapshot::{engine, innodb};
+use crate::{ChangingRow, Step, Thread};
 
 // The values of `fts_row_state`.
 const ADDED: u32 = 0;
@@ -130,6 +133,29 @@ pub(crate) fn before_commit(thread: &Thread) {
                 crate::numbering::note_deletion((*table).table, highest);
             }
         }
+    }
+}
+
+/// The old record that InnoDB is to be shown for `change`, or nothing if that is the true one. Gives `None` for a refusal.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and the records those that the server has passed to InnoDB.
+pub(crate) unsafe fn disguised_record(thread: &Thread, table: Opaque, change: Change) -> Option<Vec<u8>> {
+    let (Change::Update { old, .. }, Some(fields)) = (change, Fields::get()) else { return Some(Vec::new()) };
+    // SAFETY: the caller vouches for the table and the records, which lie one after the other.
+    unsafe {
+        let Some(name) = fields.pending_documents(thread).and_then(|_| fields.name(table)) else {
+            return Some(Vec::new());
+        };
+        let (row, hidden) = (ChangingRow::new(fields, table, name, change, true), Cell::default());
+        allows(Step::UpdatingBesideDocuments { row: &row, hidden: &hidden }).then_some(())?;
+        let (hidden, mut record) = (hidden.take(), Vec::new());
+        if !hidden.is_empty() {
+            let [first, second] = field::<[*const u8; 2]>(table, TABLE_RECORDS);
+            record.extend(std::slice::from_raw_parts(old.cast::<u8>(), second.offset_from_unsigned(first)));
+            hidden.into_iter().for_each(|bytes| record[bytes].fill(0));
+        }
+        Some(record)
     }
 }
 

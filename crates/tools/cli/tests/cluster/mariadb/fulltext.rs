@@ -393,16 +393,50 @@ async fn a_row_that_gets_a_lower_key_in_a_later_commit_stays_in_the_index() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// As on a stock server.
+/// On each member, a search of `table` must find just those rows in which `column` is that word.
+async fn assert_finds(cluster: &Cluster, table: &str, column: &str, word: &str) {
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        let rows = format!("SELECT IFNULL(GROUP_CONCAT(id ORDER BY id), '') FROM {table} WHERE");
+        let found = ask(&mut session, &format!("{rows} MATCH ({column}) AGAINST ('{word}')")).await;
+        let present = ask(&mut session, &format!("{rows} RTRIM({column}) = '{word}'")).await;
+        assert_eq!(found, present, "'{word}' in {table} on member {member}");
+    }
+}
+
+/// A stock server loses it.
 #[tokio::test]
-#[should_panic(expected = "the index has lost a row")]
 async fn a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index() {
-    let cluster = mariadb(1).start().await;
-    let script = "CREATE TABLE a (id INT PRIMARY KEY, t TEXT, FULLTEXT (t))
-        | BEGIN | INSERT a VALUES (2, 'fresh') | UPDATE a SET id = 1 | COMMIT";
+    let cluster = mariadb(3).start().await;
     let mut session = cluster.connect_primary().await;
+    let script = "BEGIN | INSERT $ (id, t) VALUES (2, 'fresh'), (9, RPAD('fresh', 256)), (20, '') | UPDATE $ SET id = id - 1 | COMMIT
+        | INSERT $ (id, t) VALUES (30, 'stale') | BEGIN | UPDATE $ SET t = 'fresh' WHERE id = 30 | UPDATE $ SET n = 1
+        | SAVEPOINT s | UPDATE $ SET id = 3 WHERE id = 30 | ROLLBACK TO s | 1062 UPDATE $ SET id = 1 WHERE id = 30
+        | INSERT $ (id) VALUES (30) ON DUPLICATE KEY UPDATE id = 4 | UPDATE $ SET id = 7 WHERE id = 8 | COMMIT";
+    for (number, rest) in [
+        "CHAR(5))",
+        "VARCHAR(5) NOT NULL DEFAULT '', KEY (t))",
+        "VARCHAR(300), v INT AS (LENGTH(t)), KEY (v))",
+        "TINYTEXT, u TEXT, FULLTEXT (u))",
+        "TEXT, u INT AS (id) STORED UNIQUE)",
+        "MEDIUMTEXT) PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (8), PARTITION b VALUES LESS THAN (99))",
+        "LONGTEXT)",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let table = format!("a{number}");
+        let script = format!("CREATE TABLE $ (id INT PRIMARY KEY, n INT, FULLTEXT (t), t {rest} | {script}");
+        play(&mut session, &script.replace('$', &table)).await;
+        assert_eq!(ask(&mut session, &FRESH.replace("FROM a", &format!("FROM {table}"))).await, "3", "{rest}");
+        assert_finds(&cluster, &table, "t", "fresh").await;
+    }
+    let script = "CREATE TABLE b (id INT, t VARCHAR(9), PRIMARY KEY (id, t), FULLTEXT (t))
+        | BEGIN | INSERT b VALUES (5, 'stale') | UPDATE b SET id = 4, t = 'fresh' | 1235 UPDATE b SET id = 3 | COMMIT
+        | UPDATE b SET id = 3";
     play(&mut session, script).await;
-    assert_eq!(ask(&mut session, FRESH).await, "1", "the index has lost a row");
+    assert_finds(&cluster, "b", "t", "fresh").await;
+    assert_agreement(&cluster, 0).await;
 }
 
 /// As on a stock server.
