@@ -175,6 +175,12 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             );
         }
     }
+    for table in tables_with_cleared_texts(sql)? {
+        note(
+            table.join("."),
+            "a foreign key's SET NULL would take rows out of its FULLTEXT indexes; do without that action, or keep its column out of them",
+        );
+    }
     for table in tables_with_wide_keys(sql)? {
         note(
             table.join("."),
@@ -240,6 +246,23 @@ fn objection_to_default(printed: &str) -> Option<&'static str> {
 fn begins_partitions_by_itself(definition: &str) -> bool {
     let clauses = definition.lines().filter(|line| line.starts_with(" PARTITION BY SYSTEM_TIME"));
     clauses.flat_map(str::split_whitespace).any(|word| word == "LIMIT" || word == "AUTO")
+}
+
+/// The tables in which a foreign key can set a column of a `FULLTEXT` index to `NULL`.
+fn tables_with_cleared_texts(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let clearing = "SELECT constraint_schema, table_name, constraint_name FROM information_schema.referential_constraints
+        WHERE 'SET NULL' IN (update_rule, delete_rule)";
+    let columns = "SELECT table_schema, table_name, constraint_name, LOWER(column_name) FROM information_schema.key_column_usage
+        WHERE referenced_table_name IS NOT NULL";
+    let indexed = "SELECT table_schema, table_name, LOWER(column_name) FROM information_schema.statistics
+        WHERE index_type = 'FULLTEXT'";
+    let (clearing, indexed) = (texts::<3>(sql, clearing)?, texts::<3>(sql, indexed)?);
+    let cleared = texts::<4>(sql, columns)?.into_iter().filter(|[database, table, key, column]| {
+        let lists =
+            |list: &[[String; 3]], last| list.iter().any(|it| it.each_ref() == [database, table, last]);
+        lists(&clearing, key) && lists(&indexed, column)
+    });
+    Ok(cleared.map(|[database, table, ..]| [database, table]).collect())
 }
 
 /// InnoDB ends each index with the rest of the primary key.

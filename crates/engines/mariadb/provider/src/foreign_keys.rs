@@ -85,6 +85,33 @@ impl Key {
         self.actions & CASCADES != 0 && files_of(&self.tables[0]).any(is_versioned)
     }
 
+    /// Whether it can set a column of a `FULLTEXT` index to `NULL`. InnoDB then removes the row's document, and adds none.
+    pub fn clears_text(&self) -> bool {
+        self.actions & SETS_NULL != 0 && self.cascades_into_text()
+    }
+
+    /// Whether it has any action on such a column.
+    pub fn cascades_into_text(&self) -> bool {
+        self.actions & CASCADES != 0
+            && all_stored(&self.tables[0]).iter().any(|child| {
+                let places = child.places(&self.columns[0]);
+                child.texts().any(|(place, _)| places.contains(&place))
+            })
+    }
+
+    /// Whether it can change the primary key of a child that has such an index. InnoDB would lose a document that is new.
+    pub fn moves_text(&self) -> bool {
+        self.actions & UPDATES != 0
+            && all_stored(&self.tables[0]).iter().any(|child| {
+                let places = child.places(&self.columns[0]);
+                child.texts().next().is_some()
+                    && child
+                        .ordered_keys()
+                        .next()
+                        .is_some_and(|primary| primary.iter().any(|it| places.contains(it)))
+            })
+    }
+
     /// Whether it is unfit, whichever tables its cut names stand for.
     pub fn is_unfit(&self) -> bool {
         let [children, parents] = self.tables.each_ref().map(|it| all_stored(it));

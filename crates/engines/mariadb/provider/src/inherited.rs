@@ -1,6 +1,8 @@
 //! Refuses the changes of rows that could stop a replica, crash a member or make members differ, in a table that only an earlier build could make.
 //!
 //! All else goes on: reads, dumps, the other changes of the same table, and the `ALTER TABLE` that mends it.
+//!
+//! Two kinds of cascade would take a row out of a `FULLTEXT` index. They are found in the same way, and refused in any table.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -22,7 +24,9 @@ const HAS_NO_PARENT: u32 = 1452;
 // The bits of a key's `TYPE`.
 const DELETES: u8 = 1;
 const CLEARS_ON_DELETE: u8 = 2;
-const FOLLOWS_UPDATE: u8 = 12;
+const CASCADES_UPDATE: u8 = 4;
+const CLEARS_ON_UPDATE: u8 = 8;
+const FOLLOWS_UPDATE: u8 = CASCADES_UPDATE | CLEARS_ON_UPDATE;
 
 /// Keys that could not be read are tried again after this long.
 const RETRY: Duration = Duration::from_secs(1);
@@ -38,6 +42,17 @@ struct Danger {
     use_: Use,
     /// The place of that key among all.
     key: usize,
+    when: When,
+}
+
+/// When such a use does its harm.
+#[derive(Clone, Copy, PartialEq)]
+enum When {
+    Always,
+    /// If it turns out to have removed a document other than its row's own.
+    RemovingDocuments,
+    /// If its transaction has added a document.
+    AfterNewDocuments,
 }
 
 #[derive(Clone, PartialEq)]
@@ -73,9 +88,25 @@ impl Rule {
 
 struct Ban {
     rule: Rule,
+    when: When,
+    /// Whether the table has a `FULLTEXT` index itself.
+    has_documents: bool,
     /// Replicas skip the checks that the session has skipped.
     is_for_foreign_key: bool,
     refusal: Failure,
+}
+
+impl Ban {
+    fn forbids(&self, row: &ChangingRow) -> bool {
+        let is_due = || match self.when {
+            When::Always => true,
+            When::RemovingDocuments => {
+                row.removed_documents > Some(usize::from(self.has_documents && !row.remains()))
+            }
+            When::AfterNewDocuments => row.removed_documents.is_none() && row.follows_new_documents(),
+        };
+        (row.checks_foreign_keys || !self.is_for_foreign_key) && self.rule.forbids(row) && is_due()
+    }
 }
 
 /// What holds until the schema changes.
@@ -121,10 +152,8 @@ pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), 
 }
 
 fn check_as_known(member: &Member, row: &ChangingRow) -> Result<(), Failure> {
-    let judge = |bans: &Vec<Ban>| {
-        let applies = |it: &&Ban| (row.checks_foreign_keys || !it.is_for_foreign_key) && it.rule.forbids(row);
-        bans.iter().find(applies).map_or(Ok(()), |it| Err(it.refusal.clone()))
-    };
+    let judge =
+        |bans: &Vec<Ban>| bans.iter().find(|it| it.forbids(row)).map_or(Ok(()), |it| Err(it.refusal.clone()));
     let is_current =
         |it: &Known| it.version == schema_version(member) && it.retry_at.is_none_or(|at| Instant::now() < at);
     if let Some(bans) =
@@ -156,34 +185,52 @@ impl Known {
             return Vec::new();
         };
         let mut bans = Vec::new();
-        let mut ban = |rule, code, why: &str| {
+        let mut ban = |rule, when, code, why: &str| {
             let is_for_foreign_key = code != failure::NOT_SUPPORTED;
+            let refusal = match when {
+                When::Always => Failure { code, ..Failure::unrepeatable(why) },
+                _ => Failure::new(failure::NOT_SUPPORTED, why),
+            };
             bans.push(Ban {
                 rule,
+                when,
+                has_documents: definition.has_fulltext_key,
                 is_for_foreign_key,
-                refusal: Failure { code, ..Failure::unrepeatable(why) },
+                refusal,
             });
         };
         if definition.has_period_key && !definition.partitioning.is_empty() {
             let why = "replicas would misjudge this table's key WITHOUT OVERLAPS; use ALTER TABLE ... REMOVE PARTITIONING";
-            ban(Rule::Writing, failure::NOT_SUPPORTED, why);
+            ban(Rule::Writing, When::Always, failure::NOT_SUPPORTED, why);
         }
         if may_vary_by_default(&definition)
             && indexes.keys_on_virtual_columns().any(|(_, is_unique)| is_unique)
         {
             let why = "DEFAULT() in a virtual column may not be constant, so replicas could find other duplicates; drop its UNIQUE key first";
-            ban(Rule::Writing, failure::NOT_SUPPORTED, why);
+            ban(Rule::Writing, When::Always, failure::NOT_SUPPORTED, why);
         }
         // An ordinary deletion is an update here.
         let is_versioned = definition.versioning.is_some();
         if is_versioned && definition.has_fulltext_key {
             let why = "deleting history can crash the replicas while the table has a FULLTEXT index; drop that index first";
-            ban(Rule::Deleting, failure::NOT_SUPPORTED, why);
+            ban(Rule::Deleting, When::Always, failure::NOT_SUPPORTED, why);
         }
         for danger in self.dangers.iter().filter(|it| is_listed_as(&path, &it.table)) {
             let key @ Key { name, tables: [child, _], .. } = &self.keys[danger.key];
-            let why = if key.is_unfit() {
+            let why = if danger.when == When::RemovingDocuments {
+                format!(
+                    "SET NULL would take a row of {child} out of its FULLTEXT indexes; first clear the columns of {name} with an UPDATE"
+                )
+            } else if danger.when == When::AfterNewDocuments {
+                format!(
+                    "the FULLTEXT index of {child} could lose a row whose primary key {name} changes; do this before the transaction writes any indexed text, or in one of its own"
+                )
+            } else if key.is_unfit() {
                 format!("the foreign key {name} of {child} does not fit its parent; drop that key first")
+            } else if key.clears_text() {
+                format!(
+                    "two foreign keys that change the indexed text of {child} can crash the server; drop {name} first"
+                )
             } else if key.cascades_into_history() {
                 format!(
                     "a cascade would give {child} another history on each member; drop {name} and its other cascading keys in one ALTER TABLE"
@@ -195,14 +242,21 @@ impl Known {
             };
             match &danger.use_ {
                 Use::Deleting if is_versioned => {
-                    ban(Rule::Updating((0..indexes.names().count()).collect()), HAS_CHILDREN, &why);
+                    ban(
+                        Rule::Updating((0..indexes.names().count()).collect()),
+                        danger.when,
+                        HAS_CHILDREN,
+                        &why,
+                    );
                 }
-                Use::Deleting => ban(Rule::Deleting, HAS_CHILDREN, &why),
-                Use::Updating(columns) => ban(Rule::Updating(indexes.places(columns)), HAS_CHILDREN, &why),
+                Use::Deleting => ban(Rule::Deleting, danger.when, HAS_CHILDREN, &why),
+                Use::Updating(columns) => {
+                    ban(Rule::Updating(indexes.places(columns)), danger.when, HAS_CHILDREN, &why)
+                }
                 Use::Referring(columns) => {
                     let (key, index) =
                         (indexes.places(columns), indexes.places(&indexes.indexed_with(columns)));
-                    ban(Rule::Referring { key, index }, HAS_NO_PARENT, &why);
+                    ban(Rule::Referring { key, index }, danger.when, HAS_NO_PARENT, &why);
                 }
             }
         }
@@ -221,11 +275,16 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
             (parent, Use::Deleting),
             (parent, Use::Updating(theirs.clone())),
         ];
-        found.extend(uses.map(|(table, use_)| Danger { table: table.clone(), use_, key }));
+        found.extend(uses.map(|(table, use_)| Danger {
+            table: table.clone(),
+            use_,
+            key,
+            when: When::Always,
+        }));
     }
     for (key, overflowing) in keys.iter().enumerate().filter(|(_, it)| it.may_overflow_virtual_key()) {
         let use_ = Use::Updating(overflowing.columns[1].clone());
-        found.push(Danger { table: overflowing.tables[1].clone(), use_, key });
+        found.push(Danger { table: overflowing.tables[1].clone(), use_, key, when: When::Always });
     }
     for (key, dating) in keys.iter().enumerate().filter(|(_, it)| it.cascades_into_history()) {
         let uses = [
@@ -233,7 +292,29 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
             (FOLLOWS_UPDATE, Use::Updating(dating.columns[1].clone())),
         ];
         let uses = uses.into_iter().filter(|(actions, _)| dating.actions & actions != 0);
-        found.extend(uses.map(|(_, use_)| Danger { table: dating.tables[1].clone(), use_, key }));
+        found.extend(uses.map(|(_, use_)| Danger {
+            table: dating.tables[1].clone(),
+            use_,
+            key,
+            when: When::Always,
+        }));
+    }
+    for (key, it) in keys.iter().enumerate() {
+        let (updating, clears) = (Use::Updating(it.columns[1].clone()), it.clears_text());
+        // If a second key can remove the same document, the server would crash before the change could be undone.
+        let is_alike = |other: &&Key| other.tables[0] == it.tables[0] && other.cascades_into_text();
+        let clearing = if clears && keys.iter().filter(is_alike).count() > 1 {
+            When::Always
+        } else {
+            When::RemovingDocuments
+        };
+        let uses = [
+            (clears, CLEARS_ON_DELETE, Use::Deleting, clearing),
+            (clears, CLEARS_ON_UPDATE, updating.clone(), clearing),
+            (it.moves_text(), CASCADES_UPDATE, updating, When::AfterNewDocuments),
+        ];
+        let uses = uses.into_iter().filter(|&(harms, action, ..)| harms && it.actions & action != 0);
+        found.extend(uses.map(|(_, _, use_, when)| Danger { table: it.tables[1].clone(), use_, key, when }));
     }
     let mut next = 0;
     while let Some(danger) = found.get(next).cloned() {
@@ -252,7 +333,8 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
                 (does(DELETES) && danger.use_ == Use::Deleting) || (does(CLEARS_ON_DELETE) && meets);
             let on_update = (does(FOLLOWS_UPDATE) && meets).then(|| Use::Updating(key.columns[1].clone()));
             for use_ in on_delete.then_some(Use::Deleting).into_iter().chain(on_update) {
-                let earlier = Danger { table: key.tables[1].clone(), use_, key: danger.key };
+                let earlier =
+                    Danger { table: key.tables[1].clone(), use_, key: danger.key, when: danger.when };
                 if !found.contains(&earlier) {
                     found.push(earlier);
                 }

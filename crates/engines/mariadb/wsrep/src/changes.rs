@@ -378,7 +378,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     }
     let checks_foreign_keys = session.thread.options() & NO_FOREIGN_KEY_CHECKS == 0;
     // SAFETY: the caller vouches for the records.
-    let changing = unsafe { ChangingRow::new(session.fields, table, name, change, checks_foreign_keys) };
+    let mut changing = unsafe { ChangingRow::new(session.fields, table, name, change, checks_foreign_keys) };
     if !allows(Step::Changing(&changing)) {
         return FAILED;
     }
@@ -447,6 +447,11 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         _ => session.fields.locking_gaps(&session.thread, watched),
     });
     let after = session.undo();
+    changing.removed_documents = Some(fulltext::removed_since(before)).filter(|&it| error == 0 && it > 0);
+    if changing.removed_documents.is_some() && !allows(Step::Changing(&changing)) {
+        session.undo_to(before);
+        return FAILED;
+    }
     if error == 0 && session.thread.isolation() < Isolation::RepeatableRead {
         // SAFETY: the caller vouches for the handler and the records.
         let error = unsafe { check_hashed_keys(handler, table, change) };

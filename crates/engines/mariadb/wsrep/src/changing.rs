@@ -12,6 +12,8 @@ pub struct ChangingRow<'a> {
     pub table: &'a [u8],
     /// The session's `foreign_key_checks`.
     pub checks_foreign_keys: bool,
+    /// Is `None` before the change. After one that has taken rows out of `FULLTEXT` indexes, it says how many.
+    pub removed_documents: Option<usize>,
     fields: &'a Fields,
     open_table: Opaque,
     /// The old one and the new one. Either may be null.
@@ -34,7 +36,7 @@ impl<'a> ChangingRow<'a> {
             Change::Update { old, new } => [old, new],
             Change::Delete(old) => [old, null_mut()],
         };
-        Self { table, checks_foreign_keys, fields, open_table, records }
+        Self { table, checks_foreign_keys, removed_documents: None, fields, open_table, records }
     }
 
     /// Whether it is being inserted.
@@ -45,6 +47,11 @@ impl<'a> ChangingRow<'a> {
     /// Whether it is not being deleted.
     pub fn remains(&self) -> bool {
         !self.records[1].is_null()
+    }
+
+    /// Whether its transaction has new documents for a `FULLTEXT` index, of whichever table.
+    pub fn follows_new_documents(&self) -> bool {
+        crate::fulltext::has_added()
     }
 
     /// Whether the column will have other bytes than it has.

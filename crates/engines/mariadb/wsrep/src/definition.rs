@@ -77,7 +77,7 @@ pub enum Step<'a> {
     LockingRows,
     /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
     CheckingLate,
-    /// Change a row that goes into a write set.
+    /// Change a row that goes into a write set. This comes again if that has removed documents, and a refusal then undoes it.
     Changing(&'a ChangingRow<'a>),
     /// Update a row, on any member, in a transaction that has changed a `FULLTEXT` index. That comes first.
     UpdatingBesideDocuments {

@@ -178,6 +178,26 @@ pub(crate) fn keeping_in_step<T>(fields: &Fields, thread: &Thread, work: impl Fn
     result
 }
 
+/// Whether the transaction has added a document, and not undone that.
+pub(crate) fn has_added() -> bool {
+    NOTES.with_borrow(|notes| notes.iter().any(|note| note.document.state == ADDED))
+}
+
+/// How many more documents the changes from `undo` on have removed than they have added.
+pub(crate) fn removed_since(undo: u64) -> usize {
+    NOTES.with_borrow(|notes| {
+        let count = |state| {
+            notes
+                .iter()
+                .rev()
+                .take_while(|it| it.undo >= undo)
+                .filter(|it| it.document.state == state)
+                .count()
+        };
+        count(REMOVED).saturating_sub(count(ADDED))
+    })
+}
+
 /// The transaction is over.
 pub(crate) fn forget() {
     NOTES.take();

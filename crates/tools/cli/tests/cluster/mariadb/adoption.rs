@@ -145,7 +145,7 @@ async fn an_account_is_named_however_it_could_get_around_the_log() {
 
 #[tokio::test]
 async fn each_table_that_could_not_be_created_is_named() {
-    const UNFIT: [(&str, &str, &str); 12] = [
+    const UNFIT: [(&str, &str, &str); 13] = [
         (
             "twice",
             ", r TEXT DEFAULT NOW(6), q CHAR(40) AS (DEFAULT(r)), KEY (q))",
@@ -160,6 +160,11 @@ async fn each_table_that_could_not_be_created_is_named() {
         ("labelled", r", v TEXT DEFAULT CONCAT('it''s\\', NEXTVAL(s)))", "a default from a sequence"),
         ("varying1", ", v INT DEFAULT @v)", "a default from a user variable"),
         ("varying2", ", v TEXT DEFAULT CONCAT('a', @@version, @`b'`))", "a default from a user variable"),
+        (
+            "cleared",
+            ", v CHAR(9), KEY (v), FULLTEXT (v), FOREIGN KEY (v) REFERENCES cleared (v) ON DELETE SET NULL)",
+            "a foreign key's SET NULL",
+        ),
         ("searched", ", v TEXT, FULLTEXT (v)) WITH SYSTEM VERSIONING", "a FULLTEXT index"),
         (
             "child",

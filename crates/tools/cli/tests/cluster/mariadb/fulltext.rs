@@ -439,16 +439,46 @@ async fn a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index(
     assert_agreement(&cluster, 0).await;
 }
 
-/// As on a stock server.
+/// A stock server takes the row out of all of its table's indexes.
 #[tokio::test]
-#[should_panic(expected = "the index has lost a row")]
-async fn a_row_stays_in_the_index_when_a_foreign_key_sets_one_of_its_columns_to_null() {
-    let cluster = mariadb(1).start().await;
-    let script = "CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY)
+async fn no_foreign_key_sets_a_column_of_the_index_to_null() {
+    let cluster = mariadb(3).start().await;
+    let script = "CREATE TABLE shelf (id INT PRIMARY KEY) | INSERT shelf VALUES (1), (2)
+        | CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY, shelf INT REFERENCES shelf (id) ON DELETE CASCADE, FULLTEXT (name))
         | CREATE TABLE a (id INT PRIMARY KEY, t TEXT, tag VARCHAR(9), KEY (tag), FULLTEXT (t), FULLTEXT (tag),
-            FOREIGN KEY (tag) REFERENCES tag (name) ON DELETE SET NULL)
-        | INSERT tag VALUES ('word') | INSERT a VALUES (1, 'fresh', 'word') | DELETE FROM tag";
+            shelf INT REFERENCES shelf (id) ON DELETE SET NULL,
+            FOREIGN KEY (tag) REFERENCES tag (name) ON DELETE SET NULL ON UPDATE SET NULL)
+        | INSERT tag VALUES ('word', 1), ('unused', 1), ('cleared', 1)
+        | INSERT a VALUES (1, 'fresh', 'word', 2), (2, 'fresh', 'cleared', 2)
+        | 1235 DELETE FROM tag | 1235 DELETE IGNORE FROM tag | 1235 REPLACE tag VALUES ('word', 1)
+        | BEGIN | INSERT a VALUES (3, 'fresh', 'word', 2) | 1235 DELETE FROM shelf WHERE id = 1
+        | 1235 UPDATE tag SET name = 'other' WHERE name = 'word' | UPDATE tag SET name = 'other' WHERE name = 'unused'
+        | UPDATE a SET tag = NULL WHERE id = 2 | DELETE FROM tag WHERE name <> 'word' | DELETE FROM shelf WHERE id = 2 | COMMIT";
     let mut session = cluster.connect_primary().await;
     play(&mut session, script).await;
-    assert_eq!(ask(&mut session, FRESH).await, "1", "the index has lost a row");
+    assert_eq!(
+        ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM a WHERE tag = 'word'").await,
+        "1,3"
+    );
+    for (column, word) in [("t", "fresh"), ("tag", "word"), ("tag", "cleared")] {
+        assert_finds(&cluster, "a", column, word).await;
+    }
+    // A stock server crashes on this.
+    let script = "CREATE TABLE p (n CHAR(4) KEY) | CREATE TABLE twice (id INT KEY, a CHAR(4), b CHAR(4), KEY (a), KEY (b), FULLTEXT (a, b),
+            FOREIGN KEY (a) REFERENCES p (n) ON DELETE SET NULL, FOREIGN KEY (b) REFERENCES p (n) ON DELETE SET NULL)
+        | INSERT p VALUES ('word') | INSERT twice VALUES (1, 'word', 'word') | 1451 DELETE FROM p";
+    play(&mut session, script).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn no_cascade_changes_the_key_of_a_row_whose_text_is_new() {
+    let cluster = mariadb(3).start().await;
+    let script = "CREATE TABLE parent (id INT PRIMARY KEY, n INT) | INSERT parent (id) VALUES (5), (7)
+        | CREATE TABLE a (id INT PRIMARY KEY REFERENCES parent (id) ON UPDATE CASCADE, t TEXT, FULLTEXT (t))
+        | BEGIN | INSERT a VALUES (5, 'fresh') | 1235 UPDATE parent SET id = 4 WHERE id = 5 | UPDATE parent SET n = 1 | COMMIT
+        | BEGIN | UPDATE parent SET id = id - 1 | INSERT a VALUES (6, 'fresh') | COMMIT";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_finds(&cluster, "a", "t", "fresh").await;
+    assert_agreement(&cluster, 0).await;
 }
