@@ -65,7 +65,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 }
 
 /// The pages that the loader has made read-only after it filled in their addresses.
-fn constant_data() -> Option<(*mut usize, usize)> {
+pub(crate) fn constant_data() -> Option<(*mut usize, usize)> {
     unsafe extern "C" fn look(object: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
         // SAFETY: the loader describes an object, of which the executable is the first, and passes our pointer on.
         unsafe {

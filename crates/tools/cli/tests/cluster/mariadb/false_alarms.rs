@@ -13,7 +13,7 @@ use super::configured_users::at_level_two;
 use super::copies::outgrow_the_log;
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
-use super::{as_owner, ask, behind_the_logs_back, mariadb};
+use super::{as_owner, behind_the_logs_back, mariadb};
 use crate::support::*;
 
 async fn replica(cluster: &Cluster) -> u8 {
@@ -442,18 +442,4 @@ async fn a_stop_waits_for_a_scrub_that_waits_for_the_disk() {
     shim.set(Process::Store(1), Knob::TableSyncDelayMs, 0).unwrap();
     let status = cluster.stop(store(1)).await;
     assert!(!cluster.output(store(1)).contains("got signal"), "the server has crashed: {status}");
-}
-
-/// A known issue, which a stock server has too: the index pads a `CHAR` with blanks, and SQL does not.
-#[tokio::test]
-#[should_panic(expected = "the index hides a row")]
-async fn a_range_over_a_char_key_without_padding_finds_every_row() {
-    let cluster = mariadb(1).start().await;
-    let schema = r"CREATE TABLE t (k CHAR(4) COLLATE utf8mb4_nopad_bin PRIMARY KEY);
-        INSERT t VALUES (''), ('a'), ('a\t'), ('ab'), ('b')";
-    cluster.write(schema).await;
-    let mut session = cluster.connect_primary().await;
-    let count = |hint| format!(r"SELECT COUNT(*) FROM t {hint} INDEX (PRIMARY) WHERE k < 'a\t'");
-    assert_eq!(ask(&mut session, &count("IGNORE")).await, "2");
-    assert_eq!(ask(&mut session, &count("FORCE")).await, "2", "the index hides a row");
 }

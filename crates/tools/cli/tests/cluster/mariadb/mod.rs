@@ -34,6 +34,7 @@ mod last_copy;
 mod migrations;
 mod outcomes;
 mod parsing;
+mod plans;
 mod power_cuts;
 mod private_state;
 mod provisional;

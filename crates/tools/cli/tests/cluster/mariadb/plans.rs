@@ -1,0 +1,87 @@
+//! A query gives the same rows with an index as without, also where a stock server does not.
+
+use super::{ask, mariadb};
+
+/// The index pads a `CHAR` with blanks, and a comparison does not.
+#[tokio::test]
+async fn a_range_over_a_char_key_without_padding_finds_every_row() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    for (collation, parts) in [
+        ("utf8mb4_nopad_bin", ""),
+        ("latin1_swedish_nopad_ci", ""),
+        (
+            "latin1_nopad_bin",
+            "PARTITION BY RANGE COLUMNS (k) (PARTITION p VALUES LESS THAN ('a'), PARTITION q VALUES LESS THAN (MAXVALUE))",
+        ),
+    ] {
+        let create = format!("CREATE OR REPLACE TABLE t (k CHAR(4) COLLATE {collation} PRIMARY KEY) {parts}");
+        cluster.write(&format!(r"{create}; INSERT t VALUES (''), ('a'), ('a\t'), ('ab'), ('b')")).await;
+        for (condition, count) in
+            [(r"< 'a\t'", "2"), ("> 'a'", "3"), ("BETWEEN 'a' AND 'ab'", "3"), ("LIKE 'a%'", "3")]
+        {
+            let query = format!("SELECT COUNT(*) FROM t FORCE INDEX (PRIMARY) WHERE k {condition}");
+            assert_eq!(ask(&mut session, &query).await, count, "{query} after {create}");
+        }
+    }
+    // Other searches still use their indexes.
+    cluster.write("CREATE TABLE u (k CHAR(4) COLLATE utf8mb4_nopad_bin KEY, b BINARY(4), c CHAR(4), KEY (b), KEY (c));
+        INSERT u SELECT seq, seq, seq FROM seq_1_to_999").await;
+    for condition in ["k IN ('1', '2')", "b > '998'", "c > '998'"] {
+        let plan =
+            ask(&mut session, &format!("EXPLAIN FORMAT = JSON SELECT * FROM u WHERE {condition}")).await;
+        assert!(plan.contains(r#""access_type": "range""#), "{plan}");
+    }
+}
+
+#[tokio::test]
+async fn the_least_value_of_a_group_is_found_in_several_intervals() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let dates = ["INT", "DOUBLE", "DECIMAL(9)", "CHAR(8)", "VARCHAR(8)", "DATE", "TIMESTAMP(3)"]
+        .map(|it| (it, "2001010"));
+    for (kind, start) in
+        dates.into_iter().chain([("INET6", "::"), ("UUID", "00000000-0000-0000-0000-00000000000")])
+    {
+        let schema = format!(
+            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, g INT, v {kind} NULL, KEY k (g, v));
+            INSERT t SELECT seq, seq % 2, CONCAT('{start}', NULLIF(seq % 5, 0)) FROM seq_1_to_1000; ANALYZE TABLE t"
+        );
+        cluster.write(&schema).await;
+        for condition in [format!("v IS NULL OR v <= '{start}2'"), format!("g = 0 AND v <> '{start}2'")] {
+            let query = |hint| {
+                let groups =
+                    format!("SELECT g, MIN(v) AS least FROM t {hint} INDEX (k) WHERE {condition} GROUP BY g");
+                format!("SELECT GROUP_CONCAT(g, ':', IFNULL(least, '') ORDER BY g) FROM ({groups}) AS found")
+            };
+            let right = ask(&mut session, &query("IGNORE")).await;
+            assert_eq!(ask(&mut session, &query("FORCE")).await, right, "{condition} for {kind}");
+        }
+    }
+}
+
+/// A known issue, which a stock server has too: it sorts such a column as if it were padded, and compares it as it is.
+#[tokio::test]
+#[should_panic(expected = "the index gives another value")]
+async fn the_least_char_without_padding_is_the_same_with_an_index() {
+    let cluster = mariadb(1).start().await;
+    let schema =
+        r"CREATE TABLE t (k CHAR(4) COLLATE utf8mb4_nopad_bin PRIMARY KEY); INSERT t VALUES ('a'), ('a\t')";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(ask(&mut session, "SELECT MIN(k) FROM t IGNORE INDEX (PRIMARY)").await, "a");
+    assert_eq!(ask(&mut session, "SELECT MIN(k) FROM t").await, "a", "the index gives another value");
+}
+
+/// A known issue, which a stock server has too. No column is asked about these two conditions.
+#[tokio::test]
+#[should_panic(expected = "the least value is NULL")]
+async fn the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, g INT, v INT, KEY (g, v));
+        INSERT t SELECT seq, seq % 2, NULLIF(seq % 5, 0) FROM seq_1_to_1000; ANALYZE TABLE t";
+    cluster.write(schema).await;
+    let groups = "SELECT MIN(v) AS least FROM t WHERE v IS NULL OR v IS NOT NULL GROUP BY g";
+    let count = format!("SELECT COUNT(least) FROM ({groups}) AS found");
+    assert_eq!(ask(&mut cluster.connect_primary().await, &count).await, "2", "the least value is NULL");
+}
