@@ -74,7 +74,7 @@ unsafe fn forbid_loose_scans() -> Result<(), String> {
 
 /// The method tables of all columns but `ENUM` and `SET`. Those of `UUID` and its like are not exported, so they are found by what
 /// they inherit.
-fn column_classes() -> Result<Vec<&'static [usize]>, String> {
+pub(crate) fn column_classes() -> Result<Vec<&'static [usize]>, String> {
     let base = words_of("_ZTV5Field")?;
     let inherited = place_in(base, "_ZNK5Field14optimize_rangeEjj")?;
     let (start, bytes) = constant_data().ok_or("its method tables are not where they are expected")?;

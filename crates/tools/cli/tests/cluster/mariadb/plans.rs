@@ -85,3 +85,21 @@ async fn the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null() {
     let count = format!("SELECT COUNT(least) FROM ({groups}) AS found");
     assert_eq!(ask(&mut cluster.connect_primary().await, &count).await, "2", "the least value is NULL");
 }
+
+/// A stock server compares the bounds in the session's collation, and then searches for the first alone.
+#[tokio::test]
+async fn a_between_whose_bounds_differ_only_for_its_column_finds_every_row() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    for kind in ["CHAR(4)", "VARCHAR(4)", "TEXT"] {
+        let schema = format!(
+            r"CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k {kind} COLLATE utf8mb4_nopad_bin, KEY k (k(4)));
+            INSERT t VALUES (1, 'a'), (2, 'a\t'), (3, 'b'), (4, 'A')"
+        );
+        cluster.write(&schema).await;
+        for (bounds, count) in [("'A' AND 'a'", "2"), ("'a' AND 'a '", "2"), ("'a' AND 'a'", "1")] {
+            let query = format!("SELECT COUNT(*) FROM t FORCE INDEX (k) WHERE k BETWEEN {bounds}");
+            assert_eq!(ask(&mut session, &query).await, count, "{query} for {kind}");
+        }
+    }
+}
