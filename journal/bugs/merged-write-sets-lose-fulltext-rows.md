@@ -11,4 +11,4 @@ The applier decides that and not the queue, which hands out jobs before the sche
 **Test.** `mariadb::fulltext::a_row_that_gets_a_lower_key_in_a_later_commit_stays_in_the_index`, also for a cascade, and for an index that is added later.
 
 **Cost.** Replicas commit such write sets one by one, which we have not measured. An index that has lost rows already stays so until its table is rebuilt.
-If both statements are in one transaction, a stock server loses the row too, and so does every member. A tester of this fix found a second such case. [Both are open](fulltext-loses-rows-as-on-a-stock-server.md).
+If both statements are in one transaction, a stock server loses the row too, and so did every member. A tester of this fix found a second such case. [Both are mended](fulltext-loses-rows-as-on-a-stock-server.md).

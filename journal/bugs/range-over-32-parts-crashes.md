@@ -12,4 +12,4 @@ so such a statement gets 1235 while `optimizer_trace` is on. A function that tur
 A new table still may not have such an index, since a member of an earlier build would crash on it.
 
 An attack tried twelve ways around the trace, and none crashed. Five of 2,500 random queries gave other rows than a table without indexes. The three that were looked at were `MIN()` and `MAX()` by groups.
-A stock server gets two of them wrong too, and the third with a shorter key.
+A stock server gets two of them wrong too, and the third with a shorter key. That has [a file of its own](least-value-by-groups-is-wrong.md).

@@ -1,10 +1,19 @@
-# A range over a `CHAR` key without padding misses rows (open)
+# A range over a `CHAR` key without padding missed rows
 
 A tester of the fixes for IDs found it, as a difference between the row store and a stock server.
 
-**How it shows.** With a `CHAR` key in `utf8mb4_nopad_bin`, MariaDB's `k < 'a\t'` misses `'a'`, and its `k > 'a'` misses `'a\t'`. With `IGNORE INDEX`, or without an index, it finds them.
-So does the row store, which is right. A member on MariaDB misses the row as a stock server does.
+**How it showed.** With a `CHAR` key in `utf8mb4_nopad_bin`, MariaDB's `k < 'a\t'` missed `'a'`, and its `k > 'a'` missed `'a\t'`. With `IGNORE INDEX` it found them, as the row store does.
 
-**Cause.** It is the server's: [the index and SQL have other orders](comparison-passes-over-rows.md). The index seems to pad values with blanks. No fix has been tried.
+**Cause.** It is the server's: [the index and SQL have other orders](comparison-passes-over-rows.md). The index pads values with blanks.
 
-**Test.** `mariadb::false_alarms::a_range_over_a_char_key_without_padding_finds_every_row`, which is expected to fail.
+**Fix.** The optimizer asks a column for the interval in which it meets a comparison. Such a column now gives one only for equality, also for the choice of partitions (`wsrep/src/plans.rs`).
+Then 1,000 random conditions in five such collations found the same rows with an index as without, once [a sibling](between-is-taken-for-equality.md) was mended too.
+An attempt that failed: `can_optimize_range` answers with a code whose zero means yes, which its mangled name does not tell.
+
+**Test.** `mariadb::plans::a_range_over_a_char_key_without_padding_finds_every_row`.
+
+**Cost.** Such a range now reads the whole index, and a write by it locks all that it reads. A narrow one among 200,000 rows took 41 to 45 ms instead of 0.5 to 1.2, in three runs on a busy machine.
+`LIKE`, and a `VARCHAR`, keep their ranges.
+
+**Still open.** `MIN()` and `MAX()` take the first or last entry of an index without asking for an interval, so this fix left them as they were.
+The server's `ORDER BY` pads such a column even without an index. `mariadb::plans::the_least_char_without_padding_is_the_same_with_an_index` is expected to fail.
