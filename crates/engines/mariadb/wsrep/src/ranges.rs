@@ -2,6 +2,10 @@
 //!
 //! To estimate a range, the optimizer walks its intervals with a stack that is one entry short. It has the table's engine do that.
 //! So that method leads here, and the intervals of the last part are hidden meanwhile. The search itself has them all.
+//!
+//! It also keeps a range over an index with parts in both directions from missing rows. The server narrows an interval's ends by the
+//! parts that follow, and takes the wrong end of one whose direction is not that of the part before. So in such a search, nothing
+//! follows an interval that has more than one value. The `WHERE` is tested on each row anyway.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_uint, c_ulong};
@@ -18,11 +22,20 @@ use crate::{Sql, Thread, guarded};
 // The places of fields in `RANGE_SEQ_IF`, `SEL_ARG_RANGE_SEQ` and `SEL_ARG`. `prove_ranges` tries them out.
 const WALKER_STEP: usize = 16;
 const WALK_START: usize = 24;
+const OPEN_ENDS: usize = 0;
 const PART: usize = 3;
+const ENDS: usize = 32;
 const NEIGHBOURS: [usize; 2] = [64, 72];
 const NEXT_PART: usize = 88;
 const KIND: usize = 100;
+// The same for `TRP_RANGE`, `PARAM` and `KEY_PART`.
+const PLAN_START: usize = 32;
+const PLAN_INDEX: usize = 40;
+const SEARCH_INDEXES: usize = 368;
+const PART_BYTES: usize = 32;
+const PART_FLAGS: usize = 9;
 
+const DESCENDING: u8 = 128;
 const KEY_RANGE: c_int = 3;
 /// The walk has room for this many.
 const MOST_PARTS: u8 = 31;
@@ -30,6 +43,9 @@ const NOT_SUPPORTED: u32 = 1235;
 
 /// The server's `multi_range_read_info_const`.
 type Estimate = unsafe extern "C" fn(Opaque, c_uint, Opaque, Opaque, c_uint, Opaque, Opaque, Opaque) -> u64;
+
+/// Its `make_quick`, which lists the ranges that a plan reads.
+type List = unsafe extern "C" fn(Opaque, Opaque, bool, Opaque) -> Opaque;
 
 /// The numbers of `MEMORY`, MyISAM, `MERGE`, InnoDB, partitions and Aria, each with what stands in for its method.
 const ENGINES: [(c_int, Estimate); 6] = [
@@ -42,6 +58,7 @@ const ENGINES: [(c_int, Estimate); 6] = [
 ];
 
 static OWN: [OnceLock<Estimate>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
+static OWN_LIST: OnceLock<List> = OnceLock::new();
 
 thread_local! {
     /// Is `Some` during [`prove_ranges`], and then counts the intervals that lead to the second part.
@@ -69,8 +86,11 @@ pub(crate) unsafe fn install() -> Result<(), String> {
             own.set(transmute::<usize, Estimate>(table[place])).map_err(|_| "it is loaded already")?;
             replace_method(table, place, ours as usize)?;
         }
+        let plan = words_of("_ZTV9TRP_RANGE")?;
+        let place = place_in(plan, "_ZN9TRP_RANGE10make_quickEP5PARAMbP11st_mem_root")?;
+        OWN_LIST.set(transmute::<usize, List>(plan[place])).map_err(|_| "it is loaded already")?;
+        replace_method(plan, place, list as List as usize)
     }
-    Ok(())
 }
 
 /// Tries out that the intervals of a range are found.
@@ -83,7 +103,11 @@ pub fn prove_ranges(sql: &mut Sql) -> Result<(), String> {
     let result = run("SELECT 1 FROM $t WHERE a IN (1, 3, 5) AND b > 7");
     let found = PROOF.take();
     result.and_then(|_| run("DROP TEMPORARY TABLE $t"))?;
-    if found != Some(3) {
+    run("CREATE TEMPORARY TABLE $t (a INT, b INT, c INT, PRIMARY KEY (a, b DESC, c)) ENGINE = InnoDB")?;
+    run("INSERT INTO $t VALUES (0, 4, 1), (0, 5, 1)")?;
+    let rows = run("SELECT 1 FROM $t FORCE INDEX (PRIMARY) WHERE a <= 0 AND b IN (4, 5) AND c >= 0")?;
+    run("DROP TEMPORARY TABLE $t")?;
+    if found != Some(3) || rows.len() != 2 {
         return Err("it describes a range otherwise than the releases that Synod knows".into());
     }
     Ok(())
@@ -94,6 +118,12 @@ pub fn prove_ranges(sql: &mut Sql) -> Result<(), String> {
 /// # Safety
 /// `start` must be a `SEL_ARG` of this thread's.
 unsafe fn links_beyond(start: Opaque, parts: u8) -> Vec<[Opaque; 2]> {
+    // SAFETY: the caller vouches for it.
+    unsafe { first_links(start, |_, next| field::<u8>(next, PART) >= parts) }
+}
+
+/// The same for the first link on each way that is wanted.
+unsafe fn first_links(start: Opaque, is_wanted: impl Fn(Opaque, Opaque) -> bool) -> Vec<[Opaque; 2]> {
     // SAFETY: the caller vouches for the first. The links of an interval are null, or lead to another `SEL_ARG`.
     unsafe {
         let is_interval = |it: &Opaque| !it.is_null() && field::<c_int>(*it, KIND) == KEY_RANGE;
@@ -105,7 +135,7 @@ unsafe fn links_beyond(start: Opaque, parts: u8) -> Vec<[Opaque; 2]> {
                 });
                 for interval in after.chain(before.skip(1)) {
                     match Some(field(interval, NEXT_PART)).filter(is_interval) {
-                        Some(next) if field::<u8>(next, PART) >= parts => found.push([interval, next]),
+                        Some(next) if is_wanted(interval, next) => found.push([interval, next]),
                         next => trees.extend(next),
                     }
                 }
@@ -136,7 +166,6 @@ unsafe extern "C" fn estimate<const ENGINE: usize>(
             PROOF.set(PROOF.get().map(|_| links_beyond(start, 1).len()));
             links = links_beyond(start, MOST_PARTS);
         }
-        let link = |from: Opaque, to: Opaque| from.byte_add(NEXT_PART).cast::<Opaque>().write(to);
         links.iter().for_each(|&[from, _]| link(from, null_mut()));
         let own = OWN[ENGINE].get().expect("it was set first");
         let rows = own(handler, index, walker, walk, ranges, buffer_size, flags, cost);
@@ -148,5 +177,32 @@ unsafe extern "C" fn estimate<const ENGINE: usize>(
             links.iter().for_each(|&[from, to]| link(from, to));
         }
         rows
+    })
+}
+
+unsafe fn link(from: Opaque, to: Opaque) {
+    // SAFETY: the caller vouches that the first is an interval of this thread's.
+    unsafe { from.byte_add(NEXT_PART).cast::<Opaque>().write(to) }
+}
+
+unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory: Opaque) -> Opaque {
+    // SAFETY: the server's own method gets the server's arguments, and the intervals are left as they were found.
+    guarded(|| unsafe {
+        let (start, index) = (field(plan, PLAN_START), field::<c_uint>(plan, PLAN_INDEX) as usize);
+        let parts = field(search, SEARCH_INDEXES + index * size_of::<Opaque>());
+        let direction = |it| {
+            field::<u8>(parts, usize::from(field::<u8>(it, PART)) * PART_BYTES + PART_FLAGS) & DESCENDING
+        };
+        let mut links = first_links(start, |interval, next| direction(interval) != direction(next));
+        if !links.is_empty() {
+            links = first_links(start, |interval, _| {
+                let [least, most] = field::<[Opaque; 2]>(interval, ENDS);
+                least != most || field::<[u8; 2]>(interval, OPEN_ENDS) != [0; 2]
+            });
+        }
+        links.iter().for_each(|&[from, _]| link(from, null_mut()));
+        let ranges = OWN_LIST.get().expect("it was set first")(plan, search, reads_rows, memory);
+        links.iter().for_each(|&[from, to]| link(from, to));
+        ranges
     })
 }

@@ -103,3 +103,19 @@ async fn a_between_whose_bounds_differ_only_for_its_column_finds_every_row() {
         }
     }
 }
+
+/// A stock server takes the wrong end of the last part's interval.
+#[tokio::test]
+async fn a_range_over_parts_in_both_directions_finds_every_row() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    for key in ["a, b DESC, c", "a DESC, b, c DESC", "a, b, c DESC"] {
+        let create =
+            format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, KEY k ({key}))");
+        cluster.write(&format!("{create}; INSERT t SELECT seq, 0, seq % 6, seq % 5 FROM seq_1_to_60")).await;
+        for condition in ["a <= 0 AND c >= 0", "a >= 0 AND c >= 0", "a <= 0 AND c <= 4", "a = 0 AND c <= 4"] {
+            let query = format!("SELECT COUNT(*) FROM t FORCE INDEX (k) WHERE b IN (4, 5) AND {condition}");
+            assert_eq!(ask(&mut session, &query).await, "20", "{query} with ({key})");
+        }
+    }
+}
