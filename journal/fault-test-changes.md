@@ -1980,3 +1980,10 @@ It runs no separate processes, but on those the old script's case passes too.
 *Check,* by reading and by a run: as strict. Bits 300 and 812 are in the same column of two rows, so the page is lost as it was with one, and each test asserts what it did. In the random test, bit 712 of a short file
 falls into its trailer, which leaves it beyond repair too. The simulator's single flipped bits in those files are now mostly mended, so only its cut and deleted files make it gather outcomes again.
 *Check,* by reading and by a run: stricter. It only adds a step, which waits for a condition, and a store's plain `/health` has those words from that half of the fix alone.
+
+### A cascade into a child that was never opened clears no indexed text
+
+`mariadb::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened` had one child with both a `FULLTEXT` index and a `SET NULL` on its column, which [is now refused](bugs/fulltext-loses-rows-as-on-a-stock-server.md).
+That child keeps its actions, and a second child has the index, with `CASCADE` for both. The statements and the fault are the same, and the search joins all three tables.
+
+*Check: pending.*

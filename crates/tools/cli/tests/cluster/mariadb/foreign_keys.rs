@@ -205,17 +205,19 @@ async fn remove_orphans_and_their_parents(cluster: &Cluster, action: &str) {
 async fn a_cascade_reaches_children_that_a_replica_has_never_opened() {
     let cluster = mariadb(3).not_comparing().start().await;
     let schema = "CREATE TABLE p (k VARCHAR(9) PRIMARY KEY); INSERT p VALUES ('stale'), ('other');
-        CREATE TABLE c (id SERIAL PRIMARY KEY, k VARCHAR(9), v INT AS (id + 1), KEY (k), FULLTEXT (k),
+        CREATE TABLE c (id SERIAL PRIMARY KEY, k VARCHAR(9), v INT AS (id + 1), KEY (k),
             FOREIGN KEY (k) REFERENCES p (k) ON UPDATE CASCADE ON DELETE SET NULL);
+        CREATE TABLE f (id SERIAL PRIMARY KEY, k VARCHAR(9), v INT AS (id + 1), KEY (k), FULLTEXT (k),
+            FOREIGN KEY (k) REFERENCES p (k) ON UPDATE CASCADE ON DELETE CASCADE);
         CREATE TABLE g (id SERIAL PRIMARY KEY, k VARCHAR(9) REFERENCES c (k) ON UPDATE CASCADE, v INT AS (id + 1));
-        INSERT c (k) SELECT * FROM p; INSERT g (k) SELECT * FROM p";
+        INSERT c (k) SELECT * FROM p; INSERT f (k) SELECT * FROM p; INSERT g (k) SELECT * FROM p";
     cluster.write(schema).await;
     let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
     cluster.stop(store(replica)).await;
     cluster.write("UPDATE p SET k = 'fresh' WHERE k = 'stale'; DELETE FROM p WHERE k = 'other'").await;
     cluster.restart(store(replica)).await;
     cluster.wait_until_settled().await;
-    let found = "SELECT COUNT(*) FROM c JOIN g USING (k) WHERE MATCH (c.k) AGAINST ('fresh stale other')";
+    let found = "SELECT COUNT(*) FROM c JOIN f USING (k) JOIN g USING (k) WHERE MATCH (f.k) AGAINST ('fresh stale other')";
     assert_eq!(ask(&mut cluster.connect(replica).await, found).await, "1");
     assert_agreement(&cluster, 0).await;
 }
