@@ -24,6 +24,7 @@ const WALKER_STEP: usize = 16;
 const WALK_START: usize = 24;
 const OPEN_ENDS: usize = 0;
 const PART: usize = 3;
+const IS_NULLABLE: usize = 4;
 const ENDS: usize = 32;
 const NEIGHBOURS: [usize; 2] = [64, 72];
 const NEXT_PART: usize = 88;
@@ -33,6 +34,7 @@ const PLAN_START: usize = 32;
 const PLAN_INDEX: usize = 40;
 const SEARCH_INDEXES: usize = 368;
 const PART_BYTES: usize = 32;
+const PART_LENGTH: usize = 4;
 const PART_FLAGS: usize = 9;
 
 const DESCENDING: u8 = 128;
@@ -185,20 +187,31 @@ unsafe fn link(from: Opaque, to: Opaque) {
     unsafe { from.byte_add(NEXT_PART).cast::<Opaque>().write(to) }
 }
 
+/// Whether an interval has one value, by the server's own test. It relies on the order of the rows in a range of such intervals.
+unsafe fn is_point(interval: Opaque, length: u16) -> bool {
+    // SAFETY: the caller vouches for the interval, and that its ends have that length unless they are open or `NULL`.
+    unsafe {
+        let value = |end| (!is_null(interval, end)).then(|| std::slice::from_raw_parts(end, length.into()));
+        let [least, most] = field::<[*const u8; 2]>(interval, ENDS);
+        field::<[u8; 2]>(interval, OPEN_ENDS) == [0; 2] && value(least) == value(most)
+    }
+}
+
+unsafe fn is_null(interval: Opaque, end: *const u8) -> bool {
+    // SAFETY: the caller vouches that this is an end which the interval has.
+    unsafe { field::<u8>(interval, IS_NULLABLE) != 0 && *end != 0 }
+}
+
 unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory: Opaque) -> Opaque {
     // SAFETY: the server's own method gets the server's arguments, and the intervals are left as they were found.
     guarded(|| unsafe {
         let (start, index) = (field(plan, PLAN_START), field::<c_uint>(plan, PLAN_INDEX) as usize);
         let parts = field(search, SEARCH_INDEXES + index * size_of::<Opaque>());
-        let direction = |it| {
-            field::<u8>(parts, usize::from(field::<u8>(it, PART)) * PART_BYTES + PART_FLAGS) & DESCENDING
-        };
+        let place = |it| usize::from(field::<u8>(it, PART)) * PART_BYTES;
+        let direction = |it| field::<u8>(parts, place(it) + PART_FLAGS) & DESCENDING;
         let mut links = first_links(start, |interval, next| direction(interval) != direction(next));
         if !links.is_empty() {
-            links = first_links(start, |interval, _| {
-                let [least, most] = field::<[Opaque; 2]>(interval, ENDS);
-                least != most || field::<[u8; 2]>(interval, OPEN_ENDS) != [0; 2]
-            });
+            links = first_links(start, |it, _| !is_point(it, field(parts, place(it) + PART_LENGTH)));
         }
         links.iter().for_each(|&[from, _]| link(from, null_mut()));
         let ranges = OWN_LIST.get().expect("it was set first")(plan, search, reads_rows, memory);

@@ -119,3 +119,17 @@ async fn a_range_over_parts_in_both_directions_finds_every_row() {
         }
     }
 }
+
+/// A union of indexes drops repeated rows only if each search gives them in the order of the primary key.
+#[tokio::test]
+async fn a_union_with_an_index_in_both_directions_gives_no_row_twice() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, KEY k (a, b DESC), KEY l (c));
+        INSERT t SELECT seq, seq % 7, seq % 11, seq % 13 FROM seq_1_to_2002; ANALYZE TABLE t";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    let query = "SELECT COUNT(*) FROM t FORCE INDEX (k, l) WHERE a BETWEEN 1 AND 1 AND b = 3 OR c = 5";
+    let plan = ask(&mut session, &format!("EXPLAIN FORMAT = JSON {query}")).await;
+    assert!(plan.contains(r#""union""#), "{plan}");
+    assert_eq!(ask(&mut session, query).await, "178");
+}
