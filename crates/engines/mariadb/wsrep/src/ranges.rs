@@ -6,6 +6,8 @@
 //! It also keeps a range over an index with parts in both directions from missing rows. The server narrows an interval's ends by the
 //! parts that follow, and takes the wrong end of one whose direction is not that of the part before. So in such a search, nothing
 //! follows an interval that has more than one value. The `WHERE` is tested on each row anyway.
+//!
+//! And it drops a loose scan over an interval that has both `NULL` and values, which would take `NULL` for the least of those.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_uint, c_ulong};
@@ -36,8 +38,11 @@ const SEARCH_INDEXES: usize = 368;
 const PART_BYTES: usize = 32;
 const PART_LENGTH: usize = 4;
 const PART_FLAGS: usize = 9;
+/// The same for `TRP_GROUP_MIN_MAX`.
+const LOOSE_START: usize = 3248;
 
 const DESCENDING: u8 = 128;
+const NO_UPPER_END: u8 = 2;
 const KEY_RANGE: c_int = 3;
 /// The walk has room for this many.
 const MOST_PARTS: u8 = 31;
@@ -61,6 +66,7 @@ const ENGINES: [(c_int, Estimate); 6] = [
 
 static OWN: [OnceLock<Estimate>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
 static OWN_LIST: OnceLock<List> = OnceLock::new();
+static OWN_LOOSE_LIST: OnceLock<List> = OnceLock::new();
 
 thread_local! {
     /// Is `Some` during [`prove_ranges`], and then counts the intervals that lead to the second part.
@@ -88,11 +94,16 @@ pub(crate) unsafe fn install() -> Result<(), String> {
             own.set(transmute::<usize, Estimate>(table[place])).map_err(|_| "it is loaded already")?;
             replace_method(table, place, ours as usize)?;
         }
-        let plan = words_of("_ZTV9TRP_RANGE")?;
-        let place = place_in(plan, "_ZN9TRP_RANGE10make_quickEP5PARAMbP11st_mem_root")?;
-        OWN_LIST.set(transmute::<usize, List>(plan[place])).map_err(|_| "it is loaded already")?;
-        replace_method(plan, place, list as List as usize)
+        for (class, own, ours) in
+            [("9TRP_RANGE", &OWN_LIST, list as List), ("17TRP_GROUP_MIN_MAX", &OWN_LOOSE_LIST, list_loosely)]
+        {
+            let plan = words_of(&format!("_ZTV{class}"))?;
+            let place = place_in(plan, &format!("_ZN{class}10make_quickEP5PARAMbP11st_mem_root"))?;
+            own.set(transmute::<usize, List>(plan[place])).map_err(|_| "it is loaded already")?;
+            replace_method(plan, place, ours as usize)?;
+        }
     }
+    Ok(())
 }
 
 /// Tries out that the intervals of a range are found.
@@ -109,7 +120,11 @@ pub fn prove_ranges(sql: &mut Sql) -> Result<(), String> {
     run("INSERT INTO $t VALUES (0, 4, 1), (0, 5, 1)")?;
     let rows = run("SELECT 1 FROM $t FORCE INDEX (PRIMARY) WHERE a <= 0 AND b IN (4, 5) AND c >= 0")?;
     run("DROP TEMPORARY TABLE $t")?;
-    if found != Some(3) || rows.len() != 2 {
+    run("CREATE TEMPORARY TABLE $t (a INT, b INT, KEY (a, b)) ENGINE = InnoDB")?;
+    run(&format!("INSERT INTO $t VALUES (0, NULL){}", ", (0, 1)".repeat(200)))?;
+    let least = run("SELECT MIN(b) AS m FROM $t WHERE b IS NULL OR b IS NOT NULL GROUP BY a HAVING m = 1")?;
+    run("DROP TEMPORARY TABLE $t")?;
+    if found != Some(3) || rows.len() != 2 || least.len() != 1 {
         return Err("it describes a range otherwise than the releases that Synod knows".into());
     }
     Ok(())
@@ -217,5 +232,22 @@ unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory
         let ranges = OWN_LIST.get().expect("it was set first")(plan, search, reads_rows, memory);
         links.iter().for_each(|&[from, to]| link(from, to));
         ranges
+    })
+}
+
+/// The server reads all rows if this gives null.
+unsafe extern "C" fn list_loosely(plan: Opaque, search: Opaque, reads_rows: bool, memory: Opaque) -> Opaque {
+    // SAFETY: the server's own method gets the server's arguments. A plan has an interval there, or null.
+    guarded(|| unsafe {
+        let has_all = |it: Opaque| {
+            field::<c_int>(it, KIND) == KEY_RANGE
+                && field::<[u8; 2]>(it, OPEN_ENDS) == [0, NO_UPPER_END]
+                && is_null(it, field(it, ENDS))
+        };
+        let start: Opaque = field(plan, LOOSE_START);
+        if !start.is_null() && (has_all(start) || !first_links(start, |_, next| has_all(next)).is_empty()) {
+            return null_mut();
+        }
+        OWN_LOOSE_LIST.get().expect("it was set first")(plan, search, reads_rows, memory)
     })
 }

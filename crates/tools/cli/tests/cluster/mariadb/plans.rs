@@ -73,17 +73,22 @@ async fn the_least_char_without_padding_is_the_same_with_an_index() {
     assert_eq!(ask(&mut session, "SELECT MIN(k) FROM t").await, "a", "the index gives another value");
 }
 
-/// A known issue, which a stock server has too. No column is asked about these two conditions.
+/// No column is asked about these two conditions.
 #[tokio::test]
-#[should_panic(expected = "the least value is NULL")]
 async fn the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, g INT, v INT, KEY (g, v));
         INSERT t SELECT seq, seq % 2, NULLIF(seq % 5, 0) FROM seq_1_to_1000; ANALYZE TABLE t";
     cluster.write(schema).await;
-    let groups = "SELECT MIN(v) AS least FROM t WHERE v IS NULL OR v IS NOT NULL GROUP BY g";
-    let count = format!("SELECT COUNT(least) FROM ({groups}) AS found");
-    assert_eq!(ask(&mut cluster.connect_primary().await, &count).await, "2", "the least value is NULL");
+    let mut session = cluster.connect_primary().await;
+    for more in ["", "AND g >= 0"] {
+        let groups =
+            format!("SELECT MIN(v) AS least FROM t WHERE (v IS NULL OR v IS NOT NULL) {more} GROUP BY g");
+        let count = format!("SELECT COUNT(least) FROM ({groups}) AS found");
+        assert_eq!(ask(&mut session, &count).await, "2", "{groups}");
+    }
+    let plan = "EXPLAIN FORMAT = JSON SELECT MIN(v) FROM t WHERE v IS NOT NULL GROUP BY g";
+    assert!(ask(&mut session, plan).await.contains("using_index_for_group_by"), "other loose scans go on");
 }
 
 /// A stock server compares the bounds in the session's collation, and then searches for the first alone.
