@@ -15,5 +15,6 @@ An attempt that failed: `can_optimize_range` answers with a code whose zero mean
 **Cost.** Such a range now reads the whole index, and a write by it locks all that it reads. A narrow one among 200,000 rows took 41 to 45 ms instead of 0.5 to 1.2, in three runs on a busy machine.
 `LIKE`, and a `VARCHAR`, keep their ranges.
 
-**Still open.** `MIN()` and `MAX()` take the first or last entry of an index without asking for an interval, so this fix left them as they were.
-The server's `ORDER BY` pads such a column even without an index. `mariadb::plans::the_least_char_without_padding_is_the_same_with_an_index` is expected to fail.
+**A tester of this fix** mended `MIN()` and `MAX()`, which took the first or last entry of an index without asking for an interval. Over such a column they now give the optimizer another function's kind
+(`wsrep/src/extremes.rs`), and so read all rows that meet the condition. That takes two more hooks, and was not measured. Test: `mariadb::plans::the_least_char_without_padding_is_the_same_with_an_index`.
+The server's `ORDER BY` pads such a column with an index and without.

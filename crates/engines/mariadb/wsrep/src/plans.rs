@@ -87,7 +87,7 @@ pub(crate) fn column_classes() -> Result<Vec<&'static [usize]>, String> {
     Ok(words.windows(base.len()).filter(is_class).collect())
 }
 
-unsafe fn is_nopad(collation: Opaque) -> bool {
+pub(crate) unsafe fn is_nopad(collation: Opaque) -> bool {
     // SAFETY: the caller vouches for the `CHARSET_INFO`.
     (unsafe { field::<c_uint>(collation, COLLATION_FLAGS) }) & NOPAD != 0
 }

@@ -60,17 +60,20 @@ async fn the_least_value_of_a_group_is_found_in_several_intervals() {
     }
 }
 
-/// A known issue, which a stock server has too: it sorts such a column as if it were padded, and compares it as it is.
+/// A stock server takes an end of the index, which pads such a column.
 #[tokio::test]
-#[should_panic(expected = "the index gives another value")]
 async fn the_least_char_without_padding_is_the_same_with_an_index() {
     let cluster = mariadb(1).start().await;
-    let schema =
-        r"CREATE TABLE t (k CHAR(4) COLLATE utf8mb4_nopad_bin PRIMARY KEY); INSERT t VALUES ('a'), ('a\t')";
+    let schema = r"CREATE TABLE t (id INT PRIMARY KEY, g INT, k CHAR(4) COLLATE utf8mb4_nopad_bin, c CHAR(4), KEY (k), KEY (g, k), KEY (c));
+        INSERT t SELECT seq, 1, IF(seq % 2, 'a', 'a\t'), seq FROM seq_1_to_1000; ANALYZE TABLE t; CREATE VIEW v AS SELECT k FROM t";
     cluster.write(schema).await;
     let mut session = cluster.connect_primary().await;
-    assert_eq!(ask(&mut session, "SELECT MIN(k) FROM t IGNORE INDEX (PRIMARY)").await, "a");
-    assert_eq!(ask(&mut session, "SELECT MIN(k) FROM t").await, "a", "the index gives another value");
+    for rows in ["t", "v", "t WHERE k >= 'a'", "t WHERE g = 1", "t GROUP BY g"] {
+        let query = format!("SELECT CONCAT(MIN(k), ',', MAX(k)) FROM {rows}");
+        assert_eq!(ask(&mut session, &query).await, "a,a\t", "{query}");
+    }
+    let plan = ask(&mut session, "EXPLAIN FORMAT = JSON SELECT MIN(c) FROM t").await;
+    assert!(plan.contains("optimized away"), "{plan}");
 }
 
 /// No column is asked about these two conditions.
