@@ -9,3 +9,5 @@ The author of [the fix for ranges without padding](range-over-a-nopad-key-misses
 **Test.** `mariadb::plans::a_between_whose_bounds_differ_only_for_its_column_finds_every_row`.
 
 **Cost.** Two more hooks, which were not measured. Bounds that differ only in case are searched as a range, even where they are equal.
+
+**A tester of this fix found** that it left out `ENUM` and `SET`. They now answer in the same way, and the same test has them.

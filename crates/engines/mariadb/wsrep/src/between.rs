@@ -29,8 +29,9 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     let adding =
         place_in(between, "_ZN17Item_func_between14add_key_fieldsEP4JOINPP9KEY_FIELDPjyPP14SARGABLE_PARAM")?;
     let asking = place_in(strings, "_ZNK9Field_str6binaryEv")?;
-    let texts =
-        Vec::from_iter(column_classes()?.into_iter().filter(|table| table[asking] == strings[asking]));
+    let classes =
+        column_classes()?.into_iter().chain([words_of("_ZTV10Field_enum")?, words_of("_ZTV9Field_set")?]);
+    let texts = Vec::from_iter(classes.filter(|table| table[asking] == strings[asking]));
     // SAFETY: the mangled names vouch for the arguments.
     unsafe {
         let own =

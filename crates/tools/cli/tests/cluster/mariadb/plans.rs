@@ -110,6 +110,16 @@ async fn a_between_whose_bounds_differ_only_for_its_column_finds_every_row() {
             assert_eq!(ask(&mut session, &query).await, count, "{query} for {kind}");
         }
     }
+    for kind in ["ENUM", "SET"] {
+        let create =
+            format!("CREATE OR REPLACE TABLE t (k {kind}('A', 'B', 'a') COLLATE utf8mb4_bin PRIMARY KEY)");
+        cluster.write(&format!("{create}; INSERT t VALUES ('A'), ('B'), ('a')")).await;
+        assert_eq!(
+            ask(&mut session, "SELECT COUNT(*) FROM t WHERE k BETWEEN 'A' AND 'a'").await,
+            "3",
+            "{kind}"
+        );
+    }
 }
 
 /// A stock server takes the wrong end of the last part's interval.
