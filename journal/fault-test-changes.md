@@ -1986,4 +1986,5 @@ falls into its trailer, which leaves it beyond repair too. The simulator's singl
 `mariadb::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened` had one child with both a `FULLTEXT` index and a `SET NULL` on its column, which [is now refused](bugs/fulltext-loses-rows-as-on-a-stock-server.md).
 That child keeps its actions, and a second child has the index, with `CASCADE` for both. The statements and the fault are the same, and the search joins all three tables.
 
-*Check: pending.*
+*Check,* by reading and by a run: as strict. The replica still meets both actions of `c`, and the cascade on to `g`, before it has opened either. An update and a deletion still cascade into a `FULLTEXT` index,
+and the count is 1 only if that has the new word and all three tables have followed. The `SET NULL` into such an index is no longer shown, since that is refused.
