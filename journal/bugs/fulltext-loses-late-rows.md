@@ -13,7 +13,13 @@ The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
 
 **Still open,** with `tests/known-bugs/fulltext-hides-rows-after-a-crash.py`. The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
 One way to close that was tried on a stock server, with a debugger: a saving recorded a number below the open transaction's, so that a start read from there. The late row was found after a kill.
-But the start had also read rows that were saved, and **each later saving failed** with "(Duplicate key) writing word node". These ways were thought through, and not built:
+But the start had also read rows that were saved, and **each later saving failed** with "(Duplicate key) writing word node".
+
+A tester built a second way, and undid it. A thread asked for a saving again and again while a late commit ran, and the commit then waited up to 2 s for the cache to be empty.
+The script passed in three runs of three, having failed in three. But eight kills under eight writers lost 37 of 25,480 rows with it, and 40 of 28,590 without.
+InnoDB adds the words and commits the rows in one call, so the rows can reach the disk before any saving that we wait for.
+
+These ways were thought through, and not built:
 
 - No saving could run while an open transaction has a lower number than a cached row. Under steady overlap none ever would, and the cache would grow without a limit.
 - A start could make each table anew that may have such a row. After a power cut every member would, and no write would be taken meanwhile.
