@@ -151,3 +151,17 @@ async fn a_union_with_an_index_in_both_directions_gives_no_row_twice() {
     assert!(plan.contains(r#""union""#), "{plan}");
     assert_eq!(ask(&mut session, query).await, "178");
 }
+
+/// A known issue, which a stock server has too: it cuts the bound to a date.
+#[tokio::test]
+#[should_panic(expected = "the index gives another value")]
+async fn the_last_date_before_a_time_is_the_same_with_an_index() {
+    let cluster = mariadb(1).start().await;
+    cluster
+        .write("CREATE TABLE t (d DATE PRIMARY KEY); INSERT t VALUES ('2020-01-01'), ('2020-01-02')")
+        .await;
+    let mut session = cluster.connect_primary().await;
+    let last = |hint| format!("SELECT DAY(MAX(d)) FROM t {hint} WHERE d < '2020-01-02 10:00:00'");
+    assert_eq!(ask(&mut session, &last("IGNORE INDEX (PRIMARY)")).await, "2");
+    assert_eq!(ask(&mut session, &last("")).await, "2", "the index gives another value");
+}
