@@ -415,6 +415,20 @@ async fn one_crash_of_a_check_at_the_start_costs_no_rows() {
     assert_eq!(output.matches("has crashed while it checked its rows").count(), 2);
 }
 
+/// The server makes that file anew at each start, and writes its first bytes last.
+#[tokio::test]
+async fn half_of_the_servers_commit_log_costs_no_rows() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    for length in [0, 12288, 16000, 24576] {
+        cluster.stop(store(1)).await;
+        std::fs::write(cluster.data(store(1)).join("engine/tc.log"), vec![0; length]).unwrap();
+        cluster.restart(store(1)).await;
+        cluster.write(&format!("REPLACE t VALUES ({length})")).await;
+        assert!(!cluster.output(store(1)).contains("the rows are damaged"), "{length} bytes cost the rows");
+    }
+}
+
 #[tokio::test]
 async fn a_stop_waits_for_a_scrub_that_waits_for_the_disk() {
     let cluster = mariadb(1).not_comparing().start().await;
