@@ -616,9 +616,7 @@ pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
 unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
-        if is_whole || Thread::new(thread).is_autocommitting() {
-            crate::snapshot::forget_position();
-        }
+        crate::snapshot::note_end(&Thread::new(thread), is_whole);
         let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
         let finish = |is_whole| chosen::commit(&Thread::new(thread), || own(is_whole));
         let Some(session) = Session::of(Thread::new(thread)) else {
@@ -661,9 +659,7 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
     // SAFETY: see above.
     guarded(|| unsafe {
         chosen::before_rollback(&Thread::new(thread));
-        if is_whole || Thread::new(thread).is_autocommitting() {
-            crate::snapshot::forget_position();
-        }
+        crate::snapshot::note_end(&Thread::new(thread), is_whole);
         let own = || innodb().roll_back.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
         skip_locked::end_statement(&session.thread);

@@ -463,3 +463,40 @@ async fn a_wait_fails_if_the_session_would_still_read_older_rows() {
     assert_eq!(reader.query(&wait_and_read).await.err().and_then(|it| it.code()), Some(1205));
     assert_eq!(ask(&mut reader, &format!("ROLLBACK; {wait_and_read}")).await, "1");
 }
+
+/// The server unlocks a table that it reads by a whole key before it works out the columns.
+#[tokio::test]
+async fn a_read_by_key_at_read_committed_keeps_its_position_until_it_ends() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0), (2, 0);
+        CREATE FUNCTION position_now() RETURNS BIGINT RETURN synod_position()";
+    cluster.write(schema).await;
+    let pay = "UPDATE t SET n = n + 1; SELECT synod_last_commit()";
+    let mut writer = cluster.connect(1).await;
+    let start = ask(&mut writer, &format!("{pay} - 1")).await;
+    let is_held_up = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE = 'User lock'";
+    for opening in ["DO 0", "BEGIN", "SET autocommit = 0"] {
+        for (column, from, expected) in [
+            ("synod_position() - START - a.n", "t a WHERE id = 1", Ok("0")),
+            ("position_now() - START - a.n", "t a WHERE id = 1", Ok("0")),
+            ("synod_position() - START - b.n", "t a, t b WHERE a.id = 1 AND b.n > 0 LIMIT 1", Ok("0")),
+            ("synod_wait(START + a.n + 1, 60000)", "t a WHERE id = 1", Err(Some(1205))),
+        ] {
+            let mut reader = cluster.connect(1).await;
+            play(&mut reader, &format!("SET tx_isolation = 'READ-COMMITTED' | {opening}")).await;
+            writer.query("DO GET_LOCK('gate', 600)").await.unwrap();
+            let column = column.replace("START", &start);
+            let read = format!("SELECT GET_LOCK('gate', 600), {column} FROM {from}");
+            let (answer, paid) = tokio::join!(reader.query(&read), async {
+                let seen = async || ask(&mut cluster.connect(1).await, is_held_up).await == "1";
+                wait_until("the read has its row", seen).await;
+                let paid = ask(&mut writer, pay).await;
+                writer.query("DO RELEASE_LOCK('gate')").await.unwrap();
+                paid
+            });
+            let answer = answer.map(|it| it.text()[0][1].clone()).map_err(|it| it.code());
+            assert_eq!(answer, expected.map(String::from), "{opening}: {read}");
+            assert_eq!(ask(&mut reader, "SELECT synod_position()").await, paid, "{opening}: {read}");
+        }
+    }
+}
