@@ -74,11 +74,7 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         session::with(thread, |local| local.session.admission(member))?;
         match thread.snapshot_position() {
-            Some(UNKNOWN_POSITION) => Err(Failure::new(
-                failure::TIMED_OUT,
-                "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again",
-            )),
-            Some(position) => Ok(position),
+            Some(position) => if_known(position),
             None => {
                 // A locking read gets a commit's rows a moment before the member has its position.
                 member.snapshots.between_commits(|| ());
@@ -86,6 +82,11 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
             }
         }
     })
+}
+
+fn if_known(position: u64) -> Result<u64, Failure> {
+    let why = "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again";
+    if position == UNKNOWN_POSITION { Err(Failure::new(failure::TIMED_OUT, why)) } else { Ok(position) }
 }
 
 /// A session that has a role keeps it until it is closed.
@@ -99,12 +100,16 @@ fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     Ok(admission.and_then(Result::ok).map_or(shown, own).to_string())
 }
 
-/// Takes the snapshot of a transaction that has read nothing yet, and returns its exact position. Later commits wait
+/// Takes the transaction's snapshot, unless it has one, and returns its exact position. Later commits wait
 /// for that instant, and never for the client.
 fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         if !thread.has_begun() {
             return Err(Failure::new(failure::BAD_ARGUMENT, "call synod_snapshot right after BEGIN"));
+        }
+        if !thread.keeps_snapshot() {
+            let why = "later reads would not use this snapshot; begin the transaction at REPEATABLE READ";
+            return Err(Failure::new(failure::NOT_SUPPORTED, why));
         }
         session::with(thread, |local| local.session.admission(member))?;
         let hold = member.order.hold_in_turn();
@@ -114,8 +119,9 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
         block_on_unless(member.order.reached(hold.position), || {
             Failure::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
+        let earlier = thread.snapshot_position();
         thread.begin_snapshot();
-        Ok(hold.position.0)
+        earlier.map_or(Ok(hold.position.0), if_known)
     })
 }
 

@@ -500,3 +500,17 @@ async fn a_read_by_key_at_read_committed_keeps_its_position_until_it_ends() {
         }
     }
 }
+
+#[tokio::test]
+async fn synod_snapshot_gives_only_a_position_that_later_reads_will_have() {
+    let cluster = mariadb(1).start().await;
+    let (mut reader, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+    let seen = ask(&mut writer, "CREATE TABLE t (id INT PRIMARY KEY); SELECT synod_position()").await;
+    reader.query("BEGIN; SELECT * FROM t").await.unwrap();
+    writer.query("INSERT t VALUES (1)").await.unwrap();
+    assert_eq!(ask(&mut reader, "SELECT synod_snapshot()").await, seen);
+    for level in ["READ UNCOMMITTED", "READ COMMITTED", "SERIALIZABLE"] {
+        let opening = format!("COMMIT | SET TRANSACTION ISOLATION LEVEL {level} | BEGIN");
+        play(&mut reader, &format!("{opening} | 1235 SELECT synod_snapshot()")).await;
+    }
+}
