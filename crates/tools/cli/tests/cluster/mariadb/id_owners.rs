@@ -78,6 +78,66 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
     assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
 }
 
+/// The client would go on to pay under another ID, and pay again if that answer is lost.
+#[tokio::test]
+async fn a_read_that_is_denied_spends_no_id_however_it_is_sent() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0), (2, 0)").await;
+    let (mut holder, mut wrong) = (cluster.connect_primary().await, Vec::new());
+    let locked = "SELECT n FROM t WHERE id = 2 FOR UPDATE NOWAIT";
+    holder.query(format!("SET idle_transaction_timeout = 0; BEGIN; {locked}")).await.unwrap();
+    for (statement, status) in [
+        ("LOCKED", "committed"),
+        ("/* a tag */ (LOCKED)", "committed"),
+        ("SET @n = (LOCKED)", "committed"),
+        ("SET STATEMENT max_statement_time = 600 FOR LOCKED", "committed"),
+        ("SHOW TABLES WHERE synod_wait(1 << 40, 0)", "committed"),
+        ("WITH c AS (SELECT 1) SELECT synod_wait(1 << 40, 0) FROM c", "committed"),
+        ("EXECUTE IMMEDIATE 'SET @n = (LOCKED)'", "committed"),
+        ("SET STATEMENT innodb_lock_wait_timeout = 0 FOR DELETE FROM t WHERE id = 2", "aborted"),
+        ("EXECUTE IMMEDIATE 'UPDATE t SET n = synod_wait(1 << 40, 0) WHERE id = 1'", "aborted"),
+    ] {
+        let statement = statement.replace("LOCKED", locked);
+        for is_prepared in [false, true].into_iter().filter(|it| !it || !statement.starts_with("EXECUTE")) {
+            let mut session = cluster.connect_primary().await;
+            session.query("SET @id = synod_txn_id()").await.unwrap();
+            let answer = if is_prepared {
+                let prepared = session.prepare(&statement).await.unwrap();
+                session.execute(prepared, &[]).await
+            } else {
+                session.query(&statement).await
+            };
+            assert_eq!(answer.err().and_then(|it| it.code()), Some(1205), "{statement}");
+            let pay = "UPDATE t SET n = n + 1 WHERE id = 1; SELECT synod_txn_status(@id)";
+            if ask(&mut session, pay).await != status {
+                wrong.push(format!("{statement}, prepared: {is_prepared}"));
+            }
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
+/// A client may not know that its driver prepares. But some drivers send as text what the server cannot prepare.
+#[tokio::test]
+async fn a_write_that_cannot_be_prepared_spends_its_id_if_it_would_fail_as_text_too() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await;
+    for (statement, status) in [
+        ("INSERT nowhere VALUES (?)", "aborted"),
+        ("UPDATE t SET nothing = ?", "aborted"),
+        ("INSERT t VALUES (?)", "aborted"),
+        ("INSERT t VALUES ?", "committed"),
+        ("SELECT * FROM nowhere", "committed"),
+        ("EXPLAIN DELETE FROM nowhere", "committed"),
+    ] {
+        let mut session = cluster.connect_primary().await;
+        session.query("SET @id = synod_txn_id()").await.unwrap();
+        assert!(session.prepare(statement).await.is_err(), "{statement}");
+        let pay = "UPDATE t SET n = n + 1; SELECT synod_txn_status(@id)";
+        assert_eq!(ask(&mut session, pay).await, status, "{statement}");
+    }
+}
+
 /// The client would pay twice if such an ID read `aborted`, or take another payment for its own if it read `committed`.
 #[tokio::test]
 async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_transaction() {
