@@ -107,15 +107,16 @@ impl Statements {
             session.refuse(&statement.prepared, refusal, answer);
             return Ok(());
         }
-        if let Some(fault) = long_data.fault {
+        let fault = long_data.fault.or_else(|| match decoded {
+            Err(why) if why.0 == wire::UNSIGNED_TOO_LARGE => Some(errors::unsupported(why.0)),
+            Err(why) => Some(errors::bad_arguments(why.0)),
+            Ok(_) => {
+                (values.len() < count).then(|| errors::bad_arguments("a number is malformed or out of range"))
+            }
+        });
+        if let Some(fault) = fault {
+            session.note_unrun(&statement.prepared);
             return Err(fault);
-        }
-        decoded.map_err(|why| match why.0 {
-            wire::UNSIGNED_TOO_LARGE => errors::unsupported(why.0),
-            _ => errors::bad_arguments(why.0),
-        })?;
-        if values.len() < count {
-            return Err(errors::bad_arguments("a number is malformed or out of range"));
         }
         let is_unsigned =
             |&index: &usize| statement.types[index].unsigned && matches!(values[index], Value::Int(_));

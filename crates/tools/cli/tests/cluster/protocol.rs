@@ -162,6 +162,18 @@ async fn a_bad_request_gets_its_error_and_the_session_goes_on() {
 }
 
 #[tokio::test]
+async fn a_write_whose_parameters_are_refused_spends_its_id() {
+    let (_cluster, mut session) = with_table(Cluster::of(1)).await;
+    for (sql, is_spent) in [("DELETE FROM t WHERE id = ?", true), ("SELECT ?", false)] {
+        let statement = session.prepare(sql).await.unwrap();
+        let id = session.query("SELECT synod_txn_id()").await.unwrap().text();
+        let execute = [&statement.id.to_le_bytes()[..], &[0, 1, 0, 0, 0], &[0, 1, 8, 0, 1]].concat();
+        assert_eq!(code_of(&mut session, command::STMT_EXECUTE, &execute).await, 1210);
+        assert_eq!(session.query("SELECT synod_txn_id()").await.unwrap().text() != id, is_spent, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn random_packets_harm_nothing() {
     let (cluster, mut session) = with_table(Cluster::of(1)).await;
     let mut random = StdRng::seed_from_u64(1);

@@ -229,6 +229,9 @@ impl Session {
             let more_follow = malformed.is_some() || !parser.is_finished();
             self.run_each(&parsed, &Parameters::NONE, more_follow, sink).await?;
             if let Some(error) = malformed {
+                if parser.is_in_write() {
+                    self.note_unrun_write();
+                }
                 self.fail_unparsed(error, parser.is_in_begin());
                 return Err(error.clone());
             }

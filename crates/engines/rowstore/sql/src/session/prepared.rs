@@ -11,6 +11,9 @@ use crate::syntax::ast::{Statement, TableName};
 use crate::syntax::{Parameters, Parser};
 use crate::{Column, Sink, Value, plan};
 
+/// The errors for a statement that does not fit the schema, whatever its values.
+const OF_NAMES: [u16; 5] = [1046, 1054, 1110, 1136, 1146];
+
 self_cell::self_cell! {
     /// A statement together with the text that it borrows from.
     struct Parsed {
@@ -49,7 +52,7 @@ impl Session {
         self.serve_other(sql, async |session| session.parse_and_check(sql).await).await
     }
 
-    async fn parse_and_check(&self, sql: &[u8]) -> Result<Prepared> {
+    async fn parse_and_check(&mut self, sql: &[u8]) -> Result<Prepared> {
         let mut parameters = 0;
         let parse = || {
             // Strings with escapes are held twice.
@@ -70,10 +73,15 @@ impl Session {
             }
             Statement::Change(change) => {
                 let catalog = self.catalog_for(Some(&change.source.name)).await;
-                work::step(|| {
+                let planned = work::step(|| {
                     plan::change(&self.context(&catalog, Binding::Unknown), change).map(|_| Vec::new())
                 })
-                .await?
+                .await;
+                // After any other error, a driver may send the statement as text and succeed.
+                if planned.as_ref().is_err_and(|error| OF_NAMES.contains(&error.code)) {
+                    self.note_unrun_write();
+                }
+                planned?
             }
             Statement::Show(show) => self.shown_columns(show),
             _ => Vec::new(),
@@ -121,6 +129,7 @@ impl Session {
             }
             result
         } else {
+            self.note_unrun(prepared);
             Err(Error::bad_arguments("mysqld_stmt_execute"))
         };
         self.end_request(result, sink);
@@ -149,6 +158,13 @@ impl Session {
     pub fn refuse(&mut self, prepared: &Prepared, error: Error, sink: &mut impl Sink) {
         self.fail(&error, self.at_risk_in(prepared.parsed.borrow_dependent(), false));
         self.end_request(Err(error), sink);
+    }
+
+    /// An execution has failed for its parameters. If it was a write, that counts as an attempt under the session's ID.
+    pub fn note_unrun(&mut self, prepared: &Prepared) {
+        if matches!(prepared.parsed.borrow_dependent(), Statement::Change(_)) {
+            self.note_unrun_write();
+        }
     }
 
     /// The columns of a table in the default database, for `COM_FIELD_LIST`.

@@ -27,6 +27,8 @@ pub struct Open {
     pub read_only: bool,
     /// Whether it outlives the current statement.
     pub lasting: bool,
+    /// Whether it had a `BEGIN`, or a write that could not be run.
+    pub is_attempt: bool,
     /// Whether it has looked at rows' newest versions, which lie beyond any snapshot.
     pub locked: bool,
     /// Whether it has seen something that no majority has yet confirmed to be current.
@@ -41,7 +43,7 @@ impl Session {
             .map_or_else(|| self.admission.engine().begin(), |primary| primary.begin());
         let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
         self.variables.next_read_only = None;
-        Box::new(Open { txn, read_only, lasting, locked: false, unconfirmed: false })
+        Box::new(Open { txn, read_only, lasting, is_attempt: false, locked: false, unconfirmed: false })
     }
 
     /// Takes the open transaction, or a new one, for one statement. [`Self::leave`] puts it back.
@@ -80,11 +82,20 @@ impl Session {
         read_only: Option<bool>,
         snapshot_now: bool,
     ) -> Result<Option<Position>> {
-        let mut position = match self.state {
+        let mut position = match &self.state {
             State::Idle => None,
+            // With autocommit off, a mere read opens a transaction. A client that then asks for an
+            // ID and says BEGIN means that ID for what follows.
+            State::Open(open) if !open.is_attempt && !open.locked => {
+                let reservation = self.reservation.take();
+                let committed = Box::pin(self.commit()).await;
+                self.reservation = reservation;
+                committed?
+            }
             _ => Box::pin(self.commit_implicitly()).await?,
         };
         let mut open = self.new_transaction(read_only, true);
+        open.is_attempt = true;
         if snapshot_now {
             Box::pin(self.catch_up()).await?;
             position = Some(open.txn.snapshot().await?);
@@ -110,14 +121,6 @@ impl Session {
             State::Doomed(_) => {
                 self.roll_back();
                 Ok(None)
-            }
-            // With autocommit off, a mere read opens a transaction. A client that then asks for an
-            // ID and says BEGIN means that ID for what follows.
-            State::Open(open) if !open.txn.has_writes() => {
-                let reservation = self.reservation.take();
-                let committed = self.commit().await;
-                self.reservation = reservation;
-                committed
             }
             _ => self.commit().await,
         }
@@ -172,6 +175,20 @@ impl Session {
     pub(super) fn end_attempt(&mut self) {
         if !self.variables.autocommit {
             self.reservation = None;
+        }
+    }
+
+    /// A write has failed before it could run. To its ID, that is the same as if it had run and failed.
+    pub(super) fn note_unrun_write(&mut self) {
+        match self.state {
+            _ if self.reservation.is_none() => {}
+            State::Doomed(_) => {}
+            State::Idle if self.variables.autocommit => self.spend_id(),
+            _ => {
+                let mut open = self.enter();
+                open.is_attempt = true;
+                self.leave(open);
+            }
         }
     }
 

@@ -82,6 +82,11 @@ impl<'a> Parser<'a> {
         matches!(self.verb.kind, TokenKind::Keyword(BEGIN | START))
     }
 
+    /// Whether that statement changes rows.
+    pub fn is_in_write(&self) -> bool {
+        matches!(self.verb.kind, TokenKind::Keyword(INSERT | UPDATE | DELETE | REPLACE))
+    }
+
     /// The next statement, with the `;` after it.
     pub fn statement(&mut self) -> Result<Statement<'a>> {
         (self.nodes, self.verb) = (0, self.token);

@@ -52,6 +52,55 @@ async fn without_autocommit_an_attempt_that_got_no_statement_through_spends_its_
 }
 
 #[tokio::test]
+async fn an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure() {
+    let server = Server::start().await;
+    let mut wrong = Vec::new();
+    for (script, expected) in [
+        ("BEGIN | ID | DECLINE | BEGIN", "aborted"),
+        ("BEGIN | ID | SELECT * FROM accounts | BEGIN", "aborted"),
+        ("BEGIN | ID | INSERT INTO accounts VALUES (1, 0) | BEGIN", "aborted"),
+        ("BEGIN | ID | DECLINE | CREATE DATABASE other", "aborted"),
+        ("MANUAL | ID | DECLINE | BEGIN", "aborted"),
+        ("MANUAL | ID | SELECT * FROM accounts FOR UPDATE | BEGIN", "aborted"),
+        ("MANUAL | ID | DECLINE | SET autocommit = 1", "aborted"),
+        ("MANUAL | ID | SELECT * FROM accounts | SET autocommit = 1", "aborted"),
+        ("MANUAL | ID | MALFORMED | BEGIN", "aborted"),
+        ("MANUAL | ID | MALFORMED | SET autocommit = 1", "aborted"),
+        ("ID | MALFORMED", "aborted"),
+        ("ID | SELECT 1; MALFORMED", "aborted"),
+        ("ID | prepare UPDATE nowhere SET n = ?", "aborted"),
+        ("ID | prepare UPDATE accounts SET nothing = ?", "aborted"),
+        ("ID | prepare INSERT INTO accounts VALUES (?)", "aborted"),
+        // Some drivers send as text what the server cannot prepare.
+        ("ID | prepare INSERT INTO accounts VALUES ?", "committed"),
+        ("ID | prepare SELECT * FROM nowhere", "committed"),
+        ("ID | SELECT FROM | SET nothing | SHOW nothing | nonsense", "committed"),
+        ("MANUAL | ID | SET autocommit = 1", "committed"),
+        ("MANUAL | ID | SELECT FROM | SELECT * FROM nowhere | BEGIN", "committed"),
+        ("MANUAL | SELECT * FROM accounts | ID | BEGIN", "committed"),
+        ("MANUAL | MALFORMED | ID | BEGIN", "committed"),
+        ("MANUAL | ID | MALFORMED | DECLINE", "committed"),
+        ("BEGIN | ID | MALFORMED | DECLINE", "committed"),
+    ] {
+        let steps = script.replace("DECLINE", "UPDATE accounts SET balance = 0 WHERE balance > 1000000");
+        let steps = steps.replace("MALFORMED", "UPDATE accounts SET balance = WHERE id = 1");
+        let (mut client, mut id) = (server.client().await, String::new());
+        for step in steps.replace("MANUAL", "SET autocommit = 0").split(" | ") {
+            match step.strip_prefix("prepare ") {
+                Some(sql) => assert!(client.session.prepare(sql.as_bytes()).await.is_err(), "{script}"),
+                None if step == "ID" => id = client.ok("SELECT synod_txn_id()").await,
+                None => drop(client.ask(step).await),
+            }
+        }
+        client.ok(&format!("{PAY}; COMMIT")).await;
+        if status(&mut client, &id).await != expected {
+            wrong.push(script);
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
+#[tokio::test]
 async fn statements_delayed_behind_a_lookup_commit_under_no_id_at_all() {
     let server = Server::start().await;
     let (mut late, mut asker) = (server.client().await, server.client().await);

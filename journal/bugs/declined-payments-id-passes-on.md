@@ -1,0 +1,16 @@
+# On the row store, a declined payment's ID went to the next payment
+
+**How it showed.** A tester of the clients found it. A payment matched no row or got 1062, and `BEGIN` or `SET autocommit = 1` ended it. Or it failed in the parser, or for a parameter.
+The session's next transaction then committed under its ID, so an unpaid payment read `committed`.
+
+**Cause.** An implicit commit kept the ID of any transaction without writes. That was meant for a read that has opened one with autocommit off. And a write that failed before it ran was no attempt at all.
+
+**Fix.** Only `BEGIN` keeps the ID, and only if the open transaction had no `BEGIN`, no write and no locking read. A write that fails at its syntax or its parameters, or at its preparation
+for its names, does to the ID what a write that runs and fails does.
+
+To spend too much would be worse, since a paid payment would read `aborted`. So these still keep the ID: a malformed read, `SET autocommit = 1` with nothing open, a failed write in a transaction that goes on,
+and an error of syntax at a preparation, after which a driver may send the statement as text.
+
+**Tests.** `an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure` in the row store's `tests/session/ids.rs`, and `a_write_whose_parameters_are_refused_spends_its_id` in `protocol.rs`.
+
+**Cost.** With autocommit off and an ID in hand, a malformed write now opens a transaction, as one of an unknown table does.
