@@ -34,6 +34,9 @@ const DIVERGED: &str = "diverged-";
 const SPARE: &str = "retired/spare";
 const VERDICT: &str = "outvoted";
 
+/// An engine puts this file among rows that somebody else has copied, and that may lack commits below their position.
+pub const DOUBTED: &str = "synod-origin-doubted";
+
 /// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
 pub fn engine_folder(config: &Config) -> PathBuf {
     config.store.dir.join(ENGINE)
@@ -170,6 +173,16 @@ impl Folder {
     pub(crate) fn set_verdict(&self, subject: &str) -> io::Result<()> {
         create(&self.engine())?;
         replace(&self.engine().join(VERDICT), subject.as_bytes())
+    }
+
+    /// Whether the rows are [doubted](DOUBTED).
+    pub(crate) fn is_doubted(&self) -> bool {
+        self.engine().join(DOUBTED).exists()
+    }
+
+    pub(crate) fn end_doubt(&self) -> io::Result<()> {
+        fs::remove_file(self.engine().join(DOUBTED))?;
+        fs::File::open(self.engine())?.sync_all()
     }
 
     pub(crate) fn kept_rows(&self) -> io::Result<Vec<KeptRows>> {

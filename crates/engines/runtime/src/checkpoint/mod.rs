@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::donor::{Donor, Taker};
 pub use self::download::Download;
-pub(crate) use self::recipient::Recipient;
+pub(crate) use self::recipient::{Fetched, Recipient};
 use crate::folder;
 
 /// The version of a stored manifest. One of another version is ignored, which costs a fresh start.
@@ -38,6 +38,9 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 /// A donor that says nothing for this long is given up on. It sends keep-alives during long steps.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The reason of a donor that needs a checkpoint itself, and has found none. Recipients go by these words.
+const NO_ROWS: &str = "it is recovering itself, and has found no donor either";
 
 /// What a checkpoint consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

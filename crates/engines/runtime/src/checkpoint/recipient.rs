@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{CheckpointDir, Manifest, Piece, Request, TransferError, hash_next, receive};
+use super::{CheckpointDir, Manifest, NO_ROWS, Piece, Request, TransferError, hash_next, receive};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
@@ -48,6 +48,16 @@ pub(crate) struct Recipient<'a, E: Engine> {
     pub oldest: Position,
 }
 
+/// How such an attempt has ended.
+pub(crate) enum Fetched {
+    /// With a complete checkpoint in this folder.
+    Checkpoint(PathBuf),
+    /// With none, though a donor may have rows to send later.
+    NotYet,
+    /// With the word of every donor that it has none.
+    NobodyHasRows,
+}
+
 enum Failure {
     /// The donor may be back soon, with the same checkpoint.
     Unreachable(String),
@@ -79,8 +89,8 @@ impl From<io::Error> for Failure {
 }
 
 impl<E: Engine> Recipient<'_, E> {
-    /// Tries each of `donors` in turn, and gives the folder of a complete checkpoint.
-    pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
+    /// Tries each of `donors` in turn.
+    pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Fetched, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join(DONOR_FILE))?;
         if donors.is_empty() {
             tracing::warn!("the log cannot bring the rows up to date, and no other member has any to send");
@@ -89,17 +99,19 @@ impl<E: Engine> Recipient<'_, E> {
         // By chance among equals, so that no one donor is always asked first.
         donors.shuffle(&mut rand::rng());
         donors.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
+        let mut may_have_rows = false;
         for (donor, address) in donors {
             match self.fetch_with_retries(donor, &address).await {
-                Ok(()) => return Ok(Some(self.dir().files())),
+                Ok(()) => return Ok(Fetched::Checkpoint(self.dir().files())),
                 Err(Failure::Disk(error)) => return Err(error.into()),
                 Err(Failure::Unreachable(why) | Failure::Declined(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
+                    may_have_rows |= why != NO_ROWS;
                 }
             }
         }
         *self.state.no_donor_at.lock() = Some(self.state.engine().position());
-        Ok(None)
+        Ok(if may_have_rows { Fetched::NotYet } else { Fetched::NobodyHasRows })
     }
 
     async fn fetch_with_retries(&self, donor: MemberId, address: &str) -> Result<(), Failure> {

@@ -28,7 +28,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub(crate) use self::repair::EngineFiles;
-use crate::checkpoint::{Donor, Recipient};
+use crate::checkpoint::{Donor, Fetched, Recipient};
 use crate::error::blocking;
 use crate::folder::Divergence;
 use crate::handle::RETRY_AFTER;
@@ -128,6 +128,11 @@ impl<E: Engine> Supervisor<E> {
         let stuck =
             self.files.folder().divergence()?.filter(|it| it.is_repeated && position <= it.tip.position);
         let needs_checkpoint_at = stuck.map(|divergence| divergence.tip.position.next());
+        if self.files.folder().is_doubted() {
+            tracing::warn!(
+                "the rows' files are a copy, which can lack commits; serving nothing until a peer has sent its own, or all have none"
+            );
+        }
         let mut carryover = Carryover { needs_checkpoint_at, ..Carryover::default() };
         loop {
             if carryover.scrubber.is_empty() {
@@ -171,6 +176,11 @@ impl<E: Engine> Supervisor<E> {
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
         let peers = self.peers(carryover);
+        if self.files.folder().is_doubted() {
+            // Rows that are ahead of the log are kept for the operator, and a rebuild would delete them.
+            self.interruptible(follow::confirm_beyond_rows(self)).await??;
+            return self.rebuild(carryover, Position(0), peers).await;
+        }
         let condition = self.state.condition.lock().clone();
         match condition {
             Condition::Following => {}
@@ -273,9 +283,13 @@ impl<E: Engine> Supervisor<E> {
             oldest,
         };
         let donors = donors.into_iter().map(|(id, at)| (id, at.store)).collect();
-        let Some(checkpoint) =
-            self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?
-        else {
+        let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
+        let Fetched::Checkpoint(checkpoint) = fetched else {
+            if matches!(fetched, Fetched::NobodyHasRows) && self.files.folder().is_doubted() {
+                tracing::warn!("no peer has rows to send, so the copied ones are used as they are");
+                *self.state.no_donor_at.lock() = None;
+                return self.files.folder().end_doubt().map_err(|error| Interruption::Fatal(error.into()));
+            }
             let engine = self.state.engine();
             if let Some(spare) = self.files.folder().spare().filter(|_| engine.position() == Position(0)) {
                 carryover.forget_engine();

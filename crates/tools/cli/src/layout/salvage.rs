@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use synod_config::{Config, ConfigFile, EngineKind};
-use synod_mariadb_server::{Founding, Launcher, Options};
+use synod_mariadb_server::{Founding, Launcher, Options, check_origin};
 use synod_rowstore::RowStore;
 use synod_runtime::{Engine, copy_stopped_rows, engine_folder};
 use synod_types::Tip;
@@ -31,6 +31,7 @@ impl Folder {
         let config = Config::load(&config_file)?;
         let dir = engine_folder(&config);
         fs::create_dir_all(&config.store.dir)?;
+        check_origin(store)?;
         copy_stopped_rows(store, &dir).with_context(|| format!("cannot adopt {}", store.display()))?;
         let engine = if dir.join("mysql").is_dir() { EngineKind::MariaDb } else { EngineKind::RowStore };
         ensure!(engine == config.engine, "the rows in {} need --engine {engine}", store.display());

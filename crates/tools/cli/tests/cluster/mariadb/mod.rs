@@ -9,6 +9,7 @@ mod cascades;
 mod commands;
 mod commits;
 pub mod configured_users;
+mod copied_files;
 mod copies;
 mod crashes;
 mod cursor_loops;
