@@ -16,7 +16,9 @@ use std::ptr::null;
 
 use libc::AT_FDCWD;
 
+use crate::abi::Opaque;
 use crate::exit;
+use crate::symbols::address;
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
 
@@ -62,11 +64,24 @@ unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
 unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     // SAFETY: as for `rename`.
     unsafe {
+        if !path.is_null() && CStr::from_ptr(path) == SCHEMA_CHANGE_LOG {
+            stop_the_purge();
+        }
         let result = libc::unlinkat(AT_FDCWD, path, 0);
         if result == 0 {
             sync(folder_of(CStr::from_ptr(path)));
         }
         result
+    }
+}
+
+/// The server removes its log of schema changes as it begins to free its own parts. Only a server that has served stops InnoDB's
+/// purge before that. In any other run, a purge that needs a table with a virtual key would try for ever to open it.
+fn stop_the_purge() {
+    // Another program has no such function.
+    if let Ok(stop) = address("_Z15ha_pre_shutdownv") {
+        // SAFETY: it takes and gives nothing, and InnoDB heeds only the first call.
+        unsafe { std::mem::transmute::<Opaque, unsafe extern "C" fn()>(stop)() }
     }
 }
 

@@ -249,6 +249,37 @@ async fn a_store_starts_with_a_function_of_synods_beside_a_virtual_key() {
     }
 }
 
+/// Holds up the first reads of InnoDB's purge, and has a run that ends wait until those have begun.
+const SLOW_READS: &str = r#"#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static _Atomic int reads;
+ssize_t pread64(int file, void *to, size_t size, long at) {
+    if (size == 16384 && gettid() != getpid() && reads++ < 3) usleep(300000);
+    return syscall(SYS_pread64, file, to, size, at);
+}
+int unlink(const char *path) {
+    for (int i = 0; i < 100 && !reads && strstr(path, "ddl_recovery.log"); i++) usleep(10000);
+    return ((int (*)(const char *)) dlsym(RTLD_NEXT, "unlink"))(path);
+}"#;
+
+#[tokio::test]
+async fn the_runs_before_a_start_end_while_the_purge_needs_a_table_with_a_virtual_key() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE z (id INT KEY, n INT, v INT AS (n + 1), KEY (v))").await;
+    let mut reader = cluster.connect_primary().await;
+    reader.query("START TRANSACTION WITH CONSISTENT SNAPSHOT").await.unwrap();
+    cluster.write("INSERT z (id, n) SELECT seq, 1 FROM seq_1_to_200; UPDATE z SET n = 2").await;
+    cluster.stop(store(1)).await;
+    let library = cluster.folder.path().join("slow.so");
+    let build = r#"echo "$0" | cc -shared -fPIC -xc -o "$1" -"#;
+    crate::support::run("sh", &["-c", build, SLOW_READS, library.to_str().unwrap()]).await.ok();
+    cluster.spawn_with(store(1), |command| _ = command.env("LD_PRELOAD", &library));
+    assert_eq!(cluster.write("SELECT n FROM z WHERE id = 1 FOR UPDATE").await.text(), [["2"]]);
+}
+
 #[tokio::test]
 async fn no_key_is_computed_from_a_default_that_is_an_expression() {
     let cluster = mariadb(1).start().await;
