@@ -2,6 +2,9 @@
 //!
 //! These files have no checksum. But they say how long they are, and each version of one holds a new UUID and is never
 //! written again. So we keep a checksum for each version that we have seen.
+//!
+//! A file that has lost its header has no version, and a list of partitions has a checksum of its own. Of these we note only that
+//! they were sound once, so that no member gives its rows up for a stray file that all have.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -17,6 +20,8 @@ const LENGTH_AT: usize = 10;
 pub(crate) const SERVER_VERSION_AT: usize = 51;
 /// Servers before MariaDB 10.0 wrote no UUID and rounded the length up, and an adopted database may still have their files.
 const FIRST_EXACT_VERSION: u32 = 100_000;
+/// What the list has in the place of a checksum for a file of which it only knows that.
+const WAS_SOUND: u64 = 0;
 
 /// Every definition of a table or a view in the data directory `dir`, but those of scratch tables.
 pub(crate) fn all(dir: &Path) -> io::Result<Vec<PathBuf>> {
@@ -54,21 +59,34 @@ pub fn find_damaged_definition(dir: &Path, is_in_use: bool) -> io::Result<Option
         let bytes = fs::read(&path)?;
         if is_truncated(&bytes) && !is_in_use {
             return Ok(Some(format!("{} has lost its end", path.display())));
-        } else if is_truncated(&bytes)
-            || bytes.len() < UUID.end
-            || bytes.starts_with(b"TYPE=VIEW")
-            || is_old(&bytes)
-        {
+        } else if is_truncated(&bytes) || bytes.len() < UUID.end || bytes.starts_with(b"TYPE=VIEW") {
             continue;
         }
-        let name = path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes();
-        let version = xxh3_64_with_seed(&bytes[UUID], xxh3_64(name));
+        let name =
+            xxh3_64(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
+        if bytes.starts_with(&TABLE) {
+            found.insert(name, WAS_SOUND);
+        } else if known.contains_key(&name) {
+            return Ok(Some(format!("{} has lost its header", path.display())));
+        }
+        if is_old(&bytes) {
+            continue;
+        }
+        let version = xxh3_64_with_seed(&bytes[UUID], name);
         // An upgrade of the server rewrites its version number in place.
         let sum = xxh3_64_with_seed(&bytes[SERVER_VERSION_AT + 4..], xxh3_64(&bytes[..SERVER_VERSION_AT]));
         if known.get(&version).is_some_and(|known| *known != sum) {
             return Ok(Some(format!("{} has a wrong checksum", path.display())));
         }
         found.insert(version, sum);
+
+        let (list, key) = (path.with_extension("par"), !version);
+        match (is_sound_list(&list)?, known.contains_key(&key)) {
+            (Some(true), _) => drop(found.insert(key, WAS_SOUND)),
+            (None, true) if is_in_use => drop(found.insert(key, WAS_SOUND)),
+            (_, true) => return Ok(Some(format!("{} is damaged or missing", list.display()))),
+            (_, false) => {}
+        }
     }
     if found != known {
         let body: Vec<u8> = found.iter().flat_map(|(a, b)| [*a, *b]).flat_map(u64::to_le_bytes).collect();
@@ -78,6 +96,18 @@ pub fn find_damaged_definition(dir: &Path, is_in_use: bool) -> io::Result<Option
             .and_then(|()| fs::rename(&draft, dir.join(CHECKSUMS)));
     }
     Ok(None)
+}
+
+/// A list of partitions begins with its length in words, and one of those is such that they all cancel out. Gives `None` if the
+/// file is short or missing.
+fn is_sound_list(path: &Path) -> io::Result<Option<bool>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes?,
+    };
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+    let summed = words.first().and_then(|&length| words.get(..length as usize));
+    Ok(summed.map(|words| !words.is_empty() && words.iter().fold(0, |sum, word| sum ^ word) == 0))
 }
 
 fn load(dir: &Path) -> HashMap<u64, u64> {
