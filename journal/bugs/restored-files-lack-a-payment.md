@@ -14,5 +14,8 @@ The tests are in `mariadb::copied_files`.
 It costs a rebuild after a harmless copy too, such as a move to another disk, and a wait for every peer if none that is up has rows. A peer of an earlier build never gives that answer.
 Removing `synod-origin*` avoids both. There are two new files in the data directory, and one new reason for which a donor declines.
 
-Still open, and no fix has been tried: a copy that is written over the old files keeps their inodes, and one from before the upgrade has no note. A copy that is the only one left is served with a warning.
+Still open: a copy that is written over the old files keeps their inodes. We built a note that also had the change time of a file that nothing writes. It caught `cp -a` over the old files.
+But it missed `rsync --inplace`, which passes over that file, and it rebuilt a sound member after `chown -R` or `cp -al`. Done to all members, either would make their next start wait for every peer. So it was undone.
+
+No fix has been tried for the rest. A copy from before the upgrade has no note, and a copy that is the only one left is served with a warning.
 `--adopt` also takes a copy during which the store was started or stopped, if it lacks `ibtmp1`.
