@@ -17,6 +17,7 @@ mod database_names;
 mod definitions;
 mod denials;
 mod depth;
+mod dropped_errors;
 mod failing_disks;
 mod failovers;
 mod false_alarms;
