@@ -73,12 +73,17 @@ impl Failure {
 
     /// Why the thread's statement must stop waiting, if it must.
     pub fn of_interruption(thread: &wsrep::Thread) -> Option<Self> {
-        thread.is_interrupted().then(|| match thread.interruption() {
+        thread.is_interrupted().then(|| Self::interrupted_with(thread.interruption()))
+    }
+
+    /// For an interruption to which the server gives this error.
+    pub fn interrupted_with(code: u32) -> Self {
+        match code {
             STATEMENT_TIMEOUT => {
                 Self::new(STATEMENT_TIMEOUT, "the statement was interrupted (max_statement_time exceeded)")
             }
             _ => Self::interrupted(),
-        })
+        }
     }
 
     pub fn aborted() -> Self {

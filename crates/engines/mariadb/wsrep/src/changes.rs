@@ -310,6 +310,7 @@ pub(crate) fn note_success(thread: &Thread) {
 
 /// The provider has let the current thread's transaction commit.
 pub(crate) fn note_certified() {
+    interruptions::settle(&Thread::current());
     TRANSACTION.with_borrow_mut(|it| it.is_certified = true);
 }
 
@@ -362,7 +363,6 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         return error;
     };
     UNCHECKED.set(None);
-    interruptions::note_change(&session.thread);
     session.fields.resume_transaction(&session.thread);
     let own = |change| fulltext::keeping_in_step(session.fields, &session.thread, || own(change));
     let before = session.observe();
@@ -622,8 +622,10 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
         let Some(session) = Session::of(Thread::new(thread)) else {
             return if is_whole { finish(is_whole) } else { own(is_whole) };
         };
+        if !is_whole && interruptions::fails_statement(&session.thread) {
+            return roll_back(engine, thread, is_whole);
+        }
         skip_locked::end_statement(&session.thread);
-        interruptions::end_statement(&session.thread);
         session.observe();
         // What is in the log must be committed, even if its statement has turned `autocommit` off on the way.
         let is_whole = is_whole || TRANSACTION.with_borrow(|it| it.is_certified);
@@ -645,11 +647,15 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
 unsafe extern "C" fn prepare(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
-        if let Some(session) = Session::of(Thread::new(thread))
-            && (is_whole || session.thread.is_autocommitting())
-            && !session.may_commit()
-        {
-            return FAILED;
+        if let Some(session) = Session::of(Thread::new(thread)) {
+            if is_whole || session.thread.is_autocommitting() {
+                if !session.may_commit() {
+                    return FAILED;
+                }
+            } else if interruptions::fails_statement(&session.thread) {
+                roll_back(engine, thread, is_whole);
+            }
+            interruptions::settle(&session.thread);
         }
         innodb().prepare.expect("it was checked")(engine, thread, is_whole)
     })

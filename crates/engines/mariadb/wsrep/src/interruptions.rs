@@ -1,29 +1,32 @@
-//! Fails a `DELETE` that was interrupted, and is about to say that no row matched.
+//! A statement that was interrupted before its end fails, and changes nothing.
 //!
-//! `mysql_delete` takes an interruption of `test_quick_select` for an impossible condition, and the server forgets an
-//! interruption once a statement has its OK. But it tells InnoDB of each one, and so this module hears of it.
+//! Many parts of the server give up at an interruption without an error. A subquery then yields NULL, a range is empty, and a
+//! `DELETE IGNORE` ends early. And the server forgets an interruption once a statement has its OK, just before it commits.
+//! But it tells InnoDB of each one, and so this module hears of it.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
-use std::sync::{Mutex, MutexGuard};
+use std::mem::transmute;
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use crate::abi::{Opaque, StorageEngine};
-use crate::snapshot::innodb;
+use crate::snapshot::{innodb, place_in, replace_method, words_of};
 use crate::symbols::symbols;
 use crate::{Thread, guarded};
 
 const INTERRUPTED: u32 = 1317;
+const MESSAGE: &str = "the statement was interrupted";
 
-/// For each connection that has been interrupted, the last statement that was.
-static STATEMENTS: Mutex<BTreeMap<u64, u64>> = Mutex::new(BTreeMap::new());
+/// For each connection that has been interrupted, the last statement that was, and the server's error for that.
+static STATEMENTS: Mutex<BTreeMap<u64, (u64, u32)>> = Mutex::new(BTreeMap::new());
 
 thread_local! {
-    /// The last statement that has changed a row on this thread. A trigger's has a higher number than the one that fired it.
-    static LAST_WRITER: Cell<u64> = const { Cell::new(0) };
+    /// The statement whose commit is under way, and can no longer be stopped.
+    static SETTLED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
-fn statements() -> MutexGuard<'static, BTreeMap<u64, u64>> {
+fn statements() -> MutexGuard<'static, BTreeMap<u64, (u64, u32)>> {
     STATEMENTS.lock().expect("a panic ends the process")
 }
 
@@ -56,20 +59,71 @@ pub(crate) unsafe extern "C" fn abort(
     })
 }
 
-fn note(victim: &Thread) {
-    statements().insert(victim.connection(), victim.statement());
-}
-
-pub(crate) fn note_change(thread: &Thread) {
-    LAST_WRITER.set(thread.statement());
-}
-
-/// The thread's statement is over in InnoDB, and has not failed so far.
-pub(crate) fn end_statement(thread: &Thread) {
-    let has_deleted_nothing = thread.is_deleting() && LAST_WRITER.get() < thread.statement();
-    if has_deleted_nothing && statements().get(&thread.connection()) == Some(&thread.statement()) {
-        thread.raise(INTERRUPTED, "the statement was interrupted");
+/// InnoDB is told nothing until a session has used it, so this is also called for each table that is locked.
+pub(crate) fn note(victim: &Thread) {
+    // Our own sessions all have the same number.
+    if let (error @ 1.., connection @ 1..) = (victim.interruption(), victim.connection()) {
+        statements().insert(connection, (victim.statement(), error));
     }
+}
+
+impl Thread {
+    /// The error for an interruption that may have spoiled the values which the current statement has computed.
+    ///
+    /// No other kind of statement has one. A `COMMIT` or a `CALL` speaks for work that has been judged already.
+    pub fn spoiling_interruption(&self) -> Option<u32> {
+        let (statement, error) = *statements().get(&self.connection())?;
+        let computes = self.is_selecting()
+            || self.is_writing()
+            || self.is_doing()
+            || self.is_setting()
+            || (self.is_creating_table() && !self.commits_first());
+        // The statements of its triggers and functions have higher numbers.
+        (statement >= self.statement() && computes).then_some(error)
+    }
+}
+
+/// The thread's statement has been certified or prepared, so that an error would deny what takes effect.
+pub(crate) fn settle(thread: &Thread) {
+    SETTLED.set(Some(thread.statement()));
+}
+
+/// The thread's statement is about to be prepared or committed in InnoDB. Returns true, having failed it, if it must be
+/// rolled back instead.
+pub(crate) fn fails_statement(thread: &Thread) -> bool {
+    let is_settled = SETTLED.take() == Some(thread.statement());
+    // A `SET` of `autocommit` goes on to commit the transaction. The server has not forgotten an interruption by then.
+    let is_midway = || thread.is_setting() && thread.is_interrupted();
+    let error = thread.spoiling_interruption().filter(|_| !is_settled && !is_midway());
+    error.inspect(|&error| thread.raise(error, MESSAGE)).is_some()
+}
+
+type EndResult = unsafe extern "C" fn(Opaque) -> bool;
+
+static OWN: OnceLock<EndResult> = OnceLock::new();
+
+/// # Safety
+/// No thread may be running a statement yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let table = words_of("_ZTV11select_send")?;
+    let place = place_in(table, "_ZN11select_send8send_eofEv")?;
+    // SAFETY: the entry is that method, whose mangled name vouches for its arguments.
+    unsafe {
+        OWN.set(transmute::<usize, EndResult>(table[place])).map_err(|_| "it is loaded already")?;
+        replace_method(table, place, end_result as EndResult as usize)
+    }
+}
+
+/// InnoDB hears nothing of a query that reads only other tables, such as those of `information_schema`.
+unsafe extern "C" fn end_result(sender: Opaque) -> bool {
+    guarded(|| {
+        let thread = Thread::current();
+        if thread.is_selecting() && thread.interruption() != 0 {
+            thread.raise(thread.interruption(), MESSAGE);
+        }
+        // SAFETY: the server's own method gets the server's argument. It ends no result that has an error.
+        unsafe { OWN.get().expect("it was set first")(sender) }
+    })
 }
 
 pub(crate) fn forget(thread: &Thread) {

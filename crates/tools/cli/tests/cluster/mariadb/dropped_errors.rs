@@ -4,7 +4,7 @@ use synod_mysql_protocol::client::Connection;
 
 use super::write_sets::play;
 use super::{ask, mariadb};
-use crate::support::Cluster;
+use crate::support::{Cluster, wait_until};
 
 const ROWS: &str = "SELECT GROUP_CONCAT(id, '=', IFNULL(n, 'null') ORDER BY id) FROM t";
 
@@ -46,4 +46,47 @@ async fn an_insert_whose_returning_fails_changes_nothing() {
     }
     assert_eq!(ask(&mut session, "INSERT u VALUES (1, 10) RETURNING careful() + pay(n)").await, "8");
     assert_eq!(ask(&mut session, ROWS).await, "1=90,2=110");
+}
+
+/// An interrupted `GET_LOCK()` returns without an error, so what follows it is evaluated in an interrupted thread.
+#[tokio::test]
+async fn an_interrupted_statement_fails_and_changes_nothing() {
+    const TOTAL: &str = "(SELECT SUM(n) FROM t)";
+    const WAIT: &str = "IFNULL(GET_LOCK('held', 999), 0)";
+    const LIMITED: &str = "1969 SET STATEMENT max_statement_time = 0.05 FOR";
+    let (cluster, mut session) = start().await;
+    let (mut killer, id) = (cluster.connect_primary().await, session.greeting().connection_id);
+    play(&mut killer, "DO GET_LOCK('held', 0)").await;
+    play(&mut session, "CREATE TEMPORARY TABLE m ENGINE = MEMORY SELECT 1 AS n UNION SELECT 2").await;
+    let insert = format!("INSERT u VALUES ({WAIT}, {TOTAL})");
+    for sql in [
+        &insert,
+        &format!("INSERT u SELECT {WAIT}, {TOTAL}"),
+        &format!("SELECT {WAIT}, {TOTAL}"),
+        &format!("SELECT {WAIT}, (SELECT SUM(n) FROM m)"),
+        &format!("SET @lock = {WAIT}, @total = {TOTAL}"),
+        &format!("DELETE IGNORE FROM t WHERE n > {WAIT} LIMIT 1"),
+    ] {
+        // After a savepoint, the server commits a statement in two phases.
+        for opening in ["DO 0", "BEGIN", "BEGIN | INSERT u VALUES (9, 9) | SAVEPOINT s | DELETE FROM u"] {
+            play(&mut session, &format!("{opening} | {LIMITED} {sql}")).await;
+            assert_unchanged(&mut session, sql).await;
+            play(&mut session, "ROLLBACK").await;
+        }
+    }
+
+    // A handler hears of it, and what the program commits besides is kept.
+    let block = format!(
+        "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1317 INSERT u VALUES (6, 6);
+        START TRANSACTION; INSERT u VALUES (5, 5); {insert}; COMMIT; END"
+    );
+    let waiters = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE = 'User lock'";
+    for (sql, error) in [(&insert, Some(1317)), (&block, None)] {
+        let kill = async {
+            wait_until("the wait", async || ask(&mut killer, waiters).await == "1").await;
+            play(&mut killer, &format!("KILL QUERY {id}")).await;
+        };
+        assert_eq!(tokio::join!(session.query(sql), kill).0.err().and_then(|it| it.code()), error, "{sql}");
+    }
+    assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM u").await, "5,6");
 }
