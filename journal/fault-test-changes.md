@@ -1988,3 +1988,10 @@ That child keeps its actions, and a second child has the index, with `CASCADE` f
 
 *Check,* by reading and by a run: as strict. The replica still meets both actions of `c`, and the cascade on to `g`, before it has opened either. An update and a deletion still cascade into a `FULLTEXT` index,
 and the count is 1 only if that has the new word and all three tables have followed. The `SET NULL` into such an index is no longer shown, since that is refused.
+
+### A reader with an old snapshot no longer waits for itself
+
+`mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot` had its reader send `DO synod_wait()` inside a transaction with an older snapshot. That is refused with 1205, which
+[the `DO` used to hide](bugs/do-hides-a-failed-wait.md). A second session on the same replica now waits, so the member is still ahead of the snapshot. The assertions are the same.
+
+*Check: pending.*

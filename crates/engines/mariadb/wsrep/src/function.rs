@@ -4,7 +4,7 @@ use std::ffi::{c_int, c_uint, c_ulong};
 
 use crate::abi::slice;
 use crate::symbols::is_loaded;
-use crate::{Refusal, Thread, guarded};
+use crate::{Refusal, Thread, cleared, guarded};
 
 /// The room that the server leaves for a function's text.
 pub(crate) const MAX_TEXT_BYTES: usize = 255;
@@ -103,7 +103,7 @@ unsafe fn call<T: Default>(
         if thread.is_changing_schema() {
             return Ok(T::default());
         }
-        function(&thread, &values())
+        function(&thread, &values()).inspect_err(|_| cleared::note(&thread, thread.error(), thread.message()))
     };
     guarded(answer).inspect_err(|_| *failed = 1).ok()
 }
@@ -169,6 +169,11 @@ macro_rules! export_function {
                 result.set_variable();
                 // SAFETY: only the server calls this.
                 unsafe { $crate::prepare_call(arguments, message, &[$($crate::Argument::$argument),*]) }
+            }
+
+            #[unsafe(export_name = concat!($name, "_deinit"))]
+            extern "C" fn deinit(_: usize) {
+                $crate::end_call();
             }
 
             $crate::export_function!(@$result $name, $function);

@@ -48,6 +48,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 }
 
 fn begin_instruction(thread: &Thread) {
+    crate::cleared::begin_instruction(thread);
     if thread.is_changing_schema() {
         thread.limit_pass(Pass::Rebuild, Allowance::Time(LIMIT));
     }

@@ -3,7 +3,7 @@
 use synod_mysql_protocol::client::Connection;
 
 use super::write_sets::play;
-use super::{ask, mariadb};
+use super::{ask, error_of, mariadb};
 use crate::support::{Cluster, wait_until};
 
 const ROWS: &str = "SELECT GROUP_CONCAT(id, '=', IFNULL(n, 'null') ORDER BY id) FROM t";
@@ -89,4 +89,37 @@ async fn an_interrupted_statement_fails_and_changes_nothing() {
         assert_eq!(tokio::join!(session.query(sql), kill).0.err().and_then(|it| it.code()), error, "{sql}");
     }
     assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM u").await, "5,6");
+}
+
+#[tokio::test]
+async fn a_do_hides_no_refusal_of_a_function_and_no_interruption() {
+    const WAIT: &str = "DO synod_wait(1000000, 1)";
+    const NEXT: &str = "INSERT u VALUES (1, 1)";
+    let (cluster, mut session) = start().await;
+    let programs = format!(
+        "CREATE PROCEDURE p() BEGIN {WAIT}; {NEXT}; END;
+        CREATE FUNCTION f() RETURNS INT RETURN synod_wait(1000000, 1);
+        CREATE FUNCTION g() RETURNS INT BEGIN {WAIT}; RETURN 1; END;
+        CREATE FUNCTION slow() RETURNS INT BEGIN {NEXT}; RETURN SLEEP(999); END;
+        CREATE FUNCTION careful() RETURNS INT BEGIN DECLARE EXIT HANDLER FOR 1205 RETURN 7; {WAIT}; RETURN 1; END"
+    );
+    cluster.write(&programs).await;
+    for (sql, error) in [
+        (WAIT, 1205),
+        (&format!("EXECUTE IMMEDIATE '{WAIT}'"), 1205),
+        ("CALL p()", 1205),
+        ("DO f()", 1205),
+        ("DO g()", 1205),
+        ("SELECT g()", 1205),
+        ("DO (SELECT synod_wait(1000000, 1) FROM t LIMIT 1)", 1205),
+        ("DO synod_snapshot()", 1210),
+        ("DO synod_txn_status('none')", 1210),
+        ("SET STATEMENT max_statement_time = 0.05 FOR DO slow()", 1969),
+    ] {
+        assert_eq!(error_of(&mut session, &format!("{sql}; {NEXT}")).await, Some(error), "{sql}");
+        assert_unchanged(&mut session, sql).await;
+    }
+    // A handler still takes the error, and a `DO` still passes over those of the server.
+    play(&mut session, "DO @answer := careful() | DO (SELECT id FROM t) | DO synod_wait(0, 1)").await;
+    assert_eq!(ask(&mut session, "SELECT @answer").await, "7");
 }

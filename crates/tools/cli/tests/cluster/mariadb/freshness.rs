@@ -276,7 +276,8 @@ async fn a_read_reports_the_position_of_its_own_snapshot() {
     let mut writer = cluster.connect_primary().await;
     writer.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0)").await.unwrap();
     let start = ask(&mut writer, "SELECT synod_last_commit()").await;
-    let mut reader = cluster.connect(cluster.others(cluster.primary().await)[0]).await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let (mut reader, mut waiter) = (cluster.connect(replica).await, cluster.connect(replica).await);
     let lead = format!("SELECT synod_position() - {start} - n FROM t");
     let add = "UPDATE t SET n = n + 1";
     for opening in [
@@ -288,7 +289,7 @@ async fn a_read_reports_the_position_of_its_own_snapshot() {
     ] {
         play(&mut reader, opening).await;
         let position = ask(&mut writer, &format!("{add}; SELECT synod_last_commit()")).await;
-        reader.query(format!("DO synod_wait({position}, 60000)")).await.unwrap();
+        waiter.query(format!("DO synod_wait({position}, 60000)")).await.unwrap();
         assert_eq!(ask(&mut reader, &lead).await, "0", "{opening}");
         reader.query("COMMIT").await.expect(opening);
     }
