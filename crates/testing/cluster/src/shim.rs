@@ -41,6 +41,7 @@ pub enum Knob {
     OperationsLeft,
     /// No file can be made for a table named `starved`: 1 stands for its definition, and 2 for its rows.
     /// With 3, no file of a `FULLTEXT` index in the database `synod` can grow.
+    /// 4 is as 3, but only once.
     Starved,
     /// How long each of MariaDB's own messages takes.
     MessageDelayMs,

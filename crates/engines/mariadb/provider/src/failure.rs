@@ -42,6 +42,13 @@ pub fn is_about_machine(code: u32, message: &str) -> bool {
     is_about_file(code) || OF_MACHINE.contains(&code) || (code == CANNOT_CREATE && !is_of_definition)
 }
 
+/// Whether an applier's errors say that a disk, a table or a temporary file is full.
+pub fn is_about_room(codes: &[u32], description: &[u8]) -> bool {
+    // An error about a file has the system's number before its text in quotes.
+    codes.iter().any(|code| [1021, 1114, 1878].contains(code))
+        || String::from_utf8_lossy(description).contains(" 28 \"")
+}
+
 /// Whether the error tells a client that its open transaction is gone.
 pub fn tells_of_abort(code: u32) -> bool {
     [ABORTED, WRITE_CONFLICT, UNKNOWN_OUTCOME, NOT_PRIMARY].contains(&code)

@@ -48,6 +48,11 @@ unsafe extern "C" fn fallocate64(file: c_int, mode: c_int, offset: i64, length: 
     noted(unsafe { libc::fallocate(file, mode, offset, length) })
 }
 
+/// Whether a full disk or a quota has kept this thread from making or growing a file, since it last asked.
+pub fn take_lack_of_room() -> bool {
+    matches!(FAULT.take(), Some(libc::ENOSPC | libc::EDQUOT))
+}
+
 pub(crate) fn note_drop() {
     DROPPER.set(Thread::current_if_any().map(|it| it.statement()));
 }

@@ -286,3 +286,41 @@ async fn no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade() {
     );
     play(&mut cluster.connect_primary().await, &script).await;
 }
+
+/// No other member could outvote the two, so a dispute would stop all writes.
+#[tokio::test]
+async fn replicas_that_lack_room_for_a_change_wait_for_it() {
+    let cluster = mariadb(3).start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, body TEXT); INSERT t VALUES (1, 'paid')").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let replicas = cluster.others(primary);
+    for &member in &replicas {
+        cluster.stop(store(member)).await;
+        cluster.spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
+    }
+    let starve =
+        |file| replicas.iter().for_each(|&it| shim.set(Process::Store(it), Knob::Starved, file).unwrap());
+    let count = |member, text| cluster.output(store(member)).matches(text).count();
+    // A recovery makes the file of the index again, so that fault must be over by then.
+    for (file, tries, change) in
+        [(4, 1, "ALTER TABLE t ADD FULLTEXT (body)"), (1, 2, "CREATE TABLE starved (id INT KEY)")]
+    {
+        cluster.wait_until_settled().await;
+        let before = Vec::from_iter(replicas.iter().map(|&it| (it, count(it, "until it has room"))));
+        starve(file);
+        cluster.connect(primary).await.query(change).await.unwrap();
+        for (member, before) in before {
+            wait_until("the change to fail", async || {
+                assert_eq!(count(member, "cannot apply the record"), 0, "{change} is disputed");
+                count(member, "until it has room") >= before + tries
+            })
+            .await;
+        }
+        starve(0);
+    }
+    cluster.write("REPLACE starved VALUES (1)").await;
+    cluster.wait_until_settled().await;
+    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}

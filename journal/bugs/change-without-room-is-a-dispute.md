@@ -1,0 +1,16 @@
+# A schema change that did not fit on the replicas stopped all writes
+
+**How it showed.** A tester of the core found it. The primary acknowledged an `ALTER TABLE` for whose copy the replicas had no room. Both stopped for a dispute, and so did all writes. Room and restarts did not help.
+
+**Cause.** A replica tried a failed change once more, at once, and then stored the error as its outcome.
+
+**Fix.** If a change that has succeeded on the primary fails without effect and for want of room, the replica stores nothing, and reports a full disk. The runtime then serves nothing, and starts the server anew.
+Since each try fills the disk, the next waits for 256 MiB more, or for twenty times as long as the last one took.
+
+**A first attempt** went by the error's number alone. InnoDB gives only a general one if it cannot grow a `FULLTEXT` index's file, so the failed call of the system counts too.
+
+**Test.** `mariadb::replacements::replicas_that_lack_room_for_a_change_wait_for_it`.
+
+**Cost.** One such replica is no longer outvoted and rebuilt. It stays out until it has room, and status calls it recovering.
+
+**Not covered.** A change that a full disk stops halfway is still a dispute, and so is one that has no footprint and is no `ALTER TABLE`. With 1 MiB free, two replicas died of signal 6 as they applied rows; that was not looked into.
