@@ -214,3 +214,40 @@ async fn a_setval_that_fails_takes_back_no_value() {
     });
     join_all(sessions).await;
 }
+
+/// The second primary has no cache, so its `SETVAL()` finds the sequence beyond that value, and logs no step.
+#[tokio::test]
+async fn a_former_primary_keeps_no_cache_that_undoes_a_setval() {
+    let cluster = mariadb(3).start().await;
+    let sequences = ["plain", "`lo``cked é`"];
+    let first = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(first).await;
+    for name in sequences {
+        play(&mut session, &format!("CREATE SEQUENCE {name} INCREMENT BY 0 CACHE 1000")).await;
+    }
+    for name in sequences {
+        assert_eq!(ask(&mut session, &format!("SELECT NEXTVAL({name})")).await, "1");
+    }
+    cluster.synod(&format!("switchover --to {}", cluster.others(first)[0])).await.ok();
+    for name in sequences {
+        cluster.write(&format!("DO SETVAL({name}, 500)")).await;
+    }
+    cluster.wait_until_settled().await;
+    // This one is still open at the promotion.
+    let mut reader = cluster.connect(first).await;
+    let sleep = format!("SELECT SLEEP(600) FROM {}", sequences[1]);
+    let come_back = async {
+        let sleepers = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE state = 'User sleep'";
+        wait_until("the reader to sleep", async || {
+            as_owner(&cluster, first, sleepers).await.ok().trim() == "1"
+        })
+        .await;
+        cluster.synod(&format!("switchover --to {first}")).await.ok();
+        let mut session = cluster.connect_primary().await;
+        for name in sequences {
+            let value: u32 = ask(&mut session, &format!("SELECT NEXTVAL({name})")).await.parse().unwrap();
+            assert!(value > 500, "{name} gave {value}");
+        }
+    };
+    let _ = tokio::join!(reader.query(&sleep), come_back);
+}
