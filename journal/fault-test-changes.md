@@ -1995,3 +1995,9 @@ and the count is 1 only if that has the new word and all three tables have follo
 [the `DO` used to hide](bugs/do-hides-a-failed-wait.md). A second session on the same replica now waits, so the member is still ahead of the snapshot. The assertions are the same.
 
 *Check: pending.*
+
+### A first backup is compared with the log
+
+`a_restore_of_a_first_backup_has_no_wrong_row` [passes now](bugs/restore-has-an-unnoticed-wrong-row.md), and has lost its mark. Its steps and its assertion are the same, and have moved into a function that two new tests share.
+
+Check: pending

@@ -13,5 +13,9 @@
 
 **Attack.** Two sound backups were not taken to differ, with partitions, history, a sequence, computed columns, `FULLTEXT`, rolled back inserts and another time zone, character set and mode between them.
 
-**What is left.** An unconfirmed backup with no older one is restored with its wrong row, and a note. Once the log no longer starts at the founding, the archive has that row from one member alone, so no check of it can tell.
-A refusal would also hit every first backup of a cluster of one, which nobody can confirm. No fix was built. `a_restore_of_a_first_backup_has_no_wrong_row` is expected to fail.
+**A first backup** had no witness. If the archived log starts at a founding without rows, a restore now replays it on empty rows, and compares the tables. Every member began with those rows,
+so they count as a confirmed backup: if the two differ, it warns, and restores from the log alone. Accounts, views and routines are not compared, since the founders' users are unknown.
+`a_restore_of_a_first_backup_has_no_wrong_row` and its twin on MariaDB show it. Such a restore now replays the whole log, and needs room for a second copy; not measured. If that replay fails, it warns and takes the backup.
+
+**What is left.** If the log starts later, or the cluster was adopted or restored, the archive has that row from one member alone, so no check of it can tell.
+A refusal would also hit every first backup of a cluster of one, which nobody can confirm. `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later` is expected to fail.

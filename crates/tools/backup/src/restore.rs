@@ -25,6 +25,8 @@ pub struct RestorePlan {
     pub position: Position,
     /// The records on the way there that are void. They are sent like any other, and must change no row.
     pub voids: BTreeSet<Position>,
+    /// It starts from no rows at all, and `backup` only stands for those.
+    pub is_from_founding: bool,
     segments: Vec<Segment>,
 }
 
@@ -66,7 +68,14 @@ impl Inventory {
         let segments = self.segments.iter().filter(is_needed).cloned().collect();
         let voids =
             self.catalog.voids.iter().copied().filter(|&it| backup.position < it && it <= position).collect();
-        Ok(RestorePlan { archive: self.archive.clone(), backup: backup.clone(), position, voids, segments })
+        let (archive, backup) = (self.archive.clone(), backup.clone());
+        Ok(RestorePlan { archive, backup, position, voids, is_from_founding: false, segments })
+    }
+
+    /// Plans to restore `position` from the log alone, in place of `backup`. The log must start at a founding without rows.
+    pub fn plan_from_founding(&self, backup: &Backup, position: Position) -> Option<RestorePlan> {
+        let plan = self.plan(&Backup { position: Position(0), ..backup.clone() }, position).ok()?;
+        (position > Position(0)).then_some(RestorePlan { is_from_founding: true, ..plan })
     }
 
     fn not_covered(&self, position: Position) -> Error {

@@ -86,9 +86,15 @@ impl Trial {
 #[derive(Debug)]
 pub struct Unusable(String);
 
+impl Unusable {
+    fn of(backup: &Backup) -> Self {
+        Self(format!("backup {}", backup.name()))
+    }
+}
+
 impl fmt::Display for Unusable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the restore from backup {} has failed", self.0)
+        write!(f, "the restore from {} has failed", self.0)
     }
 }
 
@@ -160,12 +166,13 @@ impl<'a> Replayer<'a> {
                 "the schema change at position {position} is left out: the archive lacks its result"
             );
         }
-        inventory.plan(backup, position.previous()).context(Unusable(backup.name()))
+        inventory.plan(backup, position.previous()).context(Unusable::of(backup))
     }
 
     /// Fetches the backup, has the engine read all of its pages, and replays the log on it. The rows are `summed` on the way.
     pub async fn run(&self, plan: &RestorePlan, summed: &[Moment]) -> Result<Replayed> {
-        let unusable = || Unusable(plan.backup.name());
+        let is_empty = plan.is_from_founding;
+        let unusable = || if is_empty { Unusable("the founding".into()) } else { Unusable::of(&plan.backup) };
         let mut template = self.template.clone();
         template.founded_at = Some(plan.position.max(Position(1)));
         template.founding_epoch = Some(self.last_epoch().restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
@@ -180,9 +187,11 @@ impl<'a> Replayer<'a> {
         alone.store.dir = scratch.path().join("store");
         alone.store.require_tls = false;
         let dir = engine_folder(&alone);
-        match plan.fetch_rows(&dir).await {
-            Err(error @ synod_backup::Error::Disk(_)) => return Err(error.into()),
-            fetched => fetched.with_context(unusable)?,
+        if !is_empty {
+            match plan.fetch_rows(&dir).await {
+                Err(error @ synod_backup::Error::Disk(_)) => return Err(error.into()),
+                fetched => fetched.with_context(unusable)?,
+            }
         }
 
         let options = Options::take(&dir)?.filter(|_| template.mariadb.options_file.is_none());
@@ -195,6 +204,9 @@ impl<'a> Replayer<'a> {
         alone.save(&config_file)?;
         let config = Config::load(&config_file)?;
 
+        if is_empty {
+            make_empty_rows(&config, &config_file)?;
+        }
         summed.iter().try_for_each(|moment| moment.ask(&config))?;
         for position in &plan.voids {
             tracing::warn!("the record at position {position} is void, and is left out");
@@ -229,30 +241,60 @@ impl<'a> Replayer<'a> {
     }
 
     /// The same for rows that are to be used. Unless the members have confirmed the backup, it must have the rows that an
-    /// older one leads to, if there is one that can be replayed.
+    /// older one leads to, if there is one that can be replayed, or else those that the whole log does.
     pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
         let backup = &plan.backup;
         let witnesses = self.inventory.witnesses_of(backup).into_iter();
         let best = witnesses.filter(|it| it.standing != Standing::Suspect).max_by_key(|it| it.standing);
-        let Some(older) = best.filter(|_| backup.standing != Standing::Confirmed) else {
+        if backup.standing == Standing::Confirmed {
             return self.run(plan, &[]).await;
-        };
+        }
+        let Some(older) = best else { return self.run_first(plan).await };
         tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
         let theirs = match self.try_out(older, backup.position, &[Moment::End]).await {
             Ok(theirs) => theirs,
             Err(error) => {
                 tracing::warn!("backup {} cannot be compared: {error:#}", backup.name());
-                return self.run(plan, &[]).await;
+                return self.run_first(plan).await;
             }
         };
         let replayed = self.run(plan, &[Moment::Start]).await?;
         match theirs.bears_out(older, backup, &replayed.trial) {
             Ok(_) => Ok(replayed),
-            Err(error) if older.standing == Standing::Confirmed => {
-                Err(error.context(Unusable(backup.name())))
-            }
+            Err(error) if older.standing == Standing::Confirmed => Err(error.context(Unusable::of(backup))),
             Err(error) => bail!("{error}: name the one to believe with --backup"),
         }
+    }
+
+    /// The same for a backup that no other can bear out. All members began with no rows, so a log that starts there counts
+    /// as a confirmed backup does. Only tables are compared, since the accounts of that time are unknown.
+    async fn run_first(&self, plan: &RestorePlan) -> Result<Replayed> {
+        let (backup, name) = (&plan.backup, plan.backup.name());
+        let up_to = |position| self.inventory.plan_from_founding(backup, position);
+        let Some((to_backup, to_end)) = up_to(backup.position).zip(up_to(plan.position)) else {
+            return self.run(plan, &[]).await;
+        };
+        let copied = self.run(plan, &[Moment::Start]).await?;
+        // The server needs the options that have come with the backup.
+        let mut founder = Self::new(self.inventory, self.folder.clone(), self.template.clone());
+        if copied.options.is_some() {
+            founder.template.mariadb.options_file = Some(copied.rows.scratch.path().join(Options::FILE));
+        }
+        tracing::info!("also replaying the log from the founding, to compare; --backup skips that");
+        let logged = founder.run(&to_backup, &[Moment::End]).await.map(|it| it.trial.end);
+        let logged =
+            logged.inspect_err(|error| tracing::warn!("backup {name} cannot be compared: {error:#}"));
+        let sums = logged.ok().flatten().zip(copied.trial.start.clone());
+        let Some(table) = sums.and_then(|(logged, copied)| logged.first_difference(&copied)) else {
+            return Ok(copied);
+        };
+        tracing::warn!(
+            "backup {name} has other rows in {table}, or another definition of it, than the log leads to, so the \
+             log alone is restored; --backup restores the backup as it is"
+        );
+        let mut logged = founder.run(&to_end, &[]).await?;
+        logged.template.mariadb.options_file = copied.template.mariadb.options_file;
+        Ok(Replayed { options: copied.options, ..logged })
     }
 
     /// Restores `position` from `backup`, and throws the rows away.
@@ -312,6 +354,21 @@ fn check_room(scratch: &Path, backup: &Backup) -> Result<()> {
         scratch.parent().unwrap_or(scratch).display(),
         free >> 20
     );
+    Ok(())
+}
+
+/// Makes what a store starts with in a new cluster.
+fn make_empty_rows(config: &Config, config_file: &Path) -> Result<()> {
+    match config.engine {
+        EngineKind::RowStore => {
+            fs::create_dir_all(&config.store.dir)?;
+            RowStore::open(&engine_folder(config), config)?.close()?;
+        }
+        EngineKind::MariaDb => {
+            let binary = &std::env::current_exe()?;
+            Launcher { config, config_file, binary, tie: system::die_with_parent }.prepare()?;
+        }
+    }
     Ok(())
 }
 

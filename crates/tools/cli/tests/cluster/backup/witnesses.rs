@@ -119,18 +119,40 @@ async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
     assert_balances(&place.restore(1, &format!("--backup {right}")).await, "100 99 100").await;
 }
 
-/// A known issue: no other backup can contradict the first.
-#[tokio::test]
-#[should_panic(expected = "the restore has the wrong row")]
-async fn a_restore_of_a_first_backup_has_no_wrong_row() {
-    let ((cluster, _, [wrong, _]), place) = (ledger("rowstore", "0s").await, Place::folder());
-    let _archiver = place.follow(&cluster).await;
-    spoil(&cluster, wrong).await;
+async fn assert_a_first_backup_gives_no_wrong_row(cluster: &Cluster, wrong: u8) {
+    let place = Place::folder();
+    let _archiver = place.follow(cluster).await;
+    spoil(cluster, wrong).await;
     cluster.wait_until_settled().await;
-    assert!(place.back_up(&cluster).await.contains(&format!("from member {wrong},")));
-    place.catch_up(&cluster).await;
+    assert!(place.back_up(cluster).await.contains(&format!("from member {wrong},")));
+    place.catch_up(cluster).await;
     let restored = place.restore(1, "").await.write("SELECT balance FROM account ORDER BY id").await.text();
     assert!(restored.concat() == ["100"; 3], "the restore has the wrong row: {restored:?}");
+}
+
+#[tokio::test]
+async fn a_restore_of_a_first_backup_has_no_wrong_row() {
+    let (cluster, _, [wrong, _]) = ledger("rowstore", "0s").await;
+    assert_a_first_backup_gives_no_wrong_row(&cluster, wrong).await;
+}
+
+#[tokio::test]
+async fn a_restore_of_a_first_backup_has_no_wrong_row_on_mariadb() {
+    let (cluster, _, [wrong, _]) = ledger("mariadb", "0s").await;
+    assert_a_first_backup_gives_no_wrong_row(&cluster, wrong).await;
+}
+
+/// A known issue: a restored cluster is founded with rows, so its archive has them from one member alone.
+#[tokio::test]
+#[should_panic(expected = "the restore has the wrong row")]
+async fn a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later() {
+    let ((first, ..), place) = (ledger("rowstore", "0s").await, Place::folder());
+    place.back_up(&first).await;
+    let (cluster, run) = place.try_restore(3, "--lease 3s --set store.compare_interval=0s").await;
+    run.ok();
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    assert_a_first_backup_gives_no_wrong_row(&cluster, cluster.others(primary)[0]).await;
 }
 
 /// What `verify` says once a member has run `sql` alone, and has been backed up.
