@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use synod_net::{BusyPoll, Receiver, Sender};
-use synod_types::{CommitClock, Epoch, Headroom, Pace, Position, Symptom, TurnedAway, TxnId};
+use synod_types::{CommitClock, Epoch, Headroom, Level, Pace, Position, Symptom, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, Report};
@@ -135,7 +135,8 @@ pub struct Reporter(pub(crate) Weak<Links>);
 impl Client {
     /// Attaches as this log node's database. That takes the credentials of the node's own member.
     pub async fn attach(&self) -> Result<Attachment, Error> {
-        let mut control = self.0.endpoint.dial(Call::Attach, Some(USER_TIMEOUT)).await?;
+        let call = Call::Attach { reads: Some(Level::NEWEST) };
+        let mut control = self.0.endpoint.dial(call, Some(USER_TIMEOUT)).await?;
         let (attachment, period) = match control.receiver.recv().await? {
             ToStore::Attached { attachment, lease } => (attachment, lease),
             ToStore::AlreadyAttached => return Err(Error::AlreadyAttached),

@@ -28,7 +28,11 @@ pub enum Call {
     /// A peer fetches old entries and outcomes.
     History,
     /// The node's own store attaches: [`FromStore`] in, [`ToStore`] out.
-    Attach,
+    Attach {
+        /// The newest format level that it reads. A build that does not say reads level 2 at most.
+        #[serde(default, with = "Added::<590>")]
+        reads: Option<Level>,
+    },
     /// The attached store sends each [`Batch`] on this connection.
     Append {
         /// The number that [`ToStore::Attached`] gave.
@@ -51,7 +55,7 @@ impl Purpose for Call {
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
             Self::Peer { .. } | Self::History => matches!(caller, Identity::Member(_)) && caller != listener,
-            Self::Attach | Self::Append { .. } => caller == listener,
+            Self::Attach { .. } | Self::Append { .. } => caller == listener,
             Self::Subscribe { .. } | Self::Ask => caller != Identity::Router,
             Self::Watch => true,
         }

@@ -14,7 +14,9 @@ use synod_client::Report;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::Sender;
 use synod_paxos::{Core, StoreReport, Time};
-use synod_types::{Batch, Closing, Epoch, Headroom, Pace, Position, Timestamp, Tip, TurnedAway, TxnId};
+use synod_types::{
+    Batch, Closing, Epoch, Headroom, Level, Pace, Position, Timestamp, Tip, TurnedAway, TxnId,
+};
 use tokio::sync::oneshot;
 
 /// A store that leaves this many bytes unread is taken to be frozen. It is then sent no fences,
@@ -28,6 +30,8 @@ const TELL_TIME_EVERY: Duration = Duration::from_secs(1);
 pub struct AttachedStore {
     /// Names this attachment to the connection that carries its batches.
     pub number: u64,
+    /// The newest format level that it reads.
+    pub reads: Level,
     pub heard_at: Time,
     sender: Sender,
     report: Option<Report>,
@@ -49,9 +53,10 @@ struct PrimaryTerm {
 }
 
 impl AttachedStore {
-    pub fn new(number: u64, sender: Sender, now: Time) -> Self {
+    pub fn new(number: u64, reads: Level, sender: Sender, now: Time) -> Self {
         Self {
             number,
+            reads,
             heard_at: now,
             sender,
             report: None,

@@ -13,6 +13,7 @@ use std::rc::Rc;
 
 use synod_client::protocol::Call;
 use synod_net::{Caller, Connection, Error, Identity, Listener};
+use synod_types::Level;
 use tokio::task::spawn_local;
 use tracing::warn;
 
@@ -39,7 +40,11 @@ pub async fn accept(node: Shared, mut listener: Listener<Call>) {
 /// Routers and history are served in the background, where they cannot delay a commit.
 async fn serve(node: Shared, relay: Rc<orders::Relay>, caller: Caller, call: Call) -> Result<(), Error> {
     if node.contradicted.is_some() && call != Call::Ask {
-        return if call == Call::Attach { store::turn_away(caller.into_connection()).await } else { Ok(()) };
+        return if matches!(call, Call::Attach { .. }) {
+            store::turn_away(caller.into_connection()).await
+        } else {
+            Ok(())
+        };
     }
     // Questions are answered at once, or nodes that start together would wait for each other's answers.
     if call != Call::Ask {
@@ -53,7 +58,9 @@ async fn serve(node: Shared, relay: Rc<orders::Relay>, caller: Caller, call: Cal
     }
     match call {
         Call::Peer { bulk } => peer(&node, caller.into_connection(), bulk).await,
-        Call::Attach => store::attach(&node, caller.into_connection()).await,
+        Call::Attach { reads } => {
+            store::attach(&node, caller.into_connection(), reads.unwrap_or(Level(2))).await
+        }
         Call::Append { attachment } => store::append(&node, caller.into_connection(), attachment).await,
         Call::Subscribe { after } => subscription::serve(&node, caller.into_connection(), after).await,
         Call::Ask => questions::serve(&node, &relay, caller).await,

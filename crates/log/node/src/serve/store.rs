@@ -9,9 +9,9 @@ use std::time::Duration;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::{Connection, Error};
 use synod_paxos::Time;
-use synod_types::{Batch, TurnedAway};
-use tokio::time::timeout;
-use tracing::info;
+use synod_types::{Batch, Level, TurnedAway};
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
 
 use crate::node::{AttachedStore, Node, Shared};
 
@@ -23,7 +23,20 @@ const WAIT_FOR_DETACH: Duration = Duration::from_millis(200);
 /// chosen, but a sync can make room too, and nothing signals that.
 const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
 
-pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Connection) -> Result<(), Error> {
+/// A store that is too old calls again at once, so it waits this long for each refusal.
+const REFUSE_AFTER: Duration = Duration::from_secs(5);
+
+/// A store that only `reads` an earlier level is refused. It might misread a record, as by running a provisional change.
+pub async fn attach(node: &Shared, connection: Connection, reads: Level) -> Result<(), Error> {
+    let Connection { mut receiver, sender, .. } = connection;
+    let level = node.look(|node, _| node.core.base().membership.level());
+    if reads < level {
+        warn!(
+            "the store is refused: the cluster needs format level {level}, and it reads up to {reads}; upgrade it"
+        );
+        sleep(REFUSE_AFTER).await;
+        return Ok(());
+    }
     let (number, lease) = (rand::random(), node.config.lease);
     // A store that has been silent for a period has no lease to lose, and may well be the
     // newcomer's own former connection, whose end never arrived.
@@ -35,7 +48,7 @@ pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Conn
     sender.post(&ToStore::Attached { attachment: number, lease });
     node.update(|node, now| {
         node.core.handle_store(now, None);
-        node.store = Some(AttachedStore::new(number, sender, now));
+        node.store = Some(AttachedStore::new(number, reads, sender, now));
     });
     info!("the store has attached");
     let _leaving = Leaving { node, number };

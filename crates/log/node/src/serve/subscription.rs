@@ -12,21 +12,22 @@ use synod_types::{Entry, Position};
 use tokio::task::{JoinSet, yield_now};
 
 use crate::history::Reader;
-use crate::node::Shared;
+use crate::node::{Node, Shared};
 
 /// Encoding and encrypting this much holds the loop thread for about a tenth of a millisecond.
 const STEP_BYTES: usize = 256 << 10;
 
 pub async fn serve(node: &Shared, connection: Connection, after: Position) -> Result<(), Error> {
-    let Connection { mut receiver, sender, .. } = connection;
+    let Connection { peer, mut receiver, sender, .. } = connection;
+    let is_own = peer == node.credentials.identity();
     tokio::select! {
         biased;
-        ended = stream(node, Arc::new(sender), after) => ended,
+        ended = stream(node, Arc::new(sender), after, is_own) => ended,
         hung_up = receiver.recv::<()>() => hung_up,
     }
 }
 
-async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Result<(), Error> {
+async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position, is_own: bool) -> Result<(), Error> {
     let mut chosen = node.look(|node, _| node.chosen.subscribe());
     let mut views = node.look(|node, _| node.view.subscribe());
     let mut files = None;
@@ -40,6 +41,10 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Resul
         };
         woken.map_err(|_| Error::Closed)?;
         let chosen = *chosen.borrow();
+        // The store may have attached before this node knew the level. It starts over now, and is refused.
+        if is_own && node.look(|node, _| has_outgrown_store(node)) {
+            return Err(Error::Closed);
+        }
         // Nothing beyond `chosen` is sent in this step, so no batch overtakes a ruling that was chosen before it.
         node.look(|node, _| {
             let voids = &node.core.base().membership.rulings().voids;
@@ -71,6 +76,10 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Resul
             yield_now().await;
         }
     }
+}
+
+fn has_outgrown_store(node: &Node) -> bool {
+    node.store.as_ref().is_some_and(|store| store.reads < node.core.base().membership.level())
 }
 
 async fn from_files(

@@ -28,13 +28,17 @@ impl Story {
                 .await
                 .unwrap();
         let address = listener.address().to_string();
-        let (store, (node, _)) =
-            tokio::join!(dial(&credentials, &address, None, &Call::Attach, None), listener.accept());
+        let (store, (node, _)) = tokio::join!(
+            dial(&credentials, &address, None, &Call::Attach { reads: None }, None),
+            listener.accept()
+        );
         let mut cluster = Cluster::led_by_a(3, Cluster::config());
         // From here on only `attached` speaks for A's store.
         cluster.machine(A).store = None;
-        let (attached, epoch) =
-            (AttachedStore::new(1, node.into_connection().sender, cluster.now), cluster.core(A).promised());
+        let (attached, epoch) = (
+            AttachedStore::new(1, synod_types::Level::NEWEST, node.into_connection().sender, cluster.now),
+            cluster.core(A).promised(),
+        );
         Self { cluster, attached, store: store.unwrap().receiver, epoch }
     }
 

@@ -1,9 +1,9 @@
 //! Nobody gets into a log node who does not belong, and nothing that arrives harms it.
 
-use synod_client::protocol::Call;
+use synod_client::protocol::{Call, ToStore};
 use synod_client::{Client, Credentials, Identity};
 use synod_net::{Authority, Connection, Error, Purpose, frame};
-use synod_types::{ClusterId, MemberId, Position};
+use synod_types::{ClusterId, Level, MemberId, Position};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -16,7 +16,7 @@ const CALLS: [Call; 8] = [
     Call::Peer { bulk: false },
     Call::Peer { bulk: true },
     Call::History,
-    Call::Attach,
+    Call::Attach { reads: None },
     Call::Append { attachment: 0 },
     Call::Subscribe { after: Position(0) },
     Call::Watch,
@@ -169,4 +169,33 @@ async fn only_an_administrator_gives_orders() {
     }
     // A follower sends the administrator on to the leader, which sees the certificate for itself.
     assert!(cluster.admin(2).remove_member(three).await.unwrap().membership.get(three).is_none());
+}
+
+/// A store of da5c29de does not say what it reads. It attaches here before the level rises, and then once more.
+#[tokio::test]
+async fn a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log() {
+    let cluster = Cluster::of(3).set("lease=10s").create();
+    for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
+        std::fs::remove_dir_all(&config.log.dir).unwrap();
+        synod_node::create_at(&config, Level(2)).unwrap();
+        cluster.restart(log(config.member.get())).await;
+    }
+    let attach = async || {
+        let mut store = call(&cluster, &cluster.credentials(1), Call::Attach { reads: None }).await.unwrap();
+        (store.receiver.recv::<ToStore>().await.ok(), store)
+    };
+    let engine = Engine::attach(&cluster, 2).await;
+    let (lease, mut chain) = engine.acquire().await;
+    let (answer, store) = attach().await;
+    assert!(matches!(answer, Some(ToStore::Attached { .. })));
+    let mut subscription = cluster.client(1).subscribe(Position(0)).await.unwrap();
+    engine.commit(&lease, &mut chain, 1).await;
+    subscription.next().await.unwrap();
+
+    eventually("the level to rise", async || cluster.admin(2).raise_level(Level(3)).await.ok()).await;
+    engine.commit(&lease, &mut chain, 1).await;
+    assert!(subscription.next().await.is_err(), "the store is still fed");
+    drop(store);
+    assert_eq!(attach().await.0, None);
+    cluster.wait_for_output(log(1), "needs format level 3, and it reads up to 2").await;
 }
