@@ -9,4 +9,7 @@ since a crash or a copy might leave such a number on every member. Damage while 
 
 **Test.** `mariadb::copies::a_spoiled_count_in_the_header_of_a_system_table_is_mended`.
 
+A tester of this fix found that with `sql_mode = ORACLE` in the options file no member could start a second time, since that mode has another syntax for blocks. The check now sets its own mode.
+The test is `mariadb::false_alarms::the_checks_at_a_start_pass_in_the_mode_oracle`.
+
 **Cost.** Each start reads those tables once more. That was not measured.

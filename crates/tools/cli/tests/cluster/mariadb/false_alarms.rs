@@ -383,6 +383,20 @@ async fn a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows
     cluster.synod("verify").await.ok();
 }
 
+/// That mode has another syntax for blocks.
+#[tokio::test]
+async fn the_checks_at_a_start_pass_in_the_mode_oracle() {
+    let home = Home::new(1);
+    let options = home.path().join("options.cnf");
+    std::fs::write(&options, "[mariadbd]\nsql_mode = ORACLE\n").unwrap();
+    let cluster = mariadb(1).set(&format!("mariadb.options_file={}", options.display())).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.stop(store(1)).await;
+    cluster.restart(store(1)).await;
+    cluster.write("INSERT t VALUES (1)").await;
+    assert!(!cluster.output(store(1)).contains("the rows are damaged"));
+}
+
 /// From its next start, the first member runs `wrapper` in the place of its server.
 pub async fn wrap_the_server(cluster: &Cluster, wrapper: &str) {
     let usr = cluster.folder.path().display();
