@@ -11,5 +11,6 @@ since a crash or a copy might leave such a number on every member. Damage while 
 
 A tester of this fix found that with `sql_mode = ORACLE` in the options file no member could start a second time, since that mode has another syntax for blocks. The check now sets its own mode.
 The test is `mariadb::false_alarms::the_checks_at_a_start_pass_in_the_mode_oracle`.
+It also found that a spoiled count of 1 stayed, since the server then reads one row only. The rows are now counted in a join, and the first test has that case too.
 
 **Cost.** Each start reads those tables once more. That was not measured.
