@@ -1915,14 +1915,15 @@ and those that use `lose_the_first_page`. The script `aborted-turns-into-forgott
 `damaged-page-is-taken-for-a-dispute.py` [passes now](bugs/damaged-page-is-taken-for-a-dispute.md), and its case is in `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`.
 The script spoils a compressed table instead, and is still expected to fail. It puts older rows back in the place of a crash, so that the update is sure to be applied again. The verdict is the same.
 
-Check: pending
+*Check,* by reading and running: as strict. The script showed the bug and its control passed. The update is now sure to be applied again, and the former case is an ordinary test that allows no dispute.
 
 ### A replacement outlasts an I/O error, so its script fails a sync
 
 `failed-replacement-loses-the-table.py` failed the making of a file with `EIO` for good, and such a statement now waits. It fails the sync of the new definition instead, and is still expected to fail. The statement and the verdict are the same.
 The former fault is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`, where it passes once the statement waits. The shim has a new knob for the error's number.
 
-Check: pending
+*Check,* by reading and running: as strict. The script got error 27 and lost the table, and its control passed. The former fault must now end in a table that takes a row.
+A fault that never passes is no longer played: the statement then waits, which the bug's file gives as the cost.
 
 ### The wrapping of a server is shared
 
@@ -2001,3 +2002,4 @@ and the count is 1 only if that has the new word and all three tables have follo
 `a_restore_of_a_first_backup_has_no_wrong_row` [passes now](bugs/restore-has-an-unnoticed-wrong-row.md), and has lost its mark. Its steps and its assertion are the same, and have moved into a function that two new tests share.
 
 Check: pending
+*Check,* by reading: as strict. A running store never read the wrapper or the setting, so the order makes no difference.
