@@ -12,6 +12,9 @@ since all members could get it from one record.
 
 **Test.** `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`. The script that first showed the bug passed three runs of three.
 
+A tester of this fix found that a table's file that was cut short still led to a dispute, since the scrub stopped at its end. The two pages there now count as pages of zeros: they are lost if they stay in use,
+and missing, after InnoDB has written all of its pages. The test is `a_page_of_zeros_is_damage_only_if_it_is_in_use_and_a_flush_does_not_write_it`. A cut just before two free pages is still missed.
+
 **Cost.** A real dispute with such an error is reported one scrub later, at no more than 250 MiB a second. That was not measured.
 
 **What is left.** The scrub passes over compressed files and those from before MariaDB 10.5, so damage there is still a dispute. `CHECK TABLE` could judge them, but it can fail on all members alike, and was not tried.

@@ -136,7 +136,7 @@ pub fn find_unreadable_table(sql: &mut dyn Session, datadir: &Path) -> io::Resul
 /// pages, or in a format from before MariaDB 10.5, are passed over. `pace` is told of the bytes read, and
 /// returns whether to go on.
 ///
-/// A page of zeros that its table counts as in use is lost, unless InnoDB has yet to write it. And a power cut can leave a page
+/// A page of zeros, or beyond the file's end, that its table counts as in use is lost, unless InnoDB has yet to write it. And a power cut can leave a page
 /// torn that InnoDB does not use, or is about to write anew. So either is named only if it stays in use and as it is across
 /// several calls of `flush`, which must have InnoDB write all of its pages.
 pub fn find_damaged_page(
@@ -153,8 +153,12 @@ pub fn find_damaged_page(
         loop {
             let read = file.read_at(&mut pages, number * PAGE_BYTES as u64)?;
             if read < PAGE_BYTES || (number == 0 && is_of_another_format(&pages)) {
-                if is_table && number == 0 && is_blank_in_use(&file, 0)? {
-                    blanks.push((path, file, 0));
+                // The file may have been cut short, also within a page.
+                let last = if read < PAGE_BYTES && number > 0 { number + 1 } else { 0 };
+                for number in number..=last {
+                    if is_table && is_blank_in_use(&file, number)? {
+                        blanks.push((path.clone(), file.clone(), number));
+                    }
                 }
                 break;
             }
@@ -364,8 +368,13 @@ mod tests {
         };
         let zeros = || vec![0; PAGE_BYTES];
         assert_eq!(
-            [scrub(0, zeros()), scrub(0b100, zeros()), scrub(0, page(USUAL_FLAGS))],
+            [scrub(0b0101_0000, zeros()), scrub(0b0101_0100, zeros()), scrub(0b0101_0000, page(USUAL_FLAGS))],
             [true, false, false]
+        );
+        // The same holds for the third page, which lies beyond the file's end.
+        assert_eq!(
+            [scrub(0b0100_0100, zeros()), scrub(0b0100_0100, page(USUAL_FLAGS).repeat(2))],
+            [true, false]
         );
     }
 
