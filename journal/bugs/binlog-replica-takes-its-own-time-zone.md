@@ -6,6 +6,8 @@ A tester of the operator's tools found it. After `ADD booked DATETIME DEFAULT NO
 
 **Fix.** The binlog server sends `+00:00` in its place, also for records that are logged already.
 
+A tester of this fix found that the server names the zone a second time if the request has used it before, as with `NOW()` earlier in a procedure or a block, and the replica took that one. Both are replaced now.
+
 **Test.** `mariadb::binlog::replicas::a_replica_gets_the_effect_of_each_schema_change` fails without the fix. The replicas of all those tests now run in such a zone.
 
 **Cost.** None. A replica that has such rows must be seeded anew.

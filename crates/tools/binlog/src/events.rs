@@ -283,7 +283,7 @@ impl Encoder {
             events(change).flatten().filter(|it| it.kind == QUERY).last().ok_or_else(unreadable)?;
         let mut body = statement.body.to_vec();
         body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
-        spell_out_zone(&mut body);
+        spell_out_zone(&mut body).ok_or_else(unreadable)?;
         // Only a copy of a temporary table has a statement before it. The text is the end of the event.
         let reworded = match statements.pop() {
             Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),

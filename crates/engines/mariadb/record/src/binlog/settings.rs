@@ -13,6 +13,11 @@ const TIME_ZONE: u8 = 5;
 /// The first setting that the server writes, which has four bytes, and one of its bits.
 const OPTIONS: u8 = 0;
 const NO_FOREIGN_KEY_CHECKS: u32 = 1 << 26;
+/// The others that it writes before the time zone.
+const SQL_MODE: u8 = 1;
+const AUTO_INCREMENT: u8 = 3;
+const CHARACTER_SETS: u8 = 4;
+const CATALOG: u8 = 6;
 
 /// The same events, with `microseconds` and `zone` added to each statement's time. The server logs those only for a
 /// statement that has used them, and it logs a schema change before it has run. `NOW(6)` and the meaning of a
@@ -25,12 +30,25 @@ pub fn with_clock(events: &[u8], microseconds: u32, zone: &[u8]) -> Option<Vec<u
 
 /// Has the `body` of a statement's event from [`with_clock`] name UTC in place of `SYSTEM`. They are the same on a member, but
 /// not on a binlog reader's machine.
-pub fn spell_out_zone(body: &mut [u8]) {
-    let settings = body.get_mut(SETTINGS_LENGTH.end - HEADER_BYTES..).unwrap_or_default();
-    if let [MICROSECONDS, _, _, _, TIME_ZONE, 6, rest @ ..] = settings
-        && let Some(zone) = rest.first_chunk_mut().filter(|zone| *zone == b"SYSTEM")
-    {
-        *zone = *b"+00:00";
+///
+/// The server names the zone once more if the request has used it before, as a procedure may have, and a reader takes the last.
+pub fn spell_out_zone(body: &mut [u8]) -> Option<()> {
+    let length = Cursor(body.get(SETTINGS_LENGTH.start - HEADER_BYTES..)?).little(2)? as usize;
+    let mut settings = body.get_mut(SETTINGS_LENGTH.end - HEADER_BYTES..)?.get_mut(..length)?;
+    loop {
+        let bytes = match *settings {
+            [MICROSECONDS, ..] => 4,
+            [OPTIONS | AUTO_INCREMENT, ..] => 5,
+            [CHARACTER_SETS, ..] => 7,
+            [SQL_MODE, ..] => 9,
+            [CATALOG | TIME_ZONE, length, ..] => 2 + usize::from(length),
+            _ => return Some(()),
+        };
+        if let [TIME_ZONE, _, zone @ ..] = settings.split_off_mut(..bytes)?
+            && zone == b"SYSTEM"
+        {
+            zone.copy_from_slice(b"+00:00");
+        }
     }
 }
 

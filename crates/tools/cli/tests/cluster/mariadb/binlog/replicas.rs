@@ -18,6 +18,7 @@ async fn a_replica_gets_the_effect_of_each_schema_change() {
     let copies = "CREATE TEMPORARY TABLE t (k INT PRIMARY KEY, memo TEXT);
         CREATE TABLE a LIKE t; CREATE TABLE IF NOT EXISTS `like` (LIKE t); DROP TEMPORARY TABLE t;
         INSERT INTO a VALUES (2, 'two'); INSERT INTO `like` SELECT * FROM a;
+        EXECUTE IMMEDIATE CONCAT('ALTER TABLE t ADD built DATETIME DEFAULT NOW() COMMENT ', QUOTE(NOW()));
         ALTER TABLE t ADD usual DATETIME DEFAULT NOW(); SET time_zone = '+05:17'; ALTER TABLE t ADD local DATETIME DEFAULT NOW()";
     session.query(copies).await.unwrap();
 
