@@ -11,6 +11,8 @@ for its names, does to the ID what a write that runs and fails does.
 To spend too much would be worse, since a paid payment would read `aborted`. So these still keep the ID: a malformed read, `SET autocommit = 1` with nothing open, a failed write in a transaction that goes on,
 and an error of syntax at a preparation, after which a driver may send the statement as text.
 
+A tester of this fix found two more that kept the ID: a write that is refused as read-only with autocommit off, and a schema change that is refused, malformed or wrong in itself. Both now count as failed writes.
+
 **Tests.** `an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure` in the row store's `tests/session/ids.rs`, and `a_write_whose_parameters_are_refused_spends_its_id` in `protocol.rs`.
 
-**Cost.** With autocommit off and an ID in hand, a malformed write now opens a transaction, as one of an unknown table does.
+**Cost.** With autocommit off and an ID in hand, a malformed or refused write now opens a transaction, as one of an unknown table does. So after 1792 a client must end that one before it can write.

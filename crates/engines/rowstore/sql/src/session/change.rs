@@ -23,7 +23,7 @@ impl Session {
         change: &ast::Change<'_>,
         call: StatementCall<'_, impl Sink>,
     ) -> Result<()> {
-        self.check_writable()?;
+        self.check_writable().inspect_err(|_| self.note_unrun_write())?;
         let mut open = self.enter();
         let result = self.write(&mut open, change, call.planned, call.parameters).await;
         let (counts, position) = match result {
@@ -111,9 +111,10 @@ impl Session {
 
     /// A statement that is wrong in itself leaves the open transaction alone.
     pub(super) async fn define(&mut self, define: &Define<'_>) -> Result<Option<Position>> {
-        self.check_writable()?;
+        self.check_writable().inspect_err(|_| self.note_unrun_write())?;
         let catalog = self.admission.engine().catalog();
-        let ((change, tolerant), _charge) = work::build(|| self.schema_change(define, &catalog)).await?;
+        let planned = work::build(|| self.schema_change(define, &catalog)).await;
+        let ((change, tolerant), _charge) = planned.inspect_err(|_| self.note_unrun_write())?;
         self.commit_implicitly().await?;
         let result = self.change_schema(change, &catalog, tolerant).await;
         self.spend_id();

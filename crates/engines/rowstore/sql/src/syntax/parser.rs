@@ -82,9 +82,14 @@ impl<'a> Parser<'a> {
         matches!(self.verb.kind, TokenKind::Keyword(BEGIN | START))
     }
 
-    /// Whether that statement changes rows.
+    /// Whether that statement changes rows or the schema.
     pub fn is_in_write(&self) -> bool {
-        matches!(self.verb.kind, TokenKind::Keyword(INSERT | UPDATE | DELETE | REPLACE))
+        matches!(
+            self.verb.kind,
+            TokenKind::Keyword(
+                INSERT | UPDATE | DELETE | REPLACE | CREATE | DROP | ALTER | RENAME | TRUNCATE
+            )
+        )
     }
 
     /// The next statement, with the `;` after it.
