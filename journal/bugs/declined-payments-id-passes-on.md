@@ -13,6 +13,9 @@ and an error of syntax at a preparation, after which a driver may send the state
 
 A tester of this fix found two more that kept the ID: a write that is refused as read-only with autocommit off, and a schema change that is refused, malformed or wrong in itself. Both now count as failed writes.
 
+That tester also found that the fix could make a client pay twice. After `BEGIN` and a read that got 1205, the transaction went on. A retry that asked for an ID and sent `BEGIN`, with no `ROLLBACK`, was given the old ID, spent it,
+and committed under another. Such an error now [ends a transaction that has an ID](retry-is-given-the-denied-id.md).
+
 **Tests.** `an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure` in the row store's `tests/session/ids.rs`, and `a_write_whose_parameters_are_refused_spends_its_id` in `protocol.rs`.
 
 **Cost.** With autocommit off and an ID in hand, a malformed or refused write now opens a transaction, as one of an unknown table does. So after 1792 a client must end that one before it can write.

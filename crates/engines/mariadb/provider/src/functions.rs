@@ -128,6 +128,10 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     answer(thread, |member| {
         let sequencer = member.sequencer_for(thread)?;
+        // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
+        if thread.is_in_denied_transaction() {
+            return Err(Failure::denied_before());
+        }
         session::with(thread, |local| {
             let (session, owner) = (local.session.clone(), local.user.clone());
             Ok(local.id.get_or_reserve(thread, || sequencer.reserve(session, owner)).id.to_string())

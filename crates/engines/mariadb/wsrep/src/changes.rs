@@ -299,6 +299,13 @@ impl Thread {
     pub fn is_denied(&self) -> bool {
         TRANSACTION.with_borrow(|it| it.denial.stands())
     }
+
+    /// The same before a commit, when InnoDB may not have heard that the denied transaction has ended.
+    pub fn is_in_denied_transaction(&self) -> bool {
+        self.is_denied()
+            && !self.is_autocommitting()
+            && TRANSACTION.with_borrow(|it| it.number) == self.transaction()
+    }
 }
 
 /// The thread's statement has succeeded. InnoDB need not hear of a savepoint from before the transaction's first table.

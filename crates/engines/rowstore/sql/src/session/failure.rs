@@ -113,13 +113,17 @@ impl Session {
             // commit alone.
             AtRisk::Begin => self.doom(error),
             // The transaction has written nothing, so no part of it can be lost, and its snapshot is
-            // still valid.
-            AtRisk::Snapshot if error.is_unavailability() => {}
+            // still valid. But a retry must not be given an ID that its own `BEGIN` would spend.
+            AtRisk::Snapshot if error.is_unavailability() && !self.is_attempt_with_id() => {}
             AtRisk::Snapshot | AtRisk::Locks if error.ends_transaction() => self.doom(error),
             // The statement was stopped before it could end the transaction.
             AtRisk::Nothing if matches!(self.state, State::Open(_)) => self.fail(error, self.at_risk()),
             AtRisk::Nothing | AtRisk::Snapshot | AtRisk::Locks => {}
         }
+    }
+
+    fn is_attempt_with_id(&self) -> bool {
+        self.reservation.is_some() && matches!(&self.state, State::Open(open) if open.is_attempt)
     }
 
     /// Rolls the transaction back, and keeps failing its statements until the client ends it too.

@@ -108,6 +108,20 @@ async fn an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure
     assert_eq!(wrong, [""; 0]);
 }
 
+/// Its `BEGIN` would spend that ID, and the payment would commit under another.
+#[tokio::test]
+async fn a_retry_is_not_given_the_id_of_an_attempt_whose_read_was_denied() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    let first = client.ok("SET synod_wait_ms = 1, synod_min_position = 1000; SELECT synod_txn_id()").await;
+    let script = [("BEGIN; SELECT * FROM accounts", "error 1205"), ("SELECT synod_txn_id()", "error 1205")];
+    client.expect(&script).await;
+    let second = client.ok("ROLLBACK; SET synod_wait_ms = 600000; SELECT synod_txn_id()").await;
+    client.ok(&format!("SET synod_min_position = 0; BEGIN; {PAY}; COMMIT")).await;
+    assert_eq!(status(&mut client, &first).await, "aborted");
+    assert_eq!(status(&mut client, &second).await, "committed");
+}
+
 #[tokio::test]
 async fn statements_delayed_behind_a_lookup_commit_under_no_id_at_all() {
     let server = Server::start().await;

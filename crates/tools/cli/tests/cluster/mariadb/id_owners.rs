@@ -117,6 +117,34 @@ async fn a_read_that_is_denied_spends_no_id_however_it_is_sent() {
     assert_eq!(wrong, [""; 0]);
 }
 
+/// Its `BEGIN` would spend that ID, and the payment would commit under another.
+#[tokio::test]
+async fn a_retry_is_not_given_the_id_of_an_attempt_that_was_denied() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 0), (2, 0)").await;
+    let mut holder = cluster.connect_primary().await;
+    holder.query("SET idle_transaction_timeout = 0; BEGIN; DELETE FROM t WHERE id = 2").await.unwrap();
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        for denied in ["DELETE FROM t WHERE id = 2", "SELECT n FROM t WHERE id = 2 FOR UPDATE"] {
+            for script in [
+                "ID | OPEN | NO | 1213 ID | ROLLBACK | ID | BEGIN",
+                "ID | OPEN | NO | 1213 ID | BEGIN | ID",
+                "OPEN | NO | 1213 ID | COMMIT | ID",
+                "ID | OPEN | NO | ROLLBACK; ID",
+                "ID | OPEN | SAVEPOINT a | NO | ROLLBACK TO a | ID",
+                "ID | OPEN | SAVEPOINT a | NO | 1213 ID | ROLLBACK TO a",
+            ] {
+                let steps = script.replace("ID", "SET @id = synod_txn_id()").replace("OPEN", opening);
+                let steps = steps.replace("NO", &format!("1205 {denied}"));
+                let mut session = cluster.connect_primary().await;
+                play(&mut session, &format!("SET innodb_lock_wait_timeout = 0 | {steps}")).await;
+                let pay = "UPDATE t SET n = n + 1 WHERE id = 1; COMMIT; SELECT synod_txn_status(@id)";
+                assert_eq!(ask(&mut session, pay).await, "committed", "{steps}");
+            }
+        }
+    }
+}
+
 /// A client may not know that its driver prepares. But some drivers send as text what the server cannot prepare.
 #[tokio::test]
 async fn a_write_that_cannot_be_prepared_spends_its_id_if_it_would_fail_as_text_too() {
