@@ -164,6 +164,12 @@ async fn a_write_that_cannot_be_prepared_spends_its_id_if_it_would_fail_as_text_
         let pay = "UPDATE t SET n = n + 1; SELECT synod_txn_status(@id)";
         assert_eq!(ask(&mut session, pay).await, status, "{statement}");
     }
+
+    let mut session = cluster.connect_primary().await;
+    session.query("SET tx_read_only = 1, @id = synod_txn_id()").await.unwrap();
+    assert_eq!(session.prepare("DELETE FROM t").await.err().and_then(|it| it.code()), Some(1792));
+    let pay = "SET tx_read_only = 0; UPDATE t SET n = n + 1; SELECT synod_txn_status(@id)";
+    assert_eq!(ask(&mut session, pay).await, "aborted");
 }
 
 /// The client would pay twice if such an ID read `aborted`, or take another payment for its own if it read `committed`.
