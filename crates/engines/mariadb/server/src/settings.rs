@@ -225,8 +225,7 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     if let Some(file) = &config.mariadb.options_file {
         text += &format!("!include {}\n", file.display());
     }
-    // Only this keeps `UUID_SHORT()` from giving another member's values. Members often share their options, so it comes last.
-    text + &format!("server_id = {}\n", config.member)
+    text
 }
 
 #[cfg(test)]

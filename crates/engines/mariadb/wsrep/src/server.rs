@@ -61,6 +61,12 @@ impl Server {
         symbols().global_query_id.load(SeqCst)
     }
 
+    /// Has each `UUID_SHORT()` begin with `series` in place of the `server_id`. Call it before any client is served.
+    pub fn set_short_uuid_series(&self, series: u8) {
+        let next = symbols().uuid_value;
+        next.store(u64::from(series) << 56 | next.load(SeqCst) & u64::MAX >> 8, SeqCst);
+    }
+
     /// Whether it has a database of this name.
     pub fn has_database(&self, name: &[u8]) -> bool {
         // SAFETY: the name is a C string.

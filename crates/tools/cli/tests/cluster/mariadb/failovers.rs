@@ -15,7 +15,7 @@ use crate::support::*;
 async fn no_member_can_give_the_short_uuid_of_another() {
     let home = Home::new(1);
     let options = home.path().join("options.cnf");
-    std::fs::write(&options, "[mariadbd]\nserver_id = 7\n[client]\n").unwrap();
+    std::fs::write(&options, "[mariadbd]\nserver_id = 7\n").unwrap();
     let cluster = mariadb(3).set(&format!("mariadb.options_file={}", options.display())).start().await;
     for member in 1..=3 {
         let series = ask(&mut cluster.connect(member).await, "SELECT UUID_SHORT() >> 56").await;
