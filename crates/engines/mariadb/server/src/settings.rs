@@ -144,6 +144,9 @@ pub(crate) fn objection(option: &str) -> Option<&'static str> {
     if names("innodb_lock_wait_timeout") && !value.parse::<u64>().is_ok_and(|seconds| seconds > 0) {
         return Some("an applier could then fail at any locked row; use a plain number above 0");
     }
+    if names("sql_mode") && value.contains("empty_string_is_null") {
+        return Some(STARTING);
+    }
     let by_value =
         ALLOWED_VALUES.iter().find(|(known, allowed, _)| names(known) && !allowed.contains(&value));
     let by_name = FORBIDDEN.iter().find(|(known, _)| names(known) && !HARMLESS.contains(&name));
@@ -258,6 +261,7 @@ mod tests {
             "skip-sql-safe-updates=0",
             "sql-safe-updates",
             "innodb_force_primary_key=1",
+            "sql-mode=ANSI,EMPTY_STRING_IS_NULL",
             "skip-transaction-isolation=serializable",
             "loose-disable-innodb-lock-wait-timeout=5",
         ] {
