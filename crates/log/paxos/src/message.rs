@@ -169,11 +169,13 @@ impl Fork {
     /// then that of the table's oldest row.
     pub(crate) const FORGOTTEN: (Epoch, Slot) = (Epoch(0), Base::FOUNDING_SLOT);
 
-    /// Whether a log with `forks` has surely neither this recovery nor a later one.
+    /// Whether a log with `forks` has surely neither this recovery nor a later one. An earlier build also lists
+    /// an election that has skipped eras, which is none.
     pub(crate) fn is_missing_from(&self, forks: &[Self]) -> bool {
+        let mut recoveries = forks.iter().filter(|it| it.epoch.can_be_forced() || it.from == Self::FORGOTTEN);
         self.from != Self::FORGOTTEN
             && self.epoch.can_be_forced()
-            && forks.iter().all(|it| it.epoch < self.epoch)
+            && recoveries.all(|it| it.epoch < self.epoch)
     }
 }
 

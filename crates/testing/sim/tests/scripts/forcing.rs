@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Event, Halt, Message, Output, Role};
+use synod_paxos::{Config, Core, Event, Fork, Halt, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
-use synod_types::{Base, MemberId, Position, Recovered, Recovery};
+use synod_types::{Base, Epoch, MemberId, Position, Recovered, Recovery, Slot};
 
 const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
 
@@ -375,12 +375,36 @@ fn a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything() {
     }
 }
 
-/// An open bug: routers follow the higher epoch, so their clients see a log that lacks the recovery's commits, and lose their own.
+/// An open bug: whoever knows nothing of the recovery follows the higher epoch, sees a log that lacks the recovery's commits, and
+/// loses its own.
 #[test]
 #[should_panic(expected = "the rival has committed")]
 fn a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down() {
     let (cluster, _) = with_a_rival(3, &[B], C, true);
     assert_eq!(cluster.core(C).base().tip.position, Position(0), "the rival has committed");
+}
+
+/// Such a build lists every epoch that has skipped eras as a fork.
+#[test]
+fn a_rival_of_an_earlier_build_does_not_stop_the_recovery() {
+    let (mut cluster, _) = with_a_rival(3, &[B], C, true);
+    let (skip, mut slices) = (Fork { epoch: cluster.core(C).promised(), from: (Epoch(11), Slot(2)) }, 0);
+    for _ in 0..5 {
+        cluster.now += LEASE / 5;
+        cluster.poll(C);
+        let mut sent = cluster.intercept(C, B);
+        for envelope in &mut sent {
+            if let Message::Accept(accept) = &mut envelope.message {
+                accept.slice.forks.push(skip);
+                slices += 1;
+            }
+        }
+        cluster.receive(B, sent);
+        cluster.deliver(B, C);
+    }
+    assert!(slices > 0);
+    assert!(!cluster.machine(B).outputs.iter().any(|output| matches!(output, Output::Halt(_))));
+    assert!(!has_cut(&mut cluster, B));
 }
 
 /// The operator may have been told that this force had failed.
