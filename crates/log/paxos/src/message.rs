@@ -177,6 +177,13 @@ impl Fork {
             && self.epoch.can_be_forced()
             && recoveries.all(|it| it.epoch < self.epoch)
     }
+
+    /// Whether a log with `forks` surely lacks this recovery, whatever later ones it has.
+    pub(crate) fn is_passed_over_by(&self, forks: &[Self]) -> bool {
+        let may_be_this =
+            |it: &Self| it.epoch == self.epoch || (it.from == Self::FORGOTTEN && it.epoch > self.epoch);
+        self.from != Self::FORGOTTEN && !forks.iter().any(may_be_this)
+    }
 }
 
 impl LogSlice {

@@ -88,7 +88,9 @@ impl Core {
             .forks
             .iter()
             .find(|fork| fork.epoch.is_forced_since(log.last_epoch()) || fork.is_missing_from(log.forks()));
+        // A rival that is forced in its turn goes on from a higher log, which still lacks what this one has acknowledged.
         missed.is_some_and(|fork| fork.from < log.height())
+            || log.fork_in_use().is_some_and(|own| own.is_passed_over_by(&slice.forks))
     }
 
     /// Whether `slice` is of a log that has gone on without a recovery which may have acknowledged commits.

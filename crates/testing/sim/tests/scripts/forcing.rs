@@ -407,6 +407,24 @@ fn a_rival_of_an_earlier_build_does_not_stop_the_recovery() {
     assert!(!has_cut(&mut cluster, B));
 }
 
+/// The operator has forced the rival while no holder answered. E has not saved that the first recovery's entries are chosen.
+#[test]
+fn a_holder_of_the_recovery_cuts_nothing_when_its_rival_is_forced() {
+    let (mut cluster, _) = with_a_rival(5, &[D, E], A, true);
+    cluster.restart(E);
+    assert_eq!(cluster.core(E).base().tip.position, Position(0));
+    cluster.now += LEASE;
+    let kept = vec![cluster.core(A).node()];
+    cluster.step(A, |core, now| core.force(now, kept, SINCE_1970));
+    for _ in 0..1000 {
+        if !is_given_up(&mut cluster, E) {
+            cluster.run_for(TICK, &[A, E]);
+        }
+    }
+    assert!(!has_cut(&mut cluster, E), "the only copy of a commit is gone");
+    assert!(is_given_up(&mut cluster, E));
+}
+
 /// The operator may have been told that this force had failed.
 #[test]
 fn a_recovery_that_has_committed_nothing_does_not_stop_its_rival() {
