@@ -2003,3 +2003,10 @@ and the count is 1 only if that has the new word and all three tables have follo
 
 Check: pending
 *Check,* by reading: as strict. A running store never read the wrapper or the setting, so the order makes no difference.
+
+### The router that leads to the members that have outbid a recovery starts anew
+
+`force::members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside` commits on those members through the router, which [now refuses that](bugs/given-up-members-outbid-a-force.md) if it has seen the recovery.
+So the test restarts the router first. It has no TLS, so that one knows nothing. The faults and the assertions are the same.
+
+*Check: pending*

@@ -33,7 +33,22 @@ A running store checked its rows only if the log had gone on to a later era than
 and before the first strong read in each epoch. That costs three questions to its own log node. An archiver's check gains the same.
 `force::members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside` plays the whole case on real processes, and fails without this.
 
-**What is left.** The same tester found that routers follow the other side while the holders are down, since its epoch is higher and of the same era. Their clients then read without the recovery's commits,
-and their own are given up later. `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
-A router that knows of the recovery could, if views named the recoveries in their logs. That changes the protocol, and has not been tried.
-If the other side runs da5c29de, the old outcome remains: the holder stops, and the recovery's commits read `aborted`. That build reports its own skip of eras as a recovery.
+**Routers.** The same tester found that routers follow the other side while the holders are down, since its epoch is higher and of the same era. Their clients then read without the recovery's commits,
+and their own are given up later. A view now names the last recovery that its log may have, and the last that a transaction follows. A router or a command that has heard of the latter, or has `forced-epoch`,
+believes no member whose epoch is higher and whose log surely has neither that recovery nor a later one. The oldest row of the epoch table stands for whatever was forgotten or inherited.
+`force` records the forced epoch itself, and not that of an election which has followed it. The binlog server also takes no log whose epoch table skips the epoch of its route.
+The tests are `force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it` and `source::tests::a_log_that_has_outbid_the_chosen_epoch_is_not_read`.
+
+That costs two added fields, and such a router leads nowhere until a holder is back. If the recovery had no transaction yet, the other side's log stands, but `forced-epoch` cannot say so: it must then be deleted.
+
+**An earlier build.** If the other side ran da5c29de, the holder stopped, and the recovery's commits read `aborted`. That build lists its own skip of eras as a fork. A fork now counts only if a recovery can have its epoch.
+On real processes the holder then went on with its commit, while the old members' log nodes stopped, and their stores refused sessions. They do not set their data aside by themselves.
+The test is `forcing::a_rival_of_an_earlier_build_does_not_stop_the_recovery`.
+
+**A second force.** The tester suspected this by reading. With members of both sides at hand, the command chose the other side's higher log. It did name the holder's commits as lost, and asked for `--give-up-rows`.
+It now believes the holder, and gives the others up. If no holder answers, the other side can still be forced. A holder that returned then took that log for an heir of its own, since it was forced from a higher one,
+and cut what it had not saved as chosen. It now sets its log aside whenever a slice lacks its recovery: `forcing::a_holder_of_the_recovery_cuts_nothing_when_its_rival_is_forced`.
+
+**What is left.** Whoever knows nothing of the recovery still follows the other side, and so does everybody if that runs da5c29de, whose views name no recovery.
+`forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
+An archiver and a binlog replica that had followed it were played on MariaDB. When the holder returned, the archiver stopped and said that its archive holds what was given up, and the replica got error 1236. Both keep what they had taken.

@@ -61,9 +61,23 @@ pub struct View {
     pub membership: Membership,
     /// The lease period.
     pub lease: Duration,
+    /// Its log has no forced recovery later than this epoch. An earlier build does not say.
+    #[serde(default, with = "Added::<640>")]
+    pub last_recovery: Option<Epoch>,
+    /// The last forced recovery that a transaction follows in its log, or 0. No log that lacks it can prevail.
+    #[serde(default, with = "Added::<641>")]
+    pub recovery_in_use: Epoch,
 }
 
 impl View {
+    /// Whether this node has surely gone on to a higher epoch without `recovery`, and without any later one. One that only
+    /// lags has not. An epoch that no recovery can have had, as an operator may write one, proves nothing.
+    pub fn has_outbid(&self, recovery: Epoch) -> bool {
+        recovery.can_be_forced()
+            && self.epoch > recovery
+            && self.last_recovery.is_some_and(|last| recovery.is_forced_since(last))
+    }
+
     /// Whether one member votes alone, in an era beyond the last `recorded` recovery. That is just what the keeper of a
     /// removed member can bring about, so it is not taken on that member's word.
     pub fn is_lone_recovery(&self, recorded: Epoch) -> bool {

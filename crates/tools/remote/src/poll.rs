@@ -125,7 +125,7 @@ fn reason(error: Error) -> String {
 
 impl ClusterPoll {
     /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead. It is never one
-    /// from before the forced recovery that the operator's files record.
+    /// from before the forced recovery that the operator's files record, or one that has outbid it.
     pub fn best_log_node(&self) -> Result<(&Client, &Status)> {
         let answered = self.0.values().filter_map(|seen| Some((&seen.client, seen.log.as_ref().ok()?)));
         let rank = |status: &Status| {
@@ -138,7 +138,7 @@ impl ClusterPoll {
         })?;
         let forced = client.credentials().forced();
         ensure!(
-            !forced.is_forced_since(status.promised),
+            !forced.is_forced_since(status.promised) && !status.view.has_outbid(forced),
             "no log node that answers knows of the recovery that was forced in epoch {forced}: start the members that it kept"
         );
         Ok((client, status))

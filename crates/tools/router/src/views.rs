@@ -1,6 +1,6 @@
 //! What each log node says, and which of that counts.
 //!
-//! A view does not count if its sender [has been removed](Hearsay), or if it is from before a forced recovery. Either is still
+//! A view does not count if its sender [has been removed](Hearsay), or if its log lacks a forced recovery. Either is still
 //! known while those who told of it are away, since the last view of each is kept.
 //!
 //! Those who know of a removal may never have been heard. So a member that has been forced to vote alone counts only if the
@@ -110,16 +110,20 @@ impl Views {
             let (newest, shown) = watch.newest.as_ref()?;
             let hearsay = Hearsay { member, shown: *shown, revoked: newest.membership.revoked() };
             let is_doubted = self.is_doubted(member, watch, newest);
-            Some((hearsay, (!is_doubted).then_some((newest.epoch, present.map(|view| (member, view))))))
+            Some((hearsay, (!is_doubted).then_some((newest, present.map(|view| (member, view))))))
         });
         let (hearsay, heard): (Vec<_>, Vec<_>) = heard.unzip();
         let believed = heard.into_iter().zip(Hearsay::believed(&hearsay)).filter(|(_, is)| *is);
-        let (epochs, present): (Vec<_>, Vec<_>) = believed.filter_map(|(it, _)| it).unzip();
-        let highest = epochs.into_iter().max().unwrap_or_default();
+        let (newest, present): (Vec<_>, Vec<_>) = believed.filter_map(|(it, _)| it).unzip();
+        // A member that has outbid a recovery may have joined it since, in a lower epoch. So each view is judged by itself.
+        let all = newest.into_iter().chain(present.iter().flatten().map(|(_, view)| view));
+        let recovery = all.clone().map(|view| view.recovery_in_use).fold(credentials.forced(), Epoch::max);
+        let highest =
+            all.filter(|view| !view.has_outbid(recovery)).map(|view| view.epoch).max().unwrap_or_default();
 
         let latest = highest.max(credentials.forced());
-        let mut views: Vec<_> =
-            present.into_iter().flatten().filter(|(_, view)| !latest.is_forced_since(view.epoch)).collect();
+        let counts = |view: &View| !latest.is_forced_since(view.epoch) && !view.has_outbid(recovery);
+        let mut views: Vec<_> = present.into_iter().flatten().filter(|(_, view)| counts(view)).collect();
         // A member that answers at two addresses is not two witnesses.
         views.sort_by_key(|(member, view)| (*member, Reverse(view.epoch)));
         views.dedup_by_key(|(member, _)| *member);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use synod_types::{Entry, Epoch, NodeId, Position, Revocations, Survivor};
 
 use super::Forced;
-use crate::{Accept, Core, Halt, Heartbeat, LogSlice, LogSummary, Message, Time};
+use crate::{Accept, Core, Fork, Halt, Heartbeat, LogSlice, LogSummary, Message, Time};
 
 impl Core {
     /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
@@ -29,6 +29,19 @@ impl Core {
             files,
             store: None,
         }
+    }
+
+    /// The latest epoch that may have been a recovery in this log. The oldest row of the epoch table stands for all before
+    /// it, be that forgotten or inherited.
+    pub fn last_recovery(&self) -> Epoch {
+        let oldest = self.base().epochs.first().map(|row| row.epoch);
+        oldest.max(self.local.log.forks().last().map(|fork| fork.epoch)).unwrap_or_default()
+    }
+
+    /// The recovery that another log must have if it is not to be a [rival's](Self::is_of_a_rival), or epoch 0.
+    pub fn recovery_in_use(&self) -> Epoch {
+        let known = self.local.log.fork_in_use().filter(|fork| fork.from != Fork::FORGOTTEN);
+        known.map_or(Epoch(0), |fork| fork.epoch)
     }
 
     /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.

@@ -56,7 +56,9 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = args.target.folder()? {
         revoke_votes(&folder, &recovery.give_up).await?;
     }
-    record(&args.target, &remote, view.epoch).context("the recovery is done, but is not recorded here")?;
+    // An election may have followed already.
+    let epoch = view.last_recovery.filter(|&it| !view.epoch.is_forced_since(it)).unwrap_or(view.epoch);
+    record(&args.target, &remote, epoch).context("the recovery is done, but is not recorded here")?;
     if !recovery.give_up.is_empty() {
         say!("Start {} again, one member at a time, or use `synod member remove`.", list(&recovery.give_up));
     }

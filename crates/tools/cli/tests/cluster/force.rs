@@ -4,7 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use synod_types::{Outcome, Position, TxnId};
+use synod_mysql_protocol::client::Connection;
+use synod_types::{Identity, Outcome, Position, TxnId};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -299,6 +300,8 @@ async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
     let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
     wait_until("the promise", has_promised).await;
     cluster.kill_member(2);
+    // Without TLS, a router that starts anew knows nothing of the recovery.
+    cluster.restart(Process::Router).await;
     cluster.restart_member(1).await;
     let lost = commit(&cluster, 2).await;
     assert!(lost.epoch > paid.epoch);
@@ -317,4 +320,64 @@ async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
     for process in [log(1), store(1), log(3), store(3)] {
         assert!(!diverged(&cluster, process).is_empty(), "{process} has not kept the lost commit");
     }
+}
+
+/// The address of a way to a log node, which closes each connection before it has carried a memo.
+async fn link_without_memos(target: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = |caller: TcpStream, target: String| async move {
+        let (from_caller, mut to_caller) = caller.into_split();
+        let (mut from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut from_target, &mut to_caller).await });
+        io::copy(&mut from_caller.take(MEMO_BYTES as u64 / 2), &mut to_target).await
+    };
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            tokio::spawn(relay(caller, target.clone()));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    let direct = cluster.config(2).peers;
+    for (from, to) in [(2, 3), (3, 2)] {
+        let relay = link_without_memos(direct[to - 1].log.clone()).await;
+        cluster.edit(from, |config| config.peers[to - 1].log = relay);
+    }
+    cluster.restart_member(2).await;
+    force(&cluster, "--yes").await.ok();
+    let paid = commit(&cluster, 1).await;
+    let memo: String = (0..MEMO_BYTES).map(|_| format!("{:02x}", rand::random::<u8>())).collect();
+    cluster.write(&format!("UPDATE synod.t SET memo = '{memo}' WHERE id = 1")).await;
+
+    // Member 3 promises the recovery's epoch, gets none of its log, and goes on with member 1.
+    cluster.restart_member(3).await;
+    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
+    wait_until("the promise", has_promised).await;
+    cluster.kill_member(2);
+    cluster.restart_member(1).await;
+    for member in [1, 3] {
+        assert!(rows(&cluster, member).await.is_empty());
+    }
+    let refusal = async || Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code());
+    assert_eq!(refusal().await, Some(1040), "a router that has seen the recovery");
+    let txn = format!("txn {paid} --config {}", cluster.folder.admin_file().display());
+    synod(&txn).await.fails(1, "knows of the recovery");
+    let [from, to] =
+        [Identity::Admin, Identity::Router].map(|it| cluster.folder.tls_folder(it).join("forced-epoch"));
+    fs::copy(from, to).unwrap();
+    cluster.restart(Process::Router).await;
+    assert_eq!(refusal().await, Some(1040), "a router that has the operator's record");
+
+    cluster.edit(2, |config| config.peers = direct);
+    cluster.restart_member(2).await;
+    commit(&cluster, 2).await;
+    assert_eq!(synod(&txn).await.ok(), "committed\n");
 }
