@@ -36,7 +36,8 @@ and before the first strong read in each epoch. That costs three questions to it
 **Routers.** The same tester found that routers follow the other side while the holders are down, since its epoch is higher and of the same era. Their clients then read without the recovery's commits,
 and their own are given up later. A view now names the last recovery that its log may have, and the last that a transaction follows. A router or a command that has heard of the latter, or has `forced-epoch`,
 believes no member whose epoch is higher and whose log surely has neither that recovery nor a later one. The oldest row of the epoch table stands for whatever was forgotten or inherited.
-`force` records the forced epoch itself, and not that of an election which has followed it. The binlog server also takes no log whose epoch table skips the epoch of its route.
+`force` records the forced epoch itself, and not that of an election which has followed it. The binlog server also takes no log whose epoch table skips the epoch of its route:
+while a holder answered without a majority, it read the other side's, and stopped a replica that had the recovery's commit. That showed while this fix was tried on real processes.
 The tests are `force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it` and `source::tests::a_log_that_has_outbid_the_chosen_epoch_is_not_read`.
 
 That costs two added fields, and such a router leads nowhere until a holder is back. If the recovery had no transaction yet, the other side's log stands, but `forced-epoch` cannot say so: it must then be deleted.
@@ -51,4 +52,5 @@ and cut what it had not saved as chosen. It now sets its log aside whenever a sl
 
 **What is left.** Whoever knows nothing of the recovery still follows the other side, and so does everybody if that runs da5c29de, whose views name no recovery.
 `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
+By reading, a binlog server can still reach it while the only holder that answers has restarted without saving that the recovery is chosen, since its route then has an older epoch.
 An archiver and a binlog replica that had followed it were played on MariaDB. When the holder returned, the archiver stopped and said that its archive holds what was given up, and the replica got error 1236. Both keep what they had taken.
