@@ -12,3 +12,5 @@ believes that it has succeeded, and clears the error on its way to the binlog's 
 **Test.** `mariadb::dropped_errors::an_insert_whose_returning_fails_changes_nothing`, which was seen to fail without the fix.
 
 **Cost.** One more of the server's methods leads through the library, for each row of any result. That was not measured.
+
+A tester of this fix found that `ANALYZE INSERT ... RETURNING` still committed the debit, since it sends its rows through a class of its own. That is now covered, and in the same test.

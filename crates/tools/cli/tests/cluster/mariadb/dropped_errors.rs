@@ -36,6 +36,7 @@ async fn an_insert_whose_returning_fails_changes_nothing() {
     for insert in [
         "INSERT u VALUES (1, 60)",
         "INSERT IGNORE u VALUES (1, 60)",
+        "ANALYZE INSERT u VALUES (1, 60)",
         "REPLACE u VALUES (1, 1), (2, 60)",
         "INSERT u VALUES (1, 1), (1, 1) ON DUPLICATE KEY UPDATE n = 60",
     ] {
