@@ -1,14 +1,15 @@
-//! Fails a `DO` in which one of our functions has refused, or a stored function was interrupted.
+//! Fails a `DO` in which one of our functions has refused, or a stored function or a subquery was interrupted.
 //!
 //! A `DO` rolls its work back after an error, clears that, and says OK. So the error is raised again afterwards: as the
 //! server cleans up the call of the function, which is before it answers, or else as a program's statement ends.
 
 use std::cell::RefCell;
 use std::mem::transmute;
-use std::sync::OnceLock;
 
 use crate::abi::Opaque;
-use crate::snapshot::{place_in, replace_method, words_of};
+use crate::interruptions::SUBQUERIES;
+use crate::snapshot::{place_in, words_of};
+use crate::wrapped::Wrapped;
 use crate::{Thread, guarded};
 
 #[derive(Clone)]
@@ -25,23 +26,20 @@ thread_local! {
 
 type CleanUp = unsafe extern "C" fn(Opaque);
 
-static OWN: OnceLock<CleanUp> = OnceLock::new();
+static CLEAN_UP: Wrapped = Wrapped::new();
 
 /// # Safety
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV12Item_func_sp")?;
-    let place = place_in(table, "_ZN12Item_func_sp7cleanupEv")?;
-    // SAFETY: the entry is that method, whose mangled name vouches for its arguments.
-    unsafe {
-        OWN.set(transmute::<usize, CleanUp>(table[place])).map_err(|_| "it is loaded already")?;
-        replace_method(table, place, clean_up as CleanUp as usize)
-    }
+    let place = place_in(words_of("_ZTV12Item_func_sp")?, "_ZN12Item_func_sp7cleanupEv")?;
+    let classes = [&["Item_func_sp"][..], &SUBQUERIES].concat();
+    // SAFETY: all expressions have that method, whose mangled name vouches for its arguments.
+    unsafe { CLEAN_UP.install(&classes, place, clean_up as CleanUp as usize) }
 }
 
 unsafe extern "C" fn clean_up(call: Opaque) {
     // SAFETY: the server's own method gets the server's argument.
-    unsafe { OWN.get().expect("it was set first")(call) };
+    guarded(|| unsafe { transmute::<usize, CleanUp>(CLEAN_UP.own(call))(call) });
     end_call();
 }
 

@@ -8,11 +8,12 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::mem::transmute;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 
 use crate::abi::{Opaque, StorageEngine};
-use crate::snapshot::{innodb, place_in, replace_method, words_of};
+use crate::snapshot::{innodb, place_in, words_of};
 use crate::symbols::symbols;
+use crate::wrapped::Wrapped;
 use crate::{Thread, guarded};
 
 const INTERRUPTED: u32 = 1317;
@@ -70,13 +71,13 @@ pub(crate) fn note(victim: &Thread) {
 impl Thread {
     /// The error for an interruption that may have spoiled the values which the current statement has computed.
     ///
-    /// No other kind of statement has one. A `COMMIT` or a `CALL` speaks for work that has been judged already.
+    /// No other kind of statement has one. A `COMMIT` or a `CALL` speaks for work that has been judged already, and the
+    /// subqueries and functions of a `SET` fail by themselves, before it assigns or commits anything.
     pub fn spoiling_interruption(&self) -> Option<u32> {
         let (statement, error) = *statements().get(&self.connection())?;
         let computes = self.is_selecting()
             || self.is_writing()
             || self.is_doing()
-            || self.is_setting()
             || (self.is_creating_table() && !self.commits_first());
         // The statements of its triggers and functions have higher numbers.
         (statement >= self.statement() && computes).then_some(error)
@@ -92,37 +93,61 @@ pub(crate) fn settle(thread: &Thread) {
 /// rolled back instead.
 pub(crate) fn fails_statement(thread: &Thread) -> bool {
     let is_settled = SETTLED.take() == Some(thread.statement());
-    // A `SET` of `autocommit` goes on to commit the transaction. The server has not forgotten an interruption by then.
-    let is_midway = || thread.is_setting() && thread.is_interrupted();
-    let error = thread.spoiling_interruption().filter(|_| !is_settled && !is_midway());
+    let error = thread.spoiling_interruption().filter(|_| !is_settled);
     error.inspect(|&error| thread.raise(error, MESSAGE)).is_some()
 }
 
-type EndResult = unsafe extern "C" fn(Opaque) -> bool;
+/// The server's classes of subquery.
+pub(crate) const SUBQUERIES: [&str; 5] = [
+    "Item_singlerow_subselect",
+    "Item_maxmin_subselect",
+    "Item_exists_subselect",
+    "Item_in_subselect",
+    "Item_allany_subselect",
+];
 
-static OWN: OnceLock<EndResult> = OnceLock::new();
+/// It returns true for a failure.
+type Method = unsafe extern "C" fn(Opaque) -> bool;
+
+static END_RESULT: Wrapped = Wrapped::new();
+static RUN_SUBQUERY: Wrapped = Wrapped::new();
 
 /// # Safety
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV11select_send")?;
-    let place = place_in(table, "_ZN11select_send8send_eofEv")?;
-    // SAFETY: the entry is that method, whose mangled name vouches for its arguments.
+    let end = place_in(words_of("_ZTV11select_send")?, "_ZN11select_send8send_eofEv")?;
+    let run = place_in(words_of("_ZTV14Item_subselect")?, "_ZN14Item_subselect4execEv")?;
+    let results = ["select_send", "select_dumpvar", "select_insert", "select_create"];
+    // SAFETY: each list's classes have that method from one base, and its mangled name vouches for its arguments.
     unsafe {
-        OWN.set(transmute::<usize, EndResult>(table[place])).map_err(|_| "it is loaded already")?;
-        replace_method(table, place, end_result as EndResult as usize)
+        END_RESULT.install(&results, end, end_result as Method as usize)?;
+        RUN_SUBQUERY.install(&SUBQUERIES, run, run_subquery as Method as usize)
     }
 }
 
-/// InnoDB hears nothing of a query that reads only other tables, such as those of `information_schema`.
+/// Returns whether it has failed the current statement. A schema change must end here as on the other members.
+fn fail_if_interrupted() -> bool {
+    let thread = Thread::current();
+    let error = thread.interruption();
+    let fails = error != 0 && thread.error() == 0 && !thread.is_changing_schema();
+    if fails {
+        thread.raise(error, MESSAGE);
+    }
+    fails
+}
+
+/// InnoDB hears nothing of a query that uses only other tables, such as those of `information_schema`, or temporary ones.
 unsafe extern "C" fn end_result(sender: Opaque) -> bool {
-    guarded(|| {
-        let thread = Thread::current();
-        if thread.is_selecting() && thread.interruption() != 0 {
-            thread.raise(thread.interruption(), MESSAGE);
-        }
-        // SAFETY: the server's own method gets the server's argument. It ends no result that has an error.
-        unsafe { OWN.get().expect("it was set first")(sender) }
+    // SAFETY: the server's own method gets the server's argument.
+    guarded(|| unsafe { fail_if_interrupted() || transmute::<usize, Method>(END_RESULT.own(sender))(sender) })
+}
+
+/// The error comes before the false value can be assigned, or be taken for a duplicate key or the like.
+unsafe extern "C" fn run_subquery(subquery: Opaque) -> bool {
+    // SAFETY: the server's own method gets the server's argument.
+    guarded(|| unsafe {
+        let has_failed = transmute::<usize, Method>(RUN_SUBQUERY.own(subquery))(subquery);
+        fail_if_interrupted() || has_failed
     })
 }
 

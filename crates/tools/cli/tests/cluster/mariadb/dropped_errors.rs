@@ -50,15 +50,17 @@ async fn an_insert_whose_returning_fails_changes_nothing() {
 }
 
 /// An interrupted `GET_LOCK()` returns without an error, so what follows it is evaluated in an interrupted thread.
+const WAIT: &str = "IFNULL(GET_LOCK('held', 999), 0)";
+const LIMITED: &str = "1969 SET STATEMENT max_statement_time = 0.05 FOR";
+const TOTAL: &str = "(SELECT SUM(n) FROM t)";
+const MEMORY: &str = "CREATE TEMPORARY TABLE m ENGINE = MEMORY SELECT 1 AS n UNION SELECT 2";
+
 #[tokio::test]
 async fn an_interrupted_statement_fails_and_changes_nothing() {
-    const TOTAL: &str = "(SELECT SUM(n) FROM t)";
-    const WAIT: &str = "IFNULL(GET_LOCK('held', 999), 0)";
-    const LIMITED: &str = "1969 SET STATEMENT max_statement_time = 0.05 FOR";
     let (cluster, mut session) = start().await;
     let (mut killer, id) = (cluster.connect_primary().await, session.greeting().connection_id);
     play(&mut killer, "DO GET_LOCK('held', 0)").await;
-    play(&mut session, "CREATE TEMPORARY TABLE m ENGINE = MEMORY SELECT 1 AS n UNION SELECT 2").await;
+    play(&mut session, MEMORY).await;
     let insert = format!("INSERT u VALUES ({WAIT}, {TOTAL})");
     for sql in [
         &insert,
@@ -93,21 +95,69 @@ async fn an_interrupted_statement_fails_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn nothing_goes_on_with_the_value_of_an_interrupted_subquery() {
+    const OTHER: &str = "(SELECT SUM(n) FROM m)";
+    let (cluster, mut session) = start().await;
+    let mut holder = cluster.connect_primary().await;
+    play(&mut holder, "DO GET_LOCK('held', 0)").await;
+    play(&mut session, &format!("{MEMORY} | CREATE TEMPORARY TABLE copy LIKE m | SET @kept = 7")).await;
+    for sql in [
+        format!("SET @kept = {WAIT} + {OTHER}"),
+        format!("SET @kept = {WAIT} + EXISTS (SELECT * FROM m)"),
+        format!("SET @kept = {WAIT} + (1 IN (SELECT n FROM m))"),
+        format!("SET @kept = {WAIT} + (9 > ALL (SELECT n FROM m))"),
+        format!("SELECT {WAIT} INTO @other"),
+        format!("DO {WAIT}, @other := {OTHER}"),
+        format!("INSERT copy VALUES ({WAIT} + {OTHER})"),
+        format!("INSERT copy SELECT 1 FROM DUAL WHERE {WAIT} = 1"),
+        format!("SHOW TABLES WHERE {WAIT} + {TOTAL} > 0"),
+        format!("BEGIN NOT ATOMIC SELECT {WAIT} + {OTHER} INTO @other; INSERT u VALUES (1, @other); END"),
+        // These would fail with 1048 and 1062.
+        format!("INSERT u VALUES ({WAIT} + {TOTAL}, 1)"),
+        format!("INSERT t VALUES ({WAIT} + IFNULL((SELECT MAX(id) FROM t AS earlier), 0) + 1, 1)"),
+    ] {
+        play(&mut session, &format!("{LIMITED} {sql}")).await;
+        assert_unchanged(&mut session, &sql).await;
+        assert_eq!(ask(&mut session, "SELECT @kept + COUNT(*) FROM copy").await, "7", "{sql}");
+    }
+    let last = format!("SET @kept = {WAIT} + {TOTAL}, autocommit = 1");
+    play(&mut session, &format!("SET autocommit = 0 | INSERT u VALUES (1, 1) | {LIMITED} {last} | ROLLBACK"))
+        .await;
+    assert_unchanged(&mut session, &last).await;
+    assert_eq!(ask(&mut session, "SELECT @kept + @@autocommit").await, "7");
+}
+
+/// A known issue, which a stock server has too: nothing hears of the end of a `DELETE` that does not use InnoDB.
+#[tokio::test]
+#[should_panic(expected = "it said OK")]
+async fn an_interrupted_deletion_from_a_temporary_table_in_memory_fails() {
+    let (cluster, mut session) = start().await;
+    let mut holder = cluster.connect_primary().await;
+    play(&mut holder, "DO GET_LOCK('held', 0)").await;
+    play(&mut session, MEMORY).await;
+    // On a slow machine the limit can run out before the first row.
+    let sql = format!("SET STATEMENT max_statement_time = 0.05 FOR DELETE IGNORE FROM m WHERE n > {WAIT}");
+    for _ in 0..100 {
+        assert!(session.query(&sql).await.is_err(), "it said OK");
+    }
+}
+
+#[tokio::test]
 async fn a_do_hides_no_refusal_of_a_function_and_no_interruption() {
-    const WAIT: &str = "DO synod_wait(1000000, 1)";
+    const REFUSED: &str = "DO synod_wait(1000000, 1)";
     const NEXT: &str = "INSERT u VALUES (1, 1)";
     let (cluster, mut session) = start().await;
     let programs = format!(
-        "CREATE PROCEDURE p() BEGIN {WAIT}; {NEXT}; END;
+        "CREATE PROCEDURE p() BEGIN {REFUSED}; {NEXT}; END;
         CREATE FUNCTION f() RETURNS INT RETURN synod_wait(1000000, 1);
-        CREATE FUNCTION g() RETURNS INT BEGIN {WAIT}; RETURN 1; END;
+        CREATE FUNCTION g() RETURNS INT BEGIN {REFUSED}; RETURN 1; END;
         CREATE FUNCTION slow() RETURNS INT BEGIN {NEXT}; RETURN SLEEP(999); END;
-        CREATE FUNCTION careful() RETURNS INT BEGIN DECLARE EXIT HANDLER FOR 1205 RETURN 7; {WAIT}; RETURN 1; END"
+        CREATE FUNCTION careful() RETURNS INT BEGIN DECLARE EXIT HANDLER FOR 1205 RETURN 7; {REFUSED}; RETURN 1; END"
     );
     cluster.write(&programs).await;
     for (sql, error) in [
-        (WAIT, 1205),
-        (&format!("EXECUTE IMMEDIATE '{WAIT}'"), 1205),
+        (REFUSED, 1205),
+        (&format!("EXECUTE IMMEDIATE '{REFUSED}'"), 1205),
         ("CALL p()", 1205),
         ("DO f()", 1205),
         ("DO g()", 1205),
