@@ -25,7 +25,7 @@ use crate::symbols::symbols;
 use crate::tally::{Effort, Tally};
 use crate::thread::{BEGUN, Isolation};
 use crate::{
-    ChangingRow, Event, Refusal, Thread, audit, cascades, chosen, fulltext, generated, guarded,
+    ChangingRow, Event, Refusal, Thread, audit, cascades, chosen, cleared, fulltext, generated, guarded,
     interruptions, old_rows, skip_locked,
 };
 
@@ -593,6 +593,7 @@ impl Row<'_> {
         // logging off.
         unsafe {
             if self.with_image(record, |image| log(thread, self.name, image, &mut write)).is_err() {
+                cleared::note(thread, thread.error(), thread.message());
                 return FAILED;
             }
             (symbols().reset_handler)(self.outer_handler());

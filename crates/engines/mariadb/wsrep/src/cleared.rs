@@ -1,4 +1,4 @@
-//! Fails a `DO` in which one of our functions has refused, or a stored function or a subquery was interrupted.
+//! Fails a `DO` in which one of our functions or a sequence's step was refused, or a stored function or a subquery was interrupted.
 //!
 //! A `DO` rolls its work back after an error, clears that, and says OK. So the error is raised again afterwards: as the
 //! server cleans up the call of the function, which is before it answers, or else as a program's statement ends.
@@ -32,7 +32,7 @@ static CLEAN_UP: Wrapped = Wrapped::new();
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
     let place = place_in(words_of("_ZTV12Item_func_sp")?, "_ZN12Item_func_sp7cleanupEv")?;
-    let classes = [&["Item_func_sp"][..], &SUBQUERIES].concat();
+    let classes = [&["Item_func_sp", "Item_func_nextval", "Item_func_setval"][..], &SUBQUERIES].concat();
     // SAFETY: all expressions have that method, whose mangled name vouches for its arguments.
     unsafe { CLEAN_UP.install(&classes, place, clean_up as CleanUp as usize) }
 }

@@ -3,8 +3,8 @@
 use synod_mysql_protocol::client::Connection;
 
 use super::write_sets::play;
-use super::{ask, error_of, mariadb};
-use crate::support::{Cluster, wait_until};
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::{Cluster, store, wait_until};
 
 const ROWS: &str = "SELECT GROUP_CONCAT(id, '=', IFNULL(n, 'null') ORDER BY id) FROM t";
 
@@ -140,6 +140,27 @@ async fn an_interrupted_deletion_from_a_temporary_table_in_memory_fails() {
     for _ in 0..100 {
         assert!(session.query(&sql).await.is_err(), "it said OK");
     }
+}
+
+#[tokio::test]
+async fn a_do_hides_no_refusal_of_a_sequences_step() {
+    let (cluster, mut session) = start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE").await;
+    play(&mut session, "DO NEXTVAL(s), GET_LOCK('held', 0)").await;
+    let (primary, mut changer) = (cluster.primary().await, cluster.connect_primary().await);
+    let hold = format!("LOCK TABLES t READ; DO GET_LOCK('locked', 0), {WAIT}");
+    let change = async {
+        let is_locked = "SELECT IS_USED_LOCK('locked') IS NOT NULL";
+        wait_until("the lock", async || ask(&mut changer, is_locked).await == "1").await;
+        play(&mut changer, "RENAME TABLE t TO v").await;
+    };
+    let step = async {
+        let running = async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await;
+        wait_until("the change to begin", async || running().await == 1.0).await;
+        play(&mut session, "1205 DO SETVAL(s, 5000) | 1205 DO NEXTVAL(s) | DO RELEASE_LOCK('held')").await;
+    };
+    tokio::join!(as_owner(&cluster, primary, &hold), change, step);
+    assert_eq!(ask(&mut session, "SELECT NEXTVAL(s)").await, "2");
 }
 
 #[tokio::test]
