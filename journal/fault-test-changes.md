@@ -2010,3 +2010,4 @@ Check: pending
 So the test restarts the router first. It has no TLS, so that one knows nothing. The faults and the assertions are the same.
 
 *Check: pending*
+*Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
