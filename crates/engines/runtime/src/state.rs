@@ -149,6 +149,10 @@ pub(crate) struct State<E: Engine> {
     pub rebuild: Mutex<Option<Rebuild>>,
     /// The applied position at the last time that no peer could send a checkpoint.
     pub no_donor_at: Mutex<Option<Position>>,
+    /// The rows are a copy of a stopped store's files, and are not used yet.
+    pub has_stopped_copy: Mutex<bool>,
+    /// A peer has been told that no rows are to be had here, so it may have taken a copy of its own into use.
+    pub has_denied_rows: Mutex<bool>,
     pub comparison: Shared,
     /// The folders of rows that were set aside, as last listed.
     pub kept: Mutex<Vec<KeptRows>>,
@@ -187,6 +191,8 @@ impl<E: Engine> State<E> {
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),
+            has_stopped_copy: Mutex::default(),
+            has_denied_rows: Mutex::default(),
             comparison: Shared::default(),
             kept: Mutex::default(),
             provenance,

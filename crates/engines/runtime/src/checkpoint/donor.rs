@@ -18,7 +18,7 @@ use synod_types::{MemberId, Position};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::listing::Listing;
-use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, Request, hash_next};
+use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, hash_next};
 use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
 use crate::state::State;
@@ -202,7 +202,9 @@ impl Donor {
         }
         if state.role() == Role::Recovering {
             let lacks_donor = *state.no_donor_at.lock() == Some(state.engine().position());
-            return Err(if lacks_donor { NO_ROWS } else { "it is recovering itself" }.into());
+            *state.has_denied_rows.lock() |= lacks_donor;
+            let lack = if *state.has_stopped_copy.lock() { STOPPED_COPY } else { NO_ROWS };
+            return Err(if lacks_donor { lack } else { "it is recovering itself" }.into());
         }
         // A backup replaces nobody's rows, and is a good thing to have before a ruling.
         if let Some(dispute) = state.find_dispute(|it| !it.is_settled()).filter(|_| !recipient.is_backup()) {

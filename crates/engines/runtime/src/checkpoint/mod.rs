@@ -42,6 +42,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The reason of a donor that needs a checkpoint itself, and has found none. Recipients go by these words.
 const NO_ROWS: &str = "it is recovering itself, and has found no donor either";
 
+/// The same from one whose rows are a copy of a stopped store's. A recipient with a worse copy leaves it to that one to go first.
+const STOPPED_COPY: &str = "it has only a copy of a stopped store's files, and has found no donor either";
+
 /// What a checkpoint consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

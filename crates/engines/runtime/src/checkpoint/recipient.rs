@@ -14,7 +14,9 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{CheckpointDir, Manifest, NO_ROWS, Piece, Request, TransferError, hash_next, receive};
+use super::{
+    CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError, hash_next, receive,
+};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
@@ -54,7 +56,7 @@ pub(crate) enum Fetched {
     Checkpoint(PathBuf),
     /// With none, though a donor may have rows to send later.
     NotYet,
-    /// With the word of every donor that it has none.
+    /// With the word of every donor that it has none, or no better copy.
     NobodyHasRows,
 }
 
@@ -106,7 +108,8 @@ impl<E: Engine> Recipient<'_, E> {
                 Err(Failure::Disk(error)) => return Err(error.into()),
                 Err(Failure::Unreachable(why) | Failure::Declined(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
-                    may_have_rows |= why != NO_ROWS;
+                    let is_no_better = why == STOPPED_COPY && *self.state.has_stopped_copy.lock();
+                    may_have_rows |= why != NO_ROWS && !is_no_better;
                 }
             }
         }

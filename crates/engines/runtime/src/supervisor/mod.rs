@@ -130,7 +130,8 @@ impl<E: Engine> Supervisor<E> {
         let needs_checkpoint_at = stuck.map(|divergence| divergence.tip.position.next());
         if self.files.folder().is_doubted() {
             tracing::warn!(
-                "the rows' files are a copy, which can lack commits; serving nothing until a peer has sent its own, or all have none"
+                "the rows' files are a copy, which can lack commits; serving nothing until a peer has sent its own, or all have none. \
+                 If a peer is gone for good, see the runbook's \"A lost or damaged disk\""
             );
         }
         let mut carryover = Carryover { needs_checkpoint_at, ..Carryover::default() };
@@ -176,6 +177,7 @@ impl<E: Engine> Supervisor<E> {
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
         let peers = self.peers(carryover);
+        *self.state.has_stopped_copy.lock() = self.files.folder().is_stopped_copy();
         if self.files.folder().is_doubted() {
             // Rows that are ahead of the log are kept for the operator, and a rebuild would delete them.
             self.interruptible(follow::confirm_beyond_rows(self)).await??;
@@ -286,9 +288,7 @@ impl<E: Engine> Supervisor<E> {
         let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
             if matches!(fetched, Fetched::NobodyHasRows) && self.files.folder().is_doubted() {
-                tracing::warn!("no peer has rows to send, so the copied ones are used as they are");
-                *self.state.no_donor_at.lock() = None;
-                return self.files.folder().end_doubt().map_err(|error| Interruption::Fatal(error.into()));
+                return self.do_without_donor(carryover).await;
             }
             let engine = self.state.engine();
             if let Some(spare) = self.files.folder().spare().filter(|_| engine.position() == Position(0)) {
@@ -310,6 +310,9 @@ impl<E: Engine> Supervisor<E> {
         // Whoever has decided against these rows may be wrong, so they are kept.
         let kept_because = match self.state.condition.lock().clone() {
             Condition::Overruled(why) => Some(why),
+            _ if self.files.folder().is_doubted() && *self.state.has_denied_rows.lock() => {
+                Some("they are a copy, but the donor's may come from one too".into())
+            }
             _ => mismatch.map(|it| format!("position {} does not fit them: {}", it.position, it.why)),
         };
         carryover.forget_engine();
@@ -319,6 +322,21 @@ impl<E: Engine> Supervisor<E> {
         *self.state.rebuild.lock() = None;
         self.files.remove_retired();
         Ok(())
+    }
+
+    /// Ends the doubt about copied rows that no peer can replace. A log that is still whole is a better source than a running store's files.
+    async fn do_without_donor(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
+        let (folder, engine) = (self.files.folder(), self.state.engine());
+        let is_log_whole = self.interruptible(self.log.status()).await??.history.trimmed == Position(0);
+        *self.state.no_donor_at.lock() = None;
+        if is_log_whole && !folder.is_stopped_copy() && engine.position() > Position(0) {
+            tracing::warn!("no peer has rows to send, so they are made anew from the log");
+            carryover.forget_engine();
+            self.state.replace_engine(self.files.keep_as_spare(engine).await.map_err(Interruption::Fatal)?);
+            return Ok(());
+        }
+        tracing::warn!("no peer has rows to send, so the copied ones are used as they are");
+        folder.end_doubt().map_err(|error| Interruption::Fatal(error.into()))
     }
 
     /// Starts serving reads, unless it does already.

@@ -103,6 +103,17 @@ impl EngineFiles {
         .await
     }
 
+    /// Opens an empty engine in the place of `old`, whose rows come back if neither the log nor a peer can fill it.
+    pub async fn keep_as_spare<E: Engine>(&self, old: E) -> Result<E, Error> {
+        let this = self.clone();
+        blocking(move || {
+            let _ = old.close();
+            this.folder.retire_as_spare()?;
+            this.open_now()
+        })
+        .await
+    }
+
     /// Opens the `spare` rows in the place of `empty`.
     pub async fn take_back<E: Engine>(&self, empty: E, spare: PathBuf) -> Result<E, Error> {
         let this = self.clone();

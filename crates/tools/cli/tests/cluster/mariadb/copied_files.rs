@@ -7,17 +7,19 @@ use crate::support::*;
 const TABLE: &str = "CREATE TABLE account (id INT PRIMARY KEY, balance INT); INSERT account VALUES (1, 100)";
 const BALANCE: &str = "SELECT balance FROM account";
 const TO_NEW_FILES: &str = "mv engine old; cp -a old engine; rm -r old";
+/// The same, as if the server had been running.
+const FROM_A_BACKUP: &str = "touch -d '1 hour ago' engine/ibtmp1; mv engine old; cp -a old engine; rm -r old";
 
 async fn in_store(cluster: &Cluster, member: u8, script: &str) {
     let folder = cluster.data(store(member));
     run("sh", &["-ec", &format!("cd {}; {script}", folder.display())]).await.ok();
 }
 
-/// Leaves a stopped replica with a table from before a payment, and a redo log from after it. A stop stands for InnoDB's checkpoint.
+/// Leaves a stopped replica, or the only member, with a table from before a payment, and a redo log from after it. A stop stands for InnoDB's checkpoint.
 async fn tear_a_replica(cluster: &Cluster, restore: &str) -> u8 {
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
-    let member = cluster.others(cluster.primary().await)[0];
+    let member = cluster.others(cluster.primary().await).first().copied().unwrap_or(1);
     assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "100");
     cluster.stop(store(member)).await;
     in_store(cluster, member, "cp engine/synod/account.ibd .").await;
@@ -52,6 +54,52 @@ async fn a_copy_waits_for_a_peer_that_is_down_and_is_then_replaced() {
     assert_eq!(said("files are a copy"), 1);
 }
 
+#[tokio::test]
+async fn a_copy_from_before_the_upgrade_is_replaced() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let member = tear_a_replica(&cluster, &format!("rm engine/synod-origin; {FROM_A_BACKUP}")).await;
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
+}
+
+#[tokio::test]
+async fn the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one() {
+    let cluster = mariadb(1).trimming().start().await;
+    tear_a_replica(&cluster, FROM_A_BACKUP).await;
+    for is_trimmed in [false, true] {
+        if is_trimmed {
+            outgrow_the_log(&cluster).await;
+            cluster.stop(store(1)).await;
+            in_store(&cluster, 1, FROM_A_BACKUP).await;
+        }
+        cluster.restart(store(1)).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(ask(&mut cluster.connect(1).await, BALANCE).await, "70");
+        assert_eq!(cluster.output(store(1)).contains("used as they are"), is_trimmed);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_store_does_not_replace_one_of_a_stopped_store() {
+    let cluster = mariadb(2).trimming().not_comparing().start().await;
+    outgrow_the_log(&cluster).await;
+    let torn = tear_a_replica(&cluster, FROM_A_BACKUP).await;
+    let moved = cluster.others(torn)[0];
+    cluster.stop(store(moved)).await;
+    in_store(&cluster, moved, TO_NEW_FILES).await;
+    let refusals = || cluster.output(store(moved)).matches("no checkpoint from member").count();
+    let before = refusals();
+    cluster.spawn(store(moved));
+    wait_until("it to find no donor", async || refusals() > before + 1).await;
+    cluster.spawn(store(torn));
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
+    }
+    assert!(cluster.output(store(torn)).contains("keeping the old ones"), "a copy was deleted for another");
+}
+
 /// A known issue: every inode stays as it was.
 #[tokio::test]
 #[should_panic(expected = "a payment is missing")]
@@ -81,13 +129,15 @@ async fn a_copy_is_used_if_every_peer_has_only_a_copy_or_no_rows() {
 }
 
 #[tokio::test]
-async fn a_copy_is_adopted_only_if_its_store_had_stopped() {
+async fn a_copy_is_adopted_only_once_its_note_is_removed() {
     let (old, home) = (mariadb(1).start().await, Home::new(1));
     old.write(TABLE).await;
     let (rows, copy) = (old.data(store(1)), old.folder.path().join("copy"));
-    let adopt_a_copy = async || {
+    let adopt_a_copy = async |edit: &str| {
         let (rows, copy, port) = (rows.display(), copy.display(), home.port());
-        run("sh", &["-ec", &format!("rm -rf {copy}; cp -a {rows} {copy}")]).await.ok();
+        run("sh", &["-ec", &format!("rm -rf {copy}; cp -a {rows} {copy}; cd {copy}/engine; {edit}")])
+            .await
+            .ok();
         let login = format!("--user {USER} --password {PASSWORD} --set store.memory=32MiB");
         synod(&format!(
             "up --dir {home}/new --port {port} --members 1 {login} --engine mariadb --adopt {copy} --no-start"
@@ -95,11 +145,15 @@ async fn a_copy_is_adopted_only_if_its_store_had_stopped() {
         .await
     };
     old.kill(store(1));
-    adopt_a_copy().await.fails(1, "a copy of a running store's files");
+    let refusal = "a copy of a running store's files";
+    // The second was begun before a stop, and the third made under an earlier build.
+    for edit in ["true", "rm ibtmp1", "rm synod-origin; touch -d '1 hour ago' ibtmp1"] {
+        adopt_a_copy(edit).await.fails(1, refusal);
+    }
     old.restart(store(1)).await;
     old.wait_until_settled().await;
     old.stop(store(1)).await;
-    adopt_a_copy().await.ok();
+    adopt_a_copy("rm synod-origin*").await.ok();
 
     let new = Cluster::laid_out_in(home, "new");
     new.folder.processes().into_iter().for_each(|process| new.spawn(process));
