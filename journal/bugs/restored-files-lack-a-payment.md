@@ -21,6 +21,8 @@ A tester of this fix found that it could spread the loss. With all three members
 Now a copy that has `ibtmp1`, as a running store's has, waits for a peer whose copy lacks it. And a store that has told a peer that it has no rows keeps its copy in `diverged-*` when that is replaced.
 Among copies that look alike, the first still wins. The cost is a folder to delete on the other members after a move of all.
 
+A tester of this fix also found that a restored member stayed down after `synod member force`, since it waited for those that the force had given up. Now it does not.
+
 That tester also took up three cases that had been left:
 
 - **A copy from before the upgrade** has no note. But the server makes `ibtmp1` at each start, so one that was written before it was born has been restored with its times, as by `tar`, `cp -a` or `rsync -a`. That now counts as a copy.

@@ -106,7 +106,11 @@ impl<E: Engine> Recipient<'_, E> {
             match self.fetch_with_retries(donor, &address).await {
                 Ok(()) => return Ok(Fetched::Checkpoint(self.dir().files())),
                 Err(Failure::Disk(error)) => return Err(error.into()),
-                Err(Failure::Unreachable(why) | Failure::Declined(why)) => {
+                Err(Failure::Unreachable(why)) => {
+                    tracing::warn!("no checkpoint from member {donor}: {why}");
+                    may_have_rows |= !self.is_given_up(donor);
+                }
+                Err(Failure::Declined(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     let is_no_better = why == STOPPED_COPY && *self.state.has_stopped_copy.lock();
                     may_have_rows |= why != NO_ROWS && !is_no_better;
@@ -115,6 +119,14 @@ impl<E: Engine> Recipient<'_, E> {
         }
         *self.state.no_donor_at.lock() = Some(self.state.engine().position());
         Ok(if may_have_rows { Fetched::NotYet } else { Fetched::NobodyHasRows })
+    }
+
+    /// Whether `member` has no vote after a recovery that was forced since the rows' last transaction.
+    fn is_given_up(&self, member: MemberId) -> bool {
+        let last = self.state.engine().applied().id.epoch;
+        self.state.view.borrow().as_ref().is_some_and(|view| {
+            view.epoch.is_forced_since(last) && !view.membership.voters().any(|voter| voter.member == member)
+        })
     }
 
     async fn fetch_with_retries(&self, donor: MemberId, address: &str) -> Result<(), Failure> {

@@ -100,6 +100,18 @@ async fn a_copy_of_a_running_store_does_not_replace_one_of_a_stopped_store() {
     assert!(cluster.output(store(torn)).contains("keeping the old ones"), "a copy was deleted for another");
 }
 
+#[tokio::test]
+async fn a_copy_does_not_wait_for_a_member_that_a_force_has_given_up() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let member = tear_a_replica(&cluster, FROM_A_BACKUP).await;
+    cluster.kill_member(cluster.others(member)[0]);
+    cluster.spawn(store(member));
+    let force =
+        format!("member force --yes --give-up-rows --config {}", cluster.folder.admin_file().display());
+    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    assert_eq!(cluster.write(&format!("{BALANCE} FOR UPDATE")).await.text(), [["70"]]);
+}
+
 /// A known issue: every inode stays as it was.
 #[tokio::test]
 #[should_panic(expected = "a payment is missing")]
