@@ -138,8 +138,7 @@ impl Loan {
 
 /// The accounts are this member's own again. A new session has a higher ID than any connection that has seen them otherwise.
 pub fn end_bars(member: &Member) {
-    let id = run(member, |sql| sql.cells("SELECT CONNECTION_ID()"));
-    member.logins.admit_from(id.concat().parse().expect("an ID is a number"));
+    member.logins.admit_from(member.server.next_connection());
 }
 
 /// The user's entry is written last, and is blank until then. So after a crash, the next start applies its own or drops it.

@@ -114,8 +114,12 @@ impl Logins {
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
     fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
         let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
+        // A first number that is yet to be given is from before the numbers started over.
+        let bars = |&first: &u64| {
+            first == u64::MAX || (thread.connection() < first && first <= member.server.next_connection())
+        };
         // The empty name matches every other.
-        let is_barred = |name| self.barred.lock().get(name).is_some_and(|&it| thread.connection() < it);
+        let is_barred = |name| self.barred.lock().get(name).is_some_and(bars);
         if is_barred(name.as_str()) || is_barred("") {
             let why = "this member was applying a statement about that user; connect again";
             return Err(Failure::new(failure::UNAVAILABLE, why));

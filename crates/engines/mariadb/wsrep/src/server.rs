@@ -61,6 +61,11 @@ impl Server {
         symbols().global_query_id.load(SeqCst)
     }
 
+    /// The same for [connections](crate::Thread::connection), until their numbers start over after four billion.
+    pub fn next_connection(&self) -> u64 {
+        symbols().global_thread_id.load(SeqCst) + 1
+    }
+
     /// Has each `UUID_SHORT()` begin with `series` in place of the `server_id`. Call it before any client is served.
     pub fn set_short_uuid_series(&self, series: u8) {
         let next = symbols().uuid_value;

@@ -96,6 +96,29 @@ async fn a_replaced_password_opens_no_session_while_a_statement_meets_it() {
     .await;
 }
 
+/// It may have been shown the primary's password, and nothing tells afterwards.
+#[tokio::test]
+async fn a_login_that_outlasts_such_a_statement_is_refused() {
+    let cluster = mariadb(3).start().await;
+    let primary = configure(&cluster, |users| users.push(User::new("ann", "leaked"))).await;
+    let replica = cluster.others(primary)[0];
+    configure_one(&cluster, replica, |users| *users.last_mut().unwrap() = User::new("ann", "last")).await;
+    let login = Options { user: "ann".into(), password: "last".into(), ..cluster.options(replica) };
+    let mut slow = tokio::net::TcpStream::connect(&login.address).await.unwrap();
+    slow.readable().await.unwrap();
+    as_owner(&cluster, cluster.primary().await, "GRANT RELOAD ON *.* TO ann").await.ok();
+    cluster.wait_until_settled().await;
+
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let late = Options { address: relay.local_addr().unwrap().to_string(), ..login };
+    tokio::spawn(async move {
+        let _ = tokio::io::copy_bidirectional(&mut relay.accept().await.unwrap().0, &mut slow).await;
+    });
+    assert!(Connection::open(&late).await.is_err(), "a login from before the statement was let in");
+    wait_until("a new login to work", async || log_in(&cluster, replica, "ann", "last").await.is_some())
+        .await;
+}
+
 #[tokio::test]
 async fn a_view_stops_no_replica_that_lacks_its_definer_or_has_made_it_read_only() {
     let cluster = mariadb(3).start().await;
