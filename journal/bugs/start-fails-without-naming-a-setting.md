@@ -11,7 +11,7 @@
 A tester of this fix found that it also refused `skip-sql-safe-updates`, with which the last release starts, so that an upgraded store would not have. And `skip-autocommit` got the old message.
 `skip-` and `disable-` now count as the value 0.
 
-A tester of other fixes found a fourth, `EMPTY_STRING_IS_NULL` in `sql_mode`, with which da5c29de does not start either. It is refused by name too.
+A tester of other fixes found a fourth, `EMPTY_STRING_IS_NULL` in `sql_mode`, with which da5c29de does not start either. Another found `innodb_fast_shutdown = 2`. Both are refused by name too.
 
 **Cost.** No format changes, and the check runs only at a start. The options file must spell the harmless values as `0`, `off` or `false`, and for `autocommit` as `1`, `on` or `true`.
 Any other spelling is refused, and so is a harmful value that a later line would override.

@@ -99,7 +99,7 @@ const FORBIDDEN: [(&str, &str); 29] = [
 ];
 
 /// Options that break a promise with some values, and the others. The server also takes a number, or a value's beginning.
-const ALLOWED_VALUES: [(&str, &[&str], &str); 6] = [
+const ALLOWED_VALUES: [(&str, &[&str], &str); 7] = [
     ("autocommit", &["", "1", "on", "true"], STARTING),
     ("sql_safe_updates", &["0", "off", "false"], STARTING),
     (
@@ -107,6 +107,7 @@ const ALLOWED_VALUES: [(&str, &[&str], &str); 6] = [
         &["0", "off", "false"],
         "Synod's checks at the start could then not run; it demands a primary key itself",
     ),
+    ("innodb_fast_shutdown", &["", "0", "1", "3"], "Synod's checks at the start would then fail; use 0 or 1"),
     ("secure_timestamp", &["no", "super"], "an applier would then use its own clock; use NO or SUPER"),
     (
         "transaction_isolation",
@@ -261,6 +262,7 @@ mod tests {
             "skip-sql-safe-updates=0",
             "sql-safe-updates",
             "innodb_force_primary_key=1",
+            "innodb-fast-shutdown=2",
             "sql-mode=ANSI,EMPTY_STRING_IS_NULL",
             "skip-transaction-isolation=serializable",
             "loose-disable-innodb-lock-wait-timeout=5",
