@@ -11,13 +11,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, sequence_step};
-use wsrep::{Sql, Thread};
+use wsrep::{Sql, SqlError, Thread};
 
 use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT, wait_up_to};
 
-/// How soon a sequence that a session still holds is tried again.
+/// How soon a sequence that is locked is tried again.
 const RETRY: Duration = Duration::from_millis(10);
+/// The server's error for a column that a table lacks.
+const UNKNOWN_COLUMN: u32 = 1054;
 
 /// The values that the server has cached. They must not outlast their term: another primary has no cache, so its `SETVAL()`
 /// finds the sequence beyond all of them, and logs no step.
@@ -25,12 +27,12 @@ const RETRY: Duration = Duration::from_millis(10);
 pub struct Caches {
     /// The sequences that have taken a step in the last term.
     stepped: Mutex<BTreeSet<Vec<u8>>>,
-    /// How many threads are closing those of earlier terms.
+    /// How many threads are dropping the caches of earlier terms.
     closers: AtomicUsize,
 }
 
 impl Caches {
-    /// Has the server close those sequences. A session of the former role may hold one, until the keeper has ended it.
+    /// Has the server drop the caches of those sequences.
     pub fn begin_term(&'static self, member: &'static Member) {
         let mut left = std::mem::take(&mut *self.stepped.lock());
         if left.is_empty() {
@@ -40,7 +42,7 @@ impl Caches {
         let close = move |sql: &mut Sql| {
             while !left.is_empty() && !member.closed.initialized() {
                 if sql.query("SET NAMES utf8mb4, lock_wait_timeout = 0").is_ok() {
-                    left.retain(|table| sql.query(&format!("FLUSH LOCAL TABLES {}", quoted(table))).is_err());
+                    left.retain(|table| drop_cache(sql, &quoted(table)).is_err());
                 }
                 if !left.is_empty() {
                     std::thread::sleep(RETRY);
@@ -64,6 +66,19 @@ impl Caches {
         let why = "a session of this member's time as a replica still holds a sequence; try it again";
         is_done().then_some(()).ok_or_else(|| Failure::new(failure::TIMED_OUT, why))
     }
+}
+
+/// Closes the sequence. If a session has it open, as the machine's owner may for ever, its cached values are used up instead.
+fn drop_cache(sql: &mut Sql, name: &str) -> Result<(), SqlError> {
+    if sql.query(&format!("FLUSH LOCAL TABLES {name}")).is_ok() {
+        return Ok(());
+    }
+    let row = match sql.cells(&format!("SELECT next_not_cached_value, 0, cycle_count FROM {name}")) {
+        // A table or a view has taken its name.
+        Err(error) if error.code == UNKNOWN_COLUMN => return Ok(()),
+        row => row?,
+    };
+    sql.query(&format!("DO SETVAL({name}, {})", row.join(", "))).map(drop)
 }
 
 /// `table` has the database and the name, each with a NUL behind it.

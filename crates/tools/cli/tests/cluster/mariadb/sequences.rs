@@ -251,3 +251,27 @@ async fn a_former_primary_keeps_no_cache_that_undoes_a_setval() {
     };
     let _ = tokio::join!(reader.query(&sleep), come_back);
 }
+
+/// The owner's sessions outlive a change of role, so nothing closes this one. It stands for a dump.
+#[tokio::test]
+async fn an_owner_who_reads_a_sequence_holds_up_no_promotion() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s INCREMENT BY 0 CACHE 1000").await;
+    let first = cluster.wait_until_settled().await.primary.unwrap().get();
+    assert_eq!(ask(&mut cluster.connect(first).await, "SELECT NEXTVAL(s)").await, "1");
+    cluster.synod(&format!("switchover --to {}", cluster.others(first)[0])).await.ok();
+    cluster.write("DO SETVAL(s, 500)").await;
+    cluster.wait_until_settled().await;
+    let come_back = async {
+        let sleepers = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE state = 'User sleep'";
+        let is_sleeping = async || as_owner(&cluster, first, sleepers).await.ok().trim() == "1";
+        wait_until("the owner to sleep", &is_sleeping).await;
+        cluster.synod(&format!("switchover --to {first}")).await.ok();
+        assert_eq!(ask(&mut cluster.connect_primary().await, "SELECT NEXTVAL(s)").await, "1001");
+        assert!(is_sleeping().await);
+    };
+    tokio::select! {
+        _ = as_owner(&cluster, first, "BEGIN; SELECT * FROM s; DO SLEEP(600)") => panic!("the owner has left"),
+        () = come_back => {}
+    }
+}
