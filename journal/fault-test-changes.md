@@ -2011,3 +2011,4 @@ So the test restarts the router first. It has no TLS, so that one knows nothing.
 
 *Check: pending*
 *Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
+Check: a tester who did not write it compared the two. The cluster, the fault, the order of the steps and the assertion are the same, and without its mark the test must now pass. It is as strict.
