@@ -13,4 +13,10 @@ Since each try fills the disk, the next waits for 256 MiB more, or for twenty ti
 
 **Cost.** One such replica is no longer outvoted and rebuilt. It stays out until it has room, and status calls it recovering.
 
-**Not covered.** A change that a full disk stops halfway is still a dispute, and so is one that has no footprint and is no `ALTER TABLE`. With 1 MiB free, two replicas died of signal 6 as they applied rows; that was not looked into.
+**Not covered.** A change that a full disk stops halfway is still a dispute, and so is one that has no footprint and is no `ALTER TABLE`.
+
+**A tester of this fix found** the same with rows. Under a quota a disk seems to have room, so both replicas tried an `INSERT` twice, and stopped for a ruling. Rows for which a file
+cannot grow now count as a full disk too, and the server is started anew until they fit. `replicas_that_lack_room_for_rows_wait_for_it` shows it.
+
+**Signal 6.** If a disk fills in the middle of a large record, InnoDB can lack the room to roll that back, and then ends the server, as a stock one does. Its starts may fail while the disk is full.
+The service manager goes on starting it. In two trials both replicas then came back with all rows once they had room.

@@ -139,7 +139,7 @@ int openat64(int folder, const char *path, int flags, ...) {
 
 // And grows them with this.
 int fallocate(int file, int mode, off_t offset, off_t length) {
-    int is_starved = knobs->starved >= 3 && has_in_path(file, "/synod/FTS_");
+    int is_starved = knobs->starved >= 3 && has_in_path(file, knobs->starved == 5 ? "/starved.ibd" : "/synod/FTS_");
     if (is_starved && knobs->starved == 4) knobs->starved = 0;
     return is_starved && fails_with(knobs->starved_by ?: ENOSPC) ? -1 : REAL(fallocate)(file, mode, offset, length);
 }

@@ -41,7 +41,7 @@ pub enum Knob {
     OperationsLeft,
     /// No file can be made for a table named `starved`: 1 stands for its definition, and 2 for its rows.
     /// With 3, no file of a `FULLTEXT` index in the database `synod` can grow.
-    /// 4 is as 3, but only once.
+    /// 4 is as 3, but only once. With 5, the file of that table's rows cannot grow.
     Starved,
     /// How long each of MariaDB's own messages takes.
     MessageDelayMs,

@@ -324,3 +324,34 @@ async fn replicas_that_lack_room_for_a_change_wait_for_it() {
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     cluster.synod("verify").await.ok();
 }
+
+/// As under a quota, the disks seem to have room, so nothing keeps the replicas from trying.
+#[tokio::test]
+async fn replicas_that_lack_room_for_rows_wait_for_it() {
+    let cluster = mariadb(3).start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    cluster.write("CREATE TABLE starved (id INT PRIMARY KEY, body TEXT)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let replicas = cluster.others(primary);
+    for &member in &replicas {
+        cluster.stop(store(member)).await;
+        cluster.spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
+    }
+    let starve =
+        |file| replicas.iter().for_each(|&it| shim.set(Process::Store(it), Knob::Starved, file).unwrap());
+    cluster.wait_until_settled().await;
+    starve(5);
+    cluster.write("REPLACE starved SELECT seq, REPEAT('x', 2000) FROM seq_1_to_500").await;
+    for &member in &replicas {
+        wait_until("the rows to be refused twice", async || {
+            let output = cluster.output(store(member));
+            assert!(!output.contains("cannot apply the record"), "the rows are disputed");
+            output.matches("until it has room").count() >= 2
+        })
+        .await;
+    }
+    starve(0);
+    cluster.wait_until_settled().await;
+    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
