@@ -2012,3 +2012,11 @@ So the test restarts the router first. It has no TLS, so that one knows nothing.
 *Check: pending*
 *Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
 Check: a tester who did not write it compared the two. The cluster, the fault, the order of the steps and the assertion are the same, and without its mark the test must now pass. It is as strict.
+
+### A waiting applier has one of two states
+
+`mariadb::holdups::a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs` waited in vain for its applier to show "Waiting for table metadata lock", once in CI and in 6 of 32 runs on a busy machine.
+In one such run the applier's stack was in `MDL_context::acquire_lock` for that table, as the test means, but it showed "Waiting to execute in isolation". The server seems to write that when another session,
+such as the comparison's, is done with the table. The test now takes either state. The lock, the write, the stop and its assertions are the same.
+
+*Check: pending*

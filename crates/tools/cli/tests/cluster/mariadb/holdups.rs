@@ -228,7 +228,7 @@ async fn a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs() {
     let lock = as_owner(&cluster, replica, "LOCK TABLES t READ; DO SLEEP(600)");
     let wait_for_state = async |state: &str| {
         let question = format!(
-            "SET wsrep_sync_wait = 0; SELECT 'found' FROM information_schema.PROCESSLIST WHERE STATE = '{state}'"
+            "SET wsrep_sync_wait = 0; SELECT 'found' FROM information_schema.PROCESSLIST WHERE STATE RLIKE '^({state})$'"
         );
         wait_until(state, async || as_owner(&cluster, replica, &question).await.stdout.contains("found"))
             .await;
@@ -236,7 +236,8 @@ async fn a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs() {
     let stop = async {
         wait_for_state("User sleep").await;
         cluster.write("UPDATE t SET v = 1").await;
-        wait_for_state("Waiting for table metadata lock").await;
+        // The server gives a waiting applier the second name whenever another session is done with that table.
+        wait_for_state("Waiting for table metadata lock|Waiting to execute in isolation").await;
         assert!(cluster.stop(store(replica)).await.success());
     };
     tokio::join!(lock, stop);
