@@ -1893,14 +1893,14 @@ which `a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` now d
 
 `surveys::nor_do_they_before_the_upgrade_is_finished` is no longer expected to fail, since [its bug](bugs/survey-counts-an-outdated-answer.md) is fixed. Its body is the same.
 
-*Check: pending*
+*Check,* by reading and by a run: stricter. Only the mark has gone, so the oracle's check that had to fail must now hold.
 
 ### Plain `/health` is also asked of a replica that is cut off
 
 `monitoring::health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas` passed with the store's half of [that fix](bugs/health-passes-in-a-minority.md) taken out, since it asked only a deposed primary.
 It now ends by cutting off a replica, whose store must answer 503 and say that it hears from no primary. All before that is the same.
 
-Check: pending
+*Check,* by reading and by a run: stricter. It only adds a step, which waits for a condition, and a store's plain `/health` has those words from that half of the fix alone.
 
 ### A page of outcomes needs two flipped bits to be lost
 
@@ -1908,7 +1908,11 @@ Check: pending
 `a_page_that_is_damaged_during_a_transfer_voids_the_transfer`, `no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent`, `a_damaged_page_is_found_unasked_and_gathered_again_from_the_node_s_own_files`
 and those that use `lose_the_first_page`. The script `aborted-turns-into-forgotten.py` passed with its one bit, and now wipes a sector to show what is left. The simulator is unchanged: it still cuts and deletes those files.
 
-*Check: pending.*
+*Check,* by reading and by a run: as strict. Bits 300 and 812 are in the same column of two rows, so the page is lost as it was with one, and each test asserts what it did. In the random test, bit 712 of a short file
+falls into its trailer, which leaves it beyond repair too. The simulator's single flipped bits in those files are now mostly mended, so only its cut and deleted files make it gather outcomes again.
+
+*A second check,* of the script, by reading: its steps and its verdict are the same, and its damage is heavier. But its former case, one bit and then a force, is **no longer played on real processes.**
+`outcomes_outlast_a_flipped_bit_anywhere_in_each_of_their_files` flips every bit in turn and has no peer to ask, but it is a test of the storage alone.
 
 ### A damaged page is found, so its script has a compressed table
 
@@ -1929,7 +1933,7 @@ A fault that never passes is no longer played: the statement then waits, which t
 
 `one_crash_of_a_check_at_the_start_costs_no_rows` installs its wrapper through `wrap_the_server`, and so after its store has stopped instead of before. The wrapper and the assertions are the same.
 
-Check: pending
+*Check,* by reading: as strict. A running store never read the wrapper or the setting, so the order makes no difference.
 
 ### The script on searches that miss rows for a moment is gone (4d3cc644)
 
@@ -1977,10 +1981,6 @@ That case is in `like_mariadb::a_padded_key_is_never_ordered_against_a_character
 
 *Check:* as strict. The script took MariaDB's order or a refusal of any statement. The test has the same key, demands the refusal of the `INSERT`, and that none of its rows stays.
 It runs no separate processes, but on those the old script's case passes too.
-*Check,* by reading and by a run: stricter. Only the mark has gone, so the oracle's check that had to fail must now hold.
-*Check,* by reading and by a run: as strict. Bits 300 and 812 are in the same column of two rows, so the page is lost as it was with one, and each test asserts what it did. In the random test, bit 712 of a short file
-falls into its trailer, which leaves it beyond repair too. The simulator's single flipped bits in those files are now mostly mended, so only its cut and deleted files make it gather outcomes again.
-*Check,* by reading and by a run: stricter. It only adds a step, which waits for a condition, and a store's plain `/health` has those words from that half of the fix alone.
 
 ### A cascade into a child that was never opened clears no indexed text
 
@@ -1995,14 +1995,13 @@ and the count is 1 only if that has the new word and all three tables have follo
 `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot` had its reader send `DO synod_wait()` inside a transaction with an older snapshot. That is refused with 1205, which
 [the `DO` used to hide](bugs/do-hides-a-failed-wait.md). A second session on the same replica now waits, so the member is still ahead of the snapshot. The assertions are the same.
 
-*Check: pending.*
+*Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
 
 ### A first backup is compared with the log
 
 `a_restore_of_a_first_backup_has_no_wrong_row` [passes now](bugs/restore-has-an-unnoticed-wrong-row.md), and has lost its mark. Its steps and its assertion are the same, and have moved into a function that two new tests share.
 
-Check: pending
-*Check,* by reading: as strict. A running store never read the wrapper or the setting, so the order makes no difference.
+*Check:* a tester who did not write it compared the two. The cluster, the fault, the order of the steps and the assertion are the same, and without its mark the test must now pass. It is as strict.
 
 ### The router that leads to the members that have outbid a recovery starts anew
 
@@ -2010,8 +2009,6 @@ Check: pending
 So the test restarts the router first. It has no TLS, so that one knows nothing. The faults and the assertions are the same.
 
 *Check: pending*
-*Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
-Check: a tester who did not write it compared the two. The cluster, the fault, the order of the steps and the assertion are the same, and without its mark the test must now pass. It is as strict.
 
 ### A waiting applier has one of two states
 
@@ -2019,4 +2016,63 @@ Check: a tester who did not write it compared the two. The cluster, the fault, t
 In one such run the applier's stack was in `MDL_context::acquire_lock` for that table, as the test means, but it showed "Waiting to execute in isolation". The server seems to write that when another session,
 such as the comparison's, is done with the table. The test now takes either state. The lock, the write, the stop and its assertions are the same.
 
-*Check: pending*
+*Check,* by reading: as strict. The second state [is known](bugs/aborted-session-holds-up-a-schema-change.md) as that of a statement that still waits for its table, and no schema change is under way that could show it.
+So the stop still comes only once a session waits behind the owner's lock. The pattern is anchored, and so takes no third state. Neither version asks whether that session is the applier.
+
+### A list of fields has no former column
+
+`mariadb::freshness::a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields` is no longer expected to fail, since [its bug](bugs/field-list-denies-a-table.md) is fixed. It asks for all columns, where it asked for the dropped one.
+
+*Check,* by reading: stricter. The replica's commits are held over the same `DROP`. The old test took any answer without that column, and the new one demands 1040, and then the right list.
+It adds a long list, a session that does not wait, and a replica that catches up meanwhile. It no longer sends a pattern.
+
+### A `FULLTEXT` index keeps a row that gets a lower key
+
+`mariadb::fulltext::a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index` is no longer expected to fail, since [its bug](bugs/fulltext-loses-rows-as-on-a-stock-server.md) is fixed. It has three members and eight tables, where it had one of each.
+
+*Check,* by reading: stricter. A row is still inserted with the key 2 and given the key 1 before its commit, and nothing writes its text again. The count is exact, and each member must find just the rows that have the word.
+
+### A `SET NULL` into a `FULLTEXT` index is refused
+
+`mariadb::fulltext::no_foreign_key_sets_a_column_of_the_index_to_null` replaces `a_row_stays_in_the_index_when_a_foreign_key_sets_one_of_its_columns_to_null`, which was expected to fail.
+
+*Check,* by reading: as strict about the index, in which three members must still find the row after the same `DELETE`. It **no longer demands that the `DELETE` succeeds:** the fix is a refusal, so the old test would stop there.
+The test demands 1235 for that and four other ways to it, and plays the way round the refusal.
+
+### An ID from before a block, or a call that asks for one
+
+In `mariadb::id_owners`, `an_id_does_not_pass_on_from_a_block_that_runs_no_write` and `an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id` are no longer expected to fail. Each has a table of cases.
+
+*Check,* by reading: stricter. The first case of each is the old scene, word for word. It took any outcome but `committed`, and now must read `unclear`.
+
+### A range over a `CHAR` without padding
+
+`a_range_over_a_char_key_without_padding_finds_every_row` has moved from `mariadb::false_alarms` to `mariadb::plans`, and is no longer expected to fail, since [its bug](bugs/range-over-a-nopad-key-misses-rows.md) is fixed.
+
+*Check,* by reading: stricter. Its first case has the old table, rows, query and count, and there are eleven more. The control with `IGNORE INDEX` has gone, which only showed that this count is right.
+
+### Two scripts on the row store are gone
+
+The last case of `answers-differ-from-mariadb.py` is in `like_mariadb::small_cases_get_mariadbs_answer_or_are_refused`. The four of `named-collation-refuses-too-much.py` are in `like_mariadb::a_named_collation_refuses_only_what_it_might_change`.
+
+*Check,* by reading: stricter in their answers. The first script took MariaDB's answer or a refusal, and the test demands the refusal. The second took any answer that was no error, and the test demands the right one,
+with another name for the database. Neither test runs separate processes, which these answers do not depend on.
+
+### A binlog replica's machine is in another time zone
+
+Each replica that the tests in `mariadb::binlog` seed now runs in `JST-9`, with `time_zone = '+00:00'`. `a_replica_gets_the_effect_of_each_schema_change` adds two columns with `DEFAULT NOW()`, for [this bug](bugs/binlog-replica-takes-its-own-time-zone.md).
+
+*Check,* by reading: stricter. Its sessions have the zone that they had on a machine in UTC, and `SYSTEM` now differs from the members'. The former statements and the comparisons are all there.
+
+### The scrub's test of a page of zeros has two free pages
+
+The map in `a_page_of_zeros_is_damage_only_if_it_is_in_use_and_a_flush_does_not_write_it` had pages 2 and 3 in use, though its file ends before them. The scrub now takes that for a file that was cut short, so the map has them free.
+
+*Check,* by reading: as strict. The bit of page 1, the flushes and the three answers are the same, and the first is now sure to come from that page. Two new cases have page 2 in use.
+
+### More cases, new fields and new knobs
+
+`each_table_that_could_not_be_created_is_named`, `a_programs_own_statement_hears_of_the_abort_and_keeps_its_session`, `an_option_is_recognised_however_it_is_spelled` and the binlog's `statements.txt` have more cases.
+The tests of the attached store, of strangers and of the router's views fill in new fields. The shim has two more values of `Starved`, and the knob `StarvedBy`.
+
+*Check,* by reading: as strict. No case or assertion has gone, and the former values of `Starved` fail the same calls with the same error.
