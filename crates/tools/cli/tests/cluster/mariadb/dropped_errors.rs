@@ -195,3 +195,26 @@ async fn a_do_hides_no_refusal_of_a_function_and_no_interruption() {
     play(&mut session, "DO @answer := careful() | DO (SELECT id FROM t) | DO synod_wait(0, 1)").await;
     assert_eq!(ask(&mut session, "SELECT @answer").await, "7");
 }
+
+/// The rollback spends the ID, so the payment that follows would read `aborted`.
+#[tokio::test]
+async fn a_first_statement_that_is_rolled_back_with_its_id_says_so() {
+    let (cluster, mut holder) = start().await;
+    let waits =
+        "DO SLEEP(0.2); SELECT COUNT(*) FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'";
+    for is_killed in [false, true] {
+        let mut payer = cluster.connect(1).await;
+        let id = ask(&mut payer, "SET autocommit = 0; SELECT CONNECTION_ID(), synod_txn_id()").await;
+        holder.query("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await.unwrap();
+        payer
+            .send("DO (SELECT n FROM t WHERE id = 2 FOR UPDATE) + (SELECT n FROM t WHERE id = 1 FOR UPDATE)");
+        payer.flush().await.unwrap();
+        wait_until("its wait", async || as_owner(&cluster, 1, waits).await.ok() == "1\n").await;
+        match is_killed {
+            true => cluster.connect(1).await.query(format!("KILL QUERY {id}")).await.unwrap(),
+            false => holder.query("UPDATE t SET n = 1 WHERE id = 2").await.unwrap(),
+        };
+        assert_eq!(payer.receive().await.unwrap().error.map(|it| it.code), Some(1213), "{is_killed}");
+        holder.query("ROLLBACK").await.unwrap();
+    }
+}
