@@ -2076,3 +2076,11 @@ The map in `a_page_of_zeros_is_damage_only_if_it_is_in_use_and_a_flush_does_not_
 The tests of the attached store, of strangers and of the router's views fill in new fields. The shim has two more values of `Starved`, and the knob `StarvedBy`.
 
 *Check,* by reading: as strict. No case or assertion has gone, and the former values of `Starved` fail the same calls with the same error.
+*Check: pending*
+
+### An interrupted transaction goes back before it is asked for its ID
+
+`mariadb::answers::a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id` ended by asking an interrupted transaction for its ID. That now gets 1213 on purpose, since a retry would take the ID for its own.
+The test sets a savepoint at the start, and returns to it before it asks. The 3,000 kills are the same, and it still demands the first ID.
+
+*Check: pending*

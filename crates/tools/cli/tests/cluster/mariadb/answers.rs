@@ -181,7 +181,7 @@ async fn a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id() {
     let mut session = cluster.connect_primary().await;
     let mut killer = cluster.connect_primary().await;
     let kill = format!("KILL QUERY {}", ask(&mut session, "SELECT CONNECTION_ID()").await);
-    let id = ask(&mut session, "BEGIN; SELECT synod_txn_id()").await;
+    let id = ask(&mut session, "BEGIN; SAVEPOINT start; SELECT synod_txn_id()").await;
     for _ in 0..3000 {
         let (prepared, killed) = tokio::join!(session.prepare("COMMIT"), killer.query(&kill));
         killed.unwrap();
@@ -190,7 +190,8 @@ async fn a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id() {
         }
     }
     session.ping().await.unwrap();
-    assert_eq!(ask(&mut session, "SELECT synod_txn_id()").await, id);
+    // A transaction that was interrupted tells no ID until it has gone back.
+    assert_eq!(ask(&mut session, "ROLLBACK TO start; SELECT synod_txn_id()").await, id);
 }
 
 /// Some of the commits arrive while a schema change waits for their table, and are turned away before they are sequenced.
