@@ -279,6 +279,38 @@ async fn link_without_entries(target: String) -> String {
     address
 }
 
+#[tokio::test]
+async fn a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes() {
+    let cluster = Cluster::of(3).no_tls().start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    let direct = cluster.config(3).peers;
+    for (from, to) in [(1, 3), (3, 1), (2, 3), (3, 2)] {
+        let relay = link_without_entries(direct[to - 1].log.clone()).await;
+        cluster.edit(from, |config| config.peers[to - 1].log = relay);
+    }
+    for member in [1, 2] {
+        cluster.restart_member(member).await;
+    }
+    commit(&cluster, 1).await;
+
+    // Member 3 is told how far the log reaches, and gets none of it.
+    cluster.restart(log(3)).await;
+    let is_told = async || cluster.client(3).confirm().await.is_ok();
+    wait_until("a confirmation", is_told).await;
+    cluster.restart(store(3)).await;
+    let has_reported = async || cluster.client(3).status().await.is_ok_and(|it| it.store.is_some());
+    wait_until("the store's report", has_reported).await;
+    commit(&cluster, 1).await;
+    wait_until("another confirmation", is_told).await;
+
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    force(&cluster, "--yes").await.ok();
+    commit(&cluster, 2).await;
+    assert_eq!(rows(&cluster, 3).await, ["2"]);
+}
+
 /// The stores of the members that were given up keep running, and their rows end in the era in which the recovery goes on.
 #[tokio::test]
 async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
