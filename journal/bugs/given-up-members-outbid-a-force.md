@@ -50,6 +50,10 @@ The test is `forcing::a_rival_of_an_earlier_build_does_not_stop_the_recovery`.
 It now believes the holder, and gives the others up. If no holder answers, the other side can still be forced. A holder that returned then took that log for an heir of its own, since it was forced from a higher one,
 and cut what it had not saved as chosen. It now sets its log aside whenever a slice lacks its recovery: `forcing::a_holder_of_the_recovery_cuts_nothing_when_its_rival_is_forced`.
 
+A tester of this fix found that the command still chose the other side's log if that ran an earlier build, whose views name no recovery. It now goes by the epoch tables too, which also show a member that has yet to save
+its epoch as chosen. And it gave up the other side's acknowledged commits without naming them, since it had struck out that store's answer. It names that store again, and asks for `--give-up-rows`.
+The tests are `force::a_second_force_goes_on_from_the_holder_of_the_first_and_names_the_rival_s_rows` and `only_a_log_that_has_outbid_the_recovery_in_use_is_left_out`.
+
 **What is left.** Whoever knows nothing of the recovery still follows the other side, and so does everybody if that runs da5c29de, whose views name no recovery.
 `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
 By reading, a binlog server can still reach it while the only holder that answers has restarted without saving that the recovery is chosen, since its route then has an older epoch.

@@ -48,6 +48,7 @@ impl Memory {
         let latest = believed.iter().map(|view| view.epoch).max().unwrap_or_default();
         for (id, polled) in asked.iter_mut() {
             if polled.log.as_ref().is_ok_and(|status| status.view.has_outbid(recovery)) {
+                polled.rival_rows = polled.store.as_ref().ok().map(|store| store.tip);
                 strike_out(
                     polled,
                     format!("member {id} has gone on without the recovery of epoch {recovery}"),

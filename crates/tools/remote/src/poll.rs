@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{StatusConnection, StoreStatus};
-use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations};
+use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations, Tip};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,6 +28,8 @@ pub struct PolledMember {
     pub store: Result<StoreStatus, String>,
     /// Whether its log node has stopped because a peer's log contradicts its own.
     pub is_contradicted: bool,
+    /// Where its store's rows end, if its answers were struck out because it has outbid a recovery.
+    pub rival_rows: Option<Tip>,
 }
 
 /// The connections to each member's log node and store, which a poll leaves open for the next one.
@@ -111,7 +113,14 @@ impl Remote {
         });
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
-        PolledMember { addresses: addresses.clone(), client, log, store, is_contradicted: false }
+        PolledMember {
+            addresses: addresses.clone(),
+            client,
+            log,
+            store,
+            is_contradicted: false,
+            rival_rows: None,
+        }
     }
 }
 

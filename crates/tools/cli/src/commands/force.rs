@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use synod_net::revocation_list;
-use synod_types::{Epoch, MemberId, Recovery, Revocations, StoreState, Survivor, TxnId};
+use synod_types::{Epoch, EpochStart, MemberId, Recovery, Revocations, StoreState, Survivor, TxnId};
 use tokio::time::timeout;
 
 use super::Target;
@@ -91,17 +91,27 @@ async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
         let store = polled.store.as_ref().ok().map(|it| StoreState { applied: it.tip, flushed: it.flushed });
         survivors.push(Survivor { store, ..survivor });
     }
+    // A view does not show a rival that has yet to save its epoch as chosen, or that runs an earlier build.
+    let views = poll.0.values().filter_map(|polled| Some(&polled.log.as_ref().ok()?.view));
+    let in_use = views.map(|view| view.recovery_in_use).max().unwrap_or_default();
+    survivors.retain(|it| !has_outbid(&it.log.epochs, in_use));
     let mut recovery = Recovery::plan(&survivors)?;
     // A store may well outlive its log node, and its member may have joined after the best log ends.
     let source = survivors.iter().find(|it| it.node.member == recovery.source).expect("it is a survivor");
     let keep = kept(&recovery);
     for (&member, polled) in poll.0.iter().filter(|(member, _)| !keep.contains(member)) {
-        let tip = polled.store.as_ref().ok().map(|store| store.tip);
+        let tip = polled.store.as_ref().ok().map(|store| store.tip).or(polled.rival_rows);
         recovery
             .stores_ahead
             .extend(tip.filter(|&tip| !source.log.includes(tip)).map(|tip| (member, tip.position)));
     }
     Ok(recovery)
+}
+
+/// Whether a log with that epoch table has gone on to a higher epoch without `recovery`, and without any later one.
+fn has_outbid(rows: &[EpochStart], recovery: Epoch) -> bool {
+    let (before, since) = rows.split_at(rows.partition_point(|row| row.epoch < recovery));
+    !before.is_empty() && !since.is_empty() && !since.iter().any(|row| row.epoch.can_be_forced())
 }
 
 /// Commits that are still at hand are not given up with the same word as those that are gone.
@@ -193,4 +203,32 @@ pub fn is_confirmed(word: &str) -> Result<bool> {
     }
     eprint!("\nType `{word}` to go on: ");
     Ok(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == word))
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_types::{Position, Slot};
+
+    use super::*;
+
+    #[test]
+    fn only_a_log_that_has_outbid_the_recovery_in_use_is_left_out() {
+        let row = |&epoch: &u64| EpochStart {
+            epoch: Epoch(epoch),
+            slot: Slot(2),
+            after: Position(0),
+            primary: None,
+            nonce: 0,
+        };
+        let is_left_out =
+            |epochs: &[u64], recovery| has_outbid(&Vec::from_iter(epochs.iter().map(row)), Epoch(recovery));
+        assert!(is_left_out(&[11, 9_000_023], 9_000_012));
+        assert!(!is_left_out(&[11, 9_000_023], 0));
+        // These are empty, lag, hold it, have forgotten it, or have been forced since.
+        for epochs in
+            [&[][..], &[11], &[11, 9_000_012, 9_000_023], &[9_000_023], &[11, 9_000_023, 12_000_013]]
+        {
+            assert!(!is_left_out(epochs, 9_000_012), "{epochs:?}");
+        }
+    }
 }

@@ -354,6 +354,46 @@ async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
     }
 }
 
+#[tokio::test]
+async fn a_second_force_goes_on_from_the_holder_of_the_first_and_names_the_rival_s_rows() {
+    let cluster = Cluster::of(5).no_tls().start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    let direct = cluster.config(2).peers;
+    for (from, to) in [(2, 3), (3, 2), (4, 3), (3, 4)] {
+        let relay = link_without_entries(direct[to - 1].log.clone()).await;
+        cluster.edit(from, |config| config.peers[to - 1].log = relay);
+    }
+    for member in [2, 4] {
+        cluster.restart_member(member).await;
+    }
+    force(&cluster, "--yes").await.ok();
+    let paid = commit(&cluster, 1).await;
+
+    // Member 3 promises the recovery's epoch, gets none of its log, and goes on with members 1 and 5.
+    cluster.restart_member(3).await;
+    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
+    wait_until("the promise", has_promised).await;
+    [2, 4].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart(Process::Router).await;
+    for member in [1, 5] {
+        cluster.restart_member(member).await;
+    }
+    let lost = commit(&cluster, 2).await;
+    assert_eq!(rows(&cluster, 3).await, ["2"]);
+
+    // One member of each side is left.
+    [1, 5].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart_member(2).await;
+    let refusal = force(&cluster, "--yes").await.fails(1, "member 3's store holds commits");
+    assert!(refusal.stdout.contains("from the log of member 2"), "{}", refusal.stdout);
+    force(&cluster, "--yes --give-up-rows").await.ok();
+    assert_eq!(outcome(&cluster, 2, paid).await, Outcome::Committed);
+    assert_eq!(outcome(&cluster, 2, lost).await, Outcome::Aborted);
+    assert_eq!(rows(&cluster, 2).await, ["1"]);
+}
+
 /// The address of a way to a log node, which closes each connection before it has carried a memo.
 async fn link_without_memos(target: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
