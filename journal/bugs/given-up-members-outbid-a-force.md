@@ -54,6 +54,9 @@ A tester of this fix found that the command still chose the other side's log if 
 its epoch as chosen. And it gave up the other side's acknowledged commits without naming them, since it had struck out that store's answer. It names that store again, and asks for `--give-up-rows`.
 The tests are `force::a_second_force_goes_on_from_the_holder_of_the_first_and_names_the_rival_s_rows` and `only_a_log_that_has_outbid_the_recovery_in_use_is_left_out`.
 
+**A record of a later epoch.** A tester of this fix found that a router followed the other side, though it had seen the recovery, if `forced-epoch` held an election after it. Earlier builds wrote that, and commands advised it.
+Such a record no longer hides what the views say, and the advice names the recovery's own epoch. By itself it still does not keep anybody from the other side. The test of the routers has this case too.
+
 **What is left.** Whoever knows nothing of the recovery still follows the other side, and so does everybody if that runs da5c29de, whose views name no recovery.
 `forcing::a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down` is expected to fail. No member can prevent that, as said above.
 By reading, a binlog server can still reach it while the only holder that answers has restarted without saving that the recovery is chosen, since its route then has an older epoch.

@@ -78,6 +78,11 @@ impl View {
             && self.last_recovery.is_some_and(|last| recovery.is_forced_since(last))
     }
 
+    /// What `forced-epoch` should hold after a recovery that has led to this view. An election may have followed already.
+    pub fn epoch_to_record(&self) -> Epoch {
+        self.last_recovery.filter(|&it| !self.epoch.is_forced_since(it)).unwrap_or(self.epoch)
+    }
+
     /// Whether one member votes alone, in an era beyond the last `recorded` recovery. That is just what the keeper of a
     /// removed member can bring about, so it is not taken on that member's word.
     pub fn is_lone_recovery(&self, recorded: Epoch) -> bool {

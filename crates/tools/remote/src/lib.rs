@@ -201,8 +201,9 @@ impl Remote {
             !(is_alone
                 && self.credentials.status().is_some()
                 && best.view.is_lone_recovery(self.credentials.forced())),
-            "only member {member} says that it votes alone. If an operator made it so, write {epoch} to a file `forced-epoch` \
-             beside the CA file"
+            "only member {member} says that it votes alone. If an operator made it so, write {} to a file `forced-epoch` \
+             beside the CA file",
+            best.view.epoch_to_record()
         );
         Ok(())
     }

@@ -117,7 +117,9 @@ impl Views {
         let (newest, present): (Vec<_>, Vec<_>) = believed.filter_map(|(it, _)| it).unzip();
         // A member that has outbid a recovery may have joined it since, in a lower epoch. So each view is judged by itself.
         let all = newest.into_iter().chain(present.iter().flatten().map(|(_, view)| view));
-        let recovery = all.clone().map(|view| view.recovery_in_use).fold(credentials.forced(), Epoch::max);
+        // The record may be of an election that has followed the recovery, and must not hide what the views say.
+        let recorded = Some(credentials.forced()).filter(|it| it.can_be_forced()).unwrap_or_default();
+        let recovery = all.clone().map(|view| view.recovery_in_use).fold(recorded, Epoch::max);
         let highest =
             all.filter(|view| !view.has_outbid(recovery)).map(|view| view.epoch).max().unwrap_or_default();
 

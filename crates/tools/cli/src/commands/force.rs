@@ -56,9 +56,8 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = args.target.folder()? {
         revoke_votes(&folder, &recovery.give_up).await?;
     }
-    // An election may have followed already.
-    let epoch = view.last_recovery.filter(|&it| !view.epoch.is_forced_since(it)).unwrap_or(view.epoch);
-    record(&args.target, &remote, epoch).context("the recovery is done, but is not recorded here")?;
+    record(&args.target, &remote, view.epoch_to_record())
+        .context("the recovery is done, but is not recorded here")?;
     if !recovery.give_up.is_empty() {
         say!("Start {} again, one member at a time, or use `synod member remove`.", list(&recovery.give_up));
     }

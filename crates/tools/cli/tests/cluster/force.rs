@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use synod_mysql_protocol::client::Connection;
-use synod_types::{Identity, Outcome, Position, TxnId};
+use synod_types::{Identity, MemberId, Outcome, Position, TxnId};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -440,6 +440,11 @@ async fn whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it
     }
     let refusal = async || Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code());
     assert_eq!(refusal().await, Some(1040), "a router that has seen the recovery");
+    // An operator, or an earlier build, may record an election that has followed the recovery.
+    let record = cluster.folder.tls_folder(Identity::Router).join("forced-epoch");
+    fs::write(record, paid.epoch.next_for(MemberId::new(2)).to_string()).unwrap();
+    cluster.folder.reload(Identity::Router).unwrap();
+    assert_eq!(refusal().await, Some(1040), "a router that has seen it, and has a record of a later epoch");
     let txn = format!("txn {paid} --config {}", cluster.folder.admin_file().display());
     synod(&txn).await.fails(1, "knows of the recovery");
     let [from, to] =
