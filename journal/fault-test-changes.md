@@ -2008,6 +2008,14 @@ and the count is 1 only if that has the new word and all three tables have follo
 `force::members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside` commits on those members through the router, which [now refuses that](bugs/given-up-members-outbid-a-force.md) if it has seen the recovery.
 So the test restarts the router first. It has no TLS, so that one knows nothing. The faults and the assertions are the same.
 
+*Check,* by reading and by a run: as strict. The other side still commits, and its logs and rows must still be set aside. A router that has run throughout no longer has to find the recovery again here,
+but `force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it` demands that of one which has the record, and this test of one which has followed the other side.
+
+### The link that carries no memo is limited in both directions
+
+`force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it` needs a member that gets none of the recovery's log. Its relay limited only what the caller sent, but a log node also sends on
+a connection that its peer has opened. In 1 run of 18 the member caught up, so there was no other side. The relay now limits both directions. The test also has one more assertion, and none has changed.
+
 *Check: pending*
 
 ### A waiting applier has one of two states

@@ -400,9 +400,11 @@ async fn link_without_memos(target: String) -> String {
     let address = listener.local_addr().unwrap().to_string();
     let relay = |caller: TcpStream, target: String| async move {
         let (from_caller, mut to_caller) = caller.into_split();
-        let (mut from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
-        tokio::spawn(async move { io::copy(&mut from_target, &mut to_caller).await });
-        io::copy(&mut from_caller.take(MEMO_BYTES as u64 / 2), &mut to_target).await
+        let (from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
+        // A log node also sends on the connections that its peers have opened.
+        let limit = MEMO_BYTES as u64 / 2;
+        tokio::spawn(async move { io::copy(&mut from_target.take(limit), &mut to_caller).await });
+        io::copy(&mut from_caller.take(limit), &mut to_target).await
     };
     tokio::spawn(async move {
         while let Ok((caller, _)) = listener.accept().await {
