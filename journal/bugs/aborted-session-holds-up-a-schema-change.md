@@ -2,6 +2,7 @@
 
 **How it showed.** On MariaDB, `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit` failed in one run of some twenty-five. Its `ALTER TABLE`
 waited for an aborted session whose client did not read, and nobody closed that session. So all writes would wait until its `net_write_timeout`. da5c29de does the same.
+One of the project's tests found it.
 
 **Cause.** When any other session gives up a lock on the table, the server changes the waiting statement's state to `Waiting to execute in isolation`. That state also stays on show
 after a wait, so the keeper does not close all sessions for it.

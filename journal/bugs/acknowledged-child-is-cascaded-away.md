@@ -1,7 +1,7 @@
 # Replicas cascaded to a child that the primary kept
 
 A child was inserted while a cascade from its parent was uncommitted. It was logged first, so replicas deleted it or set it to NULL, and the primary kept it. It took a
-session without `foreign_key_checks`, or a foreign key to a key that is not unique.
+session without `foreign_key_checks`, or a foreign key to a key that is not unique. A reviewer of transactions found it at da5c29de.
 
 **Cause.** We relied on gap locks, and InnoDB locks no gap before a child that it finds.
 

@@ -1,6 +1,7 @@
 # Adopted damage ended the cluster
 
 One bad page in a backup went to every member. The cluster took payments until a query met it, and then all members set their rows aside. Adoption had looked only at definitions.
+A reviewer of operations found it at da5c29de.
 
 It now starts a member's server on the copy, as a restore does, under the members' own settings. That reads a row of each table and every page, and runs `CHECK TABLE ... EXTENDED` where
 a virtual column is indexed. Any error refuses the backup. So an index that was computed in another time zone is refused too.

@@ -1,6 +1,6 @@
 # An adopted XA transaction committed on one member
 
-Adoption kept a prepared XA transaction. A user's `XA COMMIT` then committed it on the primary alone, since the server goes straight to InnoDB for that.
+Adoption kept a prepared XA transaction. A user's `XA COMMIT` then committed it on the primary alone, since the server goes straight to InnoDB for that. A reviewer of operations found it at da5c29de.
 
 Adoption now refuses a backup in which `XA RECOVER` finds one. For rows that were adopted earlier, the library stands in for the two functions of InnoDB's that end such a transaction, and
 gives 1235. No interface of the server hears of the statement before that, and its text can be hidden in `EXECUTE IMMEDIATE`.

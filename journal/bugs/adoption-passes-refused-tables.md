@@ -2,6 +2,7 @@
 
 `synod check` and adoption said nothing of a default from a user variable, a default from a sequence behind a quoted text, a system-versioned table with a `FULLTEXT` index, history in partitions by `LIMIT` or `AUTO`,
 or a hashed key beside partitions. Such tables crash a server, or make members differ. The check had a list of its own, which had fallen behind the rules for schema changes.
+Who found it was not recorded.
 
 It now names each, and tables that have a name of Synod's rehearsals. Run on a cluster, it names those that an earlier build has let in. It does not change them. Adoption also reads line breaks in a definition
 as such, where it saw the client's escapes.

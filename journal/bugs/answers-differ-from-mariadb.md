@@ -1,7 +1,7 @@
 # The row store answered otherwise than MariaDB
 
 **How it showed.** Thirty-one small cases differed from MariaDB 10.11. In the worst, a comment with a version changed which rows a `DELETE` took, and
-`COALESCE(b + ?, b)` with a `NULL` parameter rounded a `BIGINT`.
+`COALESCE(b + ?, b)` with a `NULL` parameter rounded a `BIGINT`. A reviewer of the journal found it at da5c29de.
 
 **Cause.** Comments were run as by MySQL 8.0, and a `NULL` parameter made arithmetic floating-point. Each of the others had its own.
 

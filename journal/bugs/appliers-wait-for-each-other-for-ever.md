@@ -2,6 +2,7 @@
 
 One transaction deleted a child that had no parent, and the next inserted that parent and deleted it. InnoDB names no parent for such a child, so their keys did not conflict.
 On a replica the second overtook the first and cascaded to the child. It then waited for its turn to commit, and the first for its lock. With `RESTRICT` it failed instead.
+It was known before, and a reviewer of transactions showed it at da5c29de.
 
 Now a transaction that removes a value from a column to which a foreign key refers waits, on replicas, for all earlier ones that have used that key's table.
 

@@ -1,7 +1,7 @@
 # An archive kept a void that `force` had given up
 
 **How it showed.** A record was voided while one member was down. The others were lost, and `force` went on from that member, so the record stood.
-The archiver went on with the same place. `verify` passed, and restores left the commit out.
+The archiver went on with the same place. `verify` passed, and restores left the commit out. A reviewer of operations found it at da5c29de.
 
 **Cause.** The archiver looked only for voids that the catalog lacked, and not for those that the cluster lacked.
 

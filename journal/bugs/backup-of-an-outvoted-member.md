@@ -1,7 +1,7 @@
 # A backup of a wrong member replaced the right one
 
 **How it showed.** A backup came from a replica with a wrong row. The members later outvoted that replica. `verify` passed, `prune` deleted the right
-backup, and a restore had the wrong balance without a word.
+backup, and a restore had the wrong balance without a word. A reviewer of operations found it at da5c29de.
 
 **Cause.** A backup was believed on the word of one member. The archive never heard of the comparison, and no trial compared any rows.
 

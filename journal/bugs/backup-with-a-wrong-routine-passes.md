@@ -1,6 +1,6 @@
 # A backup with a wrong routine passed verification
 
-**How it showed.** A member had a procedure that the log had not made. `verify` passed its backup. So it did with a view, a trigger or an account.
+**How it showed.** A member had a procedure that the log had not made. `verify` passed its backup. So it did with a view, a trigger or an account. Who found it was not recorded.
 
 **Cause.** The sums left the whole catalog out, since a replay has other configured users than a member had later.
 

@@ -1,7 +1,7 @@
 # A statement that had committed said that it had done nothing
 
 **How it showed.** On MariaDB with autocommit on, a batch of a prepared `UPDATE` ended in 4025 with two of its three rows committed. And in `mariadb::failing_disks`,
-a `COMMIT` that was in the log ended in error 3, since a write to the file of its row changes had failed.
+a `COMMIT` that was in the log ended in error 3, since a write to the file of its row changes had failed. A reviewer of transactions found it at da5c29de.
 
 **Cause.** The server commits such a batch row by row. Only the errors that speak for a whole request were turned into 1180 after a commit.
 

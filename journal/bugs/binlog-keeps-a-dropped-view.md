@@ -1,6 +1,6 @@
 # A binlog replica kept a dropped view
 
-**How it showed.** A `DROP DATABASE` that a foreign key stopped had dropped the views. A later table of such a name crashed a stock replica.
+**How it showed.** A `DROP DATABASE` that a foreign key stopped had dropped the views. A later table of such a name crashed a stock replica. A reviewer of operations found it at da5c29de.
 
 **Cause.** A result listed only the tables that a failed change had dropped.
 

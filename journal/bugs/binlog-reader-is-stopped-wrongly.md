@@ -1,6 +1,6 @@
 # A reader that never had a void record was told to start over
 
-**How it showed.** A reader got a void record as an empty transaction, and reconnected before the next commit.
+**How it showed.** A reader got a void record as an empty transaction, and reconnected before the next commit. It was known before, and a reviewer of the journal showed it at da5c29de.
 
 **Cause.** Its position alone does not tell whether it was served before the ruling or after.
 

@@ -1,6 +1,6 @@
 # Statements that stopped a binlog replica
 
-**How it showed.** A replica stopped at `/*!50000 CREATE TABLE copy LIKE tmp */`, at a view of a view, and at `SET STATEMENT innodb_strict_mode = 0`.
+**How it showed.** A replica stopped at `/*!50000 CREATE TABLE copy LIKE tmp */`, at a view of a view, and at `SET STATEMENT innodb_strict_mode = 0`. A reviewer of operations found it at da5c29de.
 
 **Cause.** The first was cut before the comment's end when its columns were spelled out. The others are a stock replica's ways: it needs a view's definer, and no event carries that setting.
 

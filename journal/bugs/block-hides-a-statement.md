@@ -1,7 +1,7 @@
 # A block hid a part of a schema change from the primary
 
 After `SET STATEMENT sql_mode = '' FOR BEGIN NOT ATOMIC ...`, or a block that was prepared in another mode, a change was parsed under `NO_BACKSLASH_ESCAPES` and logged without it.
-The primary saw a comment in `COMMENT 'a\' # ', ADD h INT`. Replicas saw more SQL, ran it with every privilege, and stopped.
+The primary saw a comment in `COMMENT 'a\' # ', ADD h INT`. Replicas saw more SQL, ran it with every privilege, and stopped. Who found it was not recorded.
 
 The server does not remember how it has parsed a block. So a schema change in one must have its quotes and comments in the same places in every mode and character set.
 A procedure needs no such rule, since its text was checked when it was made.

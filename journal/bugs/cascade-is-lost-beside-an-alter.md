@@ -1,7 +1,7 @@
 # A deletion ignored a foreign key while the child was being copied
 
 A `DELETE` or an `UPDATE` of a parent that began near the end of a copy of its child neither cascaded nor failed on the primary. It was logged after the change, so replicas
-did. Members differed, or all writes stopped.
+did. Members differed, or all writes stopped. The check of the promises found it at da5c29de.
 
 **Cause.** InnoDB lacks the key for a moment, as on a stock server, and we let the write commit afterwards.
 

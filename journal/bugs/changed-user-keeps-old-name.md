@@ -1,6 +1,7 @@
 # A changed user kept the old name
 
 **How it showed.** On MariaDB, after `COM_CHANGE_USER`, the connection's first user could abort the new user's transaction with `synod_txn_status()`. The new one heard `pending`.
+A reviewer of security found it at da5c29de.
 
 **Cause.** An ID belonged to the name under which its connection was opened.
 

@@ -1,6 +1,7 @@
 # An upsert that assigned a column twice logged a false old row
 
 Under `SIMULTANEOUS_ASSIGNMENT` or `ORACLE`, `ON DUPLICATE KEY UPDATE v = 3, v = 5` stopped all writes. With the key set twice, replicas changed another row than the primary.
+A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 
 **Cause.** The server writes the second value into its copy of the old row. The write set and our account of InnoDB's changes were both made from that copy, and so agreed.
 

@@ -1,6 +1,7 @@
 # COMMIT RELEASE got no answer
 
 **How it showed.** On MariaDB, `COMMIT RELEASE` committed, and its client got a lost connection. So did a `COMMIT` under `completion_type = RELEASE`, and `ROLLBACK RELEASE`.
+It was known before, and reviewers of the promises and of transactions showed it at da5c29de.
 
 **Cause.** With a replication library, the server sends no last answer to a session that it is about to close.
 

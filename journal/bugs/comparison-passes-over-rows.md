@@ -2,7 +2,7 @@
 
 With a key of `YEAR(2)`, or of a `CHAR` in a `NOPAD` collation with a tab in it, `synod verify` read 164 of 255 rows, and passed on members that
 differed. It seeks by the index and filters by SQL, and for these types the two have other orders. A `YEAR(2)` in any column was also summed without
-its century.
+its century. A reviewer of the runtime found it at da5c29de.
 
 Such a year is now taken in full, and such a text by its bytes, so that the server does not seek. A piece that has fewer rows than were asked for is
 an error. The sums of backups go by the same rules.

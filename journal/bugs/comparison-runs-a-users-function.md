@@ -1,7 +1,7 @@
 # The comparison ran a user's function with every privilege
 
 A user made a view such as `SELECT ROUND(1.55, f())` with `SQL SECURITY INVOKER`, and then replaced `f`. Every member ran it with all privileges, since `SHOW CREATE TABLE`
-and `information_schema.columns` open a view, and the server then evaluates `f`. `synod check` did the same on the server that it looked over.
+and `information_schema.columns` open a view, and the server then evaluates `f`. `synod check` did the same on the server that it looked over. A reviewer of the runtime found it at da5c29de.
 
 Views are now compared by those columns of `information_schema.views` that come from their files. Questions about columns rule the views out by name.
 Apart from that, [no stored program runs](view-function-runs-with-appliers-rights.md) in Synod's own sessions.

@@ -1,7 +1,7 @@
 # A constant in a virtual key took the time zone of whoever opened the table
 
 With `UNIX_TIMESTAMP(at) IN (UNIX_TIMESTAMP('...'), 5)` in an indexed virtual column, a replica's index and its scan disagreed. The server works out such a list once, as it opens the table.
-A date such as `'2020-01-00'` in the list took that session's `sql_mode` in the same way.
+A date such as `'2020-01-00'` in the list took that session's `sql_mode` in the same way. A reviewer of transactions found it at da5c29de.
 
 A table is now opened under the server's `time_zone` and its modes for values. The first attempt did so for the new table of an `ALTER TABLE` too, and an instant `ADD ... DEFAULT NOW()` then
 filled a `DATETIME` in the wrong zone. So that table keeps the session's zone, and a change that would fill an index from such a constant is refused if the zone is not the server's.

@@ -1,6 +1,6 @@
 # The copy of a place in use was refused
 
-**How it showed.** A place was copied as the documents say, with the catalog first. `verify` failed on the copy, and a restore of all of it was refused.
+**How it showed.** A place was copied as the documents say, with the catalog first. `verify` failed on the copy, and a restore of all of it was refused. A reviewer of operations found it at da5c29de.
 
 **Cause.** The archiver had gone on during the copy, and any segment beyond the one after the catalog's end counted as damage.
 

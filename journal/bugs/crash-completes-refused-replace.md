@@ -1,6 +1,6 @@
 # A recovery finished a refused CREATE OR REPLACE
 
-A primary was killed while it refused `CREATE OR REPLACE TABLE ... SELECT`. It came back without the old table, and served.
+A primary was killed while it refused `CREATE OR REPLACE TABLE ... SELECT`. It came back without the old table, and served. A reviewer of schema changes found it at da5c29de.
 
 **Cause.** We stopped the statement only as it dropped the table. The server had noted the drop in `ddl_recovery.log` by then. The same went for a refused engine.
 

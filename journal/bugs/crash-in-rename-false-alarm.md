@@ -2,7 +2,7 @@
 
 A store was killed inside a `RENAME TABLE` of a table with triggers, which failed or ended where it began. It then stopped with "left other
 definitions", though they were the same. Its recovery had worded the triggers' file anew. So the second run changed no byte of it, and a file counted
-for the digest only if its bytes had changed.
+for the digest only if its bytes had changed. A reviewer of schema changes found it at da5c29de.
 
 A file now counts if its meaning has changed. Files that end in `~` do not count, and nor does a database's empty comment, which the server writes or
 not by its cache.

@@ -1,7 +1,7 @@
 # Crashes in turn set every copy aside
 
 The primary died inside a schema change that began with `SET STATEMENT`, and the others while they finished it. No disk was harmed, but each member gave up its rows, whether or
-not a peer had any, and the cluster stayed down.
+not a peer had any, and the cluster stayed down. It was known before, and the check of the promises showed it at da5c29de.
 
 Before a change of tables that has no footprint, a member now notes a sum of all definitions and one of InnoDB's dictionary, and the footprint of the statement without its `SET STATEMENT`.
 After a crash it still prefers a peer's rows. But if that note can show that its own hold all of the change or none, it keeps them as `retired/spare`, and takes them back when no peer sends any.

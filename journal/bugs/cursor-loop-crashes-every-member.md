@@ -1,7 +1,7 @@
 # A cursor's loop crashed every member
 
 **How it showed.** A read-only user crashed each MariaDB member with a block that had `FOR r IN (SELECT ...)` under a `CONTINUE` handler. A clash of collations
-or a time limit gave the error. A stock server crashes too, in `Field_row::sp_prepare_and_store_item`.
+or a time limit gave the error. A stock server crashes too, in `Field_row::sp_prepare_and_store_item`. Reviewers of the fault tests and of security found it at da5c29de.
 
 **Cause.** The loop's first step learns the row's columns. When it fails, the handler returns to the next step, and the row is used although it was never made.
 

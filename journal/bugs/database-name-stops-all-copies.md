@@ -1,6 +1,7 @@
 # A database's name stopped all backups and rebuilds
 
 After `CREATE DATABASE xtrabackup_galera_info` or `xtrabackup_checkpoints`, no member could make a checkpoint, since `mariadb-backup` could not write its own file of that name.
+Reviewers of the runtime and of schema changes found it at da5c29de.
 
 The fix, its tests and its cost are those of [the names of the server's files](database-name-ends-every-member.md). The list also has `donor_galera_info`, which is among that program's strings.
 

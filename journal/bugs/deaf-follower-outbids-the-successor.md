@@ -1,6 +1,7 @@
 # A follower that could not hear the primary outbid its successor
 
 `sick-primary` [failed in `DeafToOne`](../scenario-runs.md). In both handovers of that run, the member that had not heard the leader stood under 2 ms after the successor, with a higher epoch.
+A fault scenario found it.
 
 That member's turn to stand was long past, and only its busy disk held it back while it saved its promise. When the sync ended, the election timer was polled before the promise was sent, which is what
 resets that timer. So it sent a probe first. The successor granted it, unless another promise had come already, and was outbid while it saved its own.

@@ -1,7 +1,7 @@
 # One deep expression crashed every member
 
 `ALTER IGNORE TABLE t ADD CHECK (id+1+1+...)` with some thousands of terms overflowed the primary's stack. No handler can run then, so the change got no result, both replicas ran it
-and crashed too, and all set their rows aside. The server goes through expressions with `Item::walk`, which never looks at the stack.
+and crashed too, and all set their rows aside. The server goes through expressions with `Item::walk`, which never looks at the stack. A reviewer of schema changes found it at da5c29de.
 
 [No applier runs a change without a result](denied-role-granted-by-switchover.md) any more, which keeps such a crash to one member. And two checks keep it from happening:
 

@@ -1,6 +1,7 @@
 # A default that called synod_role() grew with each ALTER TABLE
 
 The function stands for a cast of itself to text. The server stores the default with that cast, and parses it again, so each change added one. The 387th got 1436.
+It was known before, and a reviewer of schema changes showed it at da5c29de.
 
 A table that has 200 casts around such a call now gets no more. One cast would do, but earlier builds have no limit: during an upgrade, members would then show other definitions for every such table.
 A refusal was no choice, since `DEFAULT (synod_txn_id())` is meant to work.

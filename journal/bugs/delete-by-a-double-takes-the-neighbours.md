@@ -1,7 +1,7 @@
 # A `DELETE` by a double took the key's neighbours too
 
 On the row store, `DELETE ... WHERE id = 1152921504606846976e0` deleted 164 rows of 200, where MariaDB deletes one. The column was turned into a
-double, which has too few digits to tell such keys apart. A `DOUBLE` parameter did the same, also in an `UPDATE`, and on a `DECIMAL` with many digits.
+double, which has too few digits to tell such keys apart. A `DOUBLE` parameter did the same, also in an `UPDATE`, and on a `DECIMAL` with many digits. A reviewer of the journal found it at da5c29de.
 
 A comparison now fails with 1235 if a double equals an exact number only for want of digits, and the statement changes nothing.
 Turning the constant into the column's type was not tried, since MariaDB's answer for a `DECIMAL` depends on its plan.

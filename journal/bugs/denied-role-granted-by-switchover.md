@@ -2,6 +2,7 @@
 
 A user who sent `GRANT dba TO me`, or a trigger with another `DEFINER`, got it if the primary changed at the right moment. The server checks some rights only
 after it has offered the statement to the log. If the denial never got there, all members ran the statement, and appliers have every privilege.
+Reviewers of schema changes and of security found it at da5c29de.
 
 From format level 3 on, the primary marks each schema change as provisional, and no applier runs such a change without a result that allows it. Old logs, and
 clusters whose upgrade is not finished, work as before, and so keep the bug until `synod finish-upgrade`.

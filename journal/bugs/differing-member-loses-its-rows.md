@@ -2,7 +2,7 @@
 
 After two disks of three had gone back and been vouched for, the third member had the only copy of a payment. The other two opened the same
 epoch again, and trimmed what followed its log. Logs are matched by slot and epoch, and their checksums met only where a hole could be
-filled. So the third member skipped ahead, its store was rebuilt, it kept nothing, and status said healthy.
+filled. So the third member skipped ahead, its store was rebuilt, it kept nothing, and status said healthy. It was known before, and a reviewer of the log showed it at da5c29de.
 
 An epoch record now carries the nonce of its leader's process, and so does its row of the epoch table. A member stops, and keeps its files, if a
 peer has opened one of its epochs with another nonce. That needs no entry of the epoch. It also ends a sibling: a follower that was further

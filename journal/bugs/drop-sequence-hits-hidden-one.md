@@ -1,6 +1,6 @@
 # DROP SEQUENCE dropped a sequence that a temporary one hid
 
-`DROP SEQUENCE a, b`, where `a` was temporary and hid a lasting one, dropped the lasting one on all members.
+`DROP SEQUENCE a, b`, where `a` was temporary and hid a lasting one, dropped the lasting one on all members. A reviewer of schema changes found it at da5c29de.
 
 **Cause.** The server logs the statement as it was typed, and takes temporary tables out only for `DROP TABLE`.
 

@@ -2,7 +2,7 @@
 
 The primary failed in one large commit that two followers had and two lacked. If fetching it took over a lease period, as 40 MB do at
 20 MB/s, the same candidate tried every 4 s for ever. A fetch has one lease period, its late answer is thrown away, and all members back
-off alike, so those who held the entry never had a turn.
+off alike, so those who held the entry never had a turn. A reviewer of the log found it at da5c29de.
 
 A member whose fetch has failed now stands after all others, until it has that log or everybody has had a turn. That alone was not enough.
 With links whose delay follows a message's size, the holder then led, but resigned before the entry had crossed, and so did each leader

@@ -1,7 +1,7 @@
 # A failed ALTER DATABASE stopped all writes
 
 `ALTER DATABASE d COMMENT 'x'` failed, since `d` did not exist, but left the comment in the primary's cache. Once `d` was made the primary was
-outvoted, and an `ALTER` of it stopped both replicas. That cache is now emptied before and after each schema change.
+outvoted, and an `ALTER` of it stopped both replicas. That cache is now emptied before and after each schema change. A reviewer of the runtime found the bug at da5c29de.
 
 Two siblings showed on the way. A session keeps the collation that its default database had at its `USE`. And the server looks up the collation for a
 `CREATE TABLE` before that has its turn, so an `ALTER DATABASE` could get in between. Either gave the primary another table than the replicas. The

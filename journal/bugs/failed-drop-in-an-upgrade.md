@@ -1,6 +1,7 @@
 # A failed `DROP DATABASE` cost older members its collation
 
 **How it showed.** Two members of three are upgraded from da5c29de. A `DROP DATABASE` drops one table, and fails at a foreign key of the next. After its next start, the third member has the server's default collation for that database.
+A reviewer of another fix found it.
 
 **Cause.** The server deletes `db.opt` first. This build [writes that file back](failed-alter-database-stops-writes.md), and da5c29de does not. A replica must run the statement, since it has dropped a table.
 

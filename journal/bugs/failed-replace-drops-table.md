@@ -1,6 +1,6 @@
 # A CREATE OR REPLACE that failed had dropped the old table
 
-The client got an error, and the old table was gone on all members.
+The client got an error, and the old table was gone on all members. A reviewer of schema changes found it at da5c29de.
 
 **Cause.** The rehearsal ran under the character set of `mysql`, so our own rules could pass it and refuse the real table. And it stopped short of InnoDB, which rejects
 a bad foreign key, a wrong option or too long a row only after the drop.

@@ -1,7 +1,7 @@
 # A `CREATE OR REPLACE TABLE` that fails on a full disk loses the table (partly open)
 
 **How it showed.** The statement passes its trial. The disk is full by the time that InnoDB makes the new file, so the statement gets 1005, and the old table is gone.
-In a cluster of three the replicas then ran it with success, which dropped their old tables too, and **all writes stopped** for a dispute.
+In a cluster of three the replicas then ran it with success, which dropped their old tables too, and **all writes stopped** for a dispute. Who found it was not recorded.
 
 **Cause.** The server drops the old table before it makes the new one. The trial finds every fault of the definition, but cannot keep room on the disk.
 

@@ -1,7 +1,7 @@
 # A failed sync dropped an acknowledged commit on the primary
 
 **How it showed.** On MariaDB, one sync failed on the primary's disk while a transaction with a `SAVEPOINT` committed. The client got OK and the log had
-the transaction, but the primary lacked it. The next payment was built on the old balance, and no replica could apply that.
+the transaction, but the primary lacked it. The next payment was built on the old balance, and no replica could apply that. The check of the promises found it at da5c29de.
 
 **Cause.** With a savepoint the server commits in two phases, and syncs `tc.log` after the record is chosen. If that fails, it has InnoDB roll back.
 InnoDB leaves the commit order after a rollback just as after a commit, and we checked only the intent on entering it.

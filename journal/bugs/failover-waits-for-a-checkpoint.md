@@ -1,6 +1,7 @@
 # A failover waited for a replica's checkpoint
 
 On MariaDB a replica applies nothing during the last step of `mariadb-backup`. If it was the only one that could take over, writes waited for that step, and for up to two minutes if the program hung.
+Who found it was not recorded.
 
 The replica now kills the program if no other member holds the lease during that step. A copy that began without a primary is not given up, or none could be made until there is one.
 

@@ -1,6 +1,7 @@
 # A failover waited for a transaction of millions of rows
 
 On MariaDB, a crash of the primary just after a transaction of 4,000,000 short rows stopped writes for 17 s. A replica must apply it before it takes over, and only its bytes were limited.
+It was known before, and the check of the promises showed it at da5c29de.
 
 A commit is now refused with 1041, before anything is logged, if InnoDB has changed over 500,000 rows for it, or if those have over 1,000,000 entries in indexes. Up to 100,000 rows [may have more if they are quick](failover-waits-for-many-indexes.md).
 A row has one entry for each index of its table. Cascades count, with four entries a row. Temporary tables and what was rolled back do not.

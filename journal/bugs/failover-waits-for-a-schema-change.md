@@ -1,7 +1,7 @@
 # A failover waited for a long schema change
 
 On MariaDB, a crash of the primary just after an `ALTER TABLE` of 14 s stopped writes for as long again, since replicas run a change only once it has its result.
-The session had lifted no limit. The table had few rows and a costly expression, and small tables had no limit at all.
+The session had lifted no limit. The table had few rows and a costly expression, and small tables had no limit at all. Who found it was not recorded.
 
 They now get 4 s of the thread's own processor time, after which the change is undone with 1969, as a large table's is after a second. A slow disk or a busy machine adds nothing to that,
 so they still fail no small migration. The test is `mariadb::failovers::a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it`.

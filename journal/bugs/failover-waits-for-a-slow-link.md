@@ -1,6 +1,6 @@
 # A failover waited for chosen entries to cross a slow link
 
-One follower of three had a link of 2 MB/s, and the primary crashed after a burst of 30 MB. Writes stopped for 11 to 12 s.
+One follower of three had a link of 2 MB/s, and the primary crashed after a burst of 30 MB. Writes stopped for 11 to 12 s. A reviewer of the log found it at da5c29de.
 
 The new leader's epoch record queued behind all the chosen entries that this follower lacked. Now, until that record is chosen, such a follower gets one slice at a time.
 After one lease period, or at an entry of over 1 MiB, it is sent the base, and fills the hole later. It does not skip at once, since a skip takes ten syncs, and its disk may be what is slow.

@@ -1,6 +1,7 @@
 # A failover waited for 100,000 rows with 20 indexes
 
 On MariaDB, a crash of the primary just after such a transaction stopped writes for 21 s. The limit allowed it by its count of entries in indexes, and refused 100,000 rows with 21 indexes however quick they were.
+Who found it was not recorded.
 
 The replica is not slow: it repeats the primary's work, with no step to spare. One run each, on a machine whose load average was over 200 on 32 cores:
 

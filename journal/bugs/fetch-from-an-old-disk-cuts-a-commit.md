@@ -1,6 +1,6 @@
 # A candidate cut a commit for what it fetched from an old disk
 
-This was found by reading, and then shown in the simulator, at c933f687 too. It was not played on real processes.
+This was found by reading, and then shown in the simulator, at c933f687 too. It was not played on real processes. A reviewer of another fix found it.
 
 A member promised, and described the highest log. Before the candidate's fetch arrived, that member's disk went back, and it took a new identity. It then answered with its old log,
 which ended in an entry that was never chosen. The candidate had restarted, and so did not know that its own entries there were chosen. It cut them, and the next leader lacked an

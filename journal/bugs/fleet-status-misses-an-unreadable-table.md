@@ -1,6 +1,6 @@
 # `fleet status` missed an unreadable table
 
-**How it showed.** It said healthy while one replica could not read a table.
+**How it showed.** It said healthy while one replica could not read a table. It was known before, and a reviewer of operations showed it at da5c29de.
 
 **Cause.** It asked only the leader and the primary's store.
 

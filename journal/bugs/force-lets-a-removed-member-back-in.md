@@ -1,7 +1,7 @@
 # A forced recovery let a removed member back in
 
 A member was removed with `--config` while another was down, and the cluster was later forced from that other. The removed member was switched on,
-got all rows, and voted. Only the lost logs had the removal.
+got all rows, and voted. Only the lost logs had the removal. It was known before, and a reviewer of the journal showed it at da5c29de.
 
 The removal is now [recorded beside the operator's CA file](txn-believes-a-removed-member.md). The order to force carries all that the operator
 knows to be revoked, and the forced membership has it in the same record. The member stays listed without a vote, and is refused, until it is removed again.

@@ -1,7 +1,7 @@
 # A forced recovery threw away the survivor's commits
 
 The only member left had every commit in its store, but its log's folder was older. `member force --yes` warned, and gave the payment up. If that log was
-trimmed, it refused, and nothing could use the rows. The plan counts a store that is ahead of every log as no copy.
+trimmed, it refused, and nothing could use the rows. The plan counts a store that is ahead of every log as no copy. It was known before, and a reviewer of the journal showed it at da5c29de.
 
 `member force` now refuses while a store that answers is ahead of the forced log, or a kept member's store does not answer, unless it is given `--give-up-rows`.
 `--adopt` takes a stopped store's folder, of either engine. It copies and checks the rows, and founds a cluster with them as a restore does. That also serves when every log is lost.

@@ -1,7 +1,7 @@
 # InnoDB's cache of a foreign key differed between members
 
 A copy that dropped a key's index, or an `OPTIMIZE` of a child whose key did not fit, left InnoDB's cache otherwise than a restart would. An `INSERT` then stopped all writes.
-The rule against copies asked that very cache whether a key fits.
+The rule against copies asked that very cache whether a key fits. A reviewer of schema changes found it at da5c29de.
 
 [No statement leaves an unfit key now](unfit-key-wakes-at-a-restart.md), and that includes dropping its index. While a table has one from an earlier build, it is not altered, optimized or truncated.
 

@@ -1,7 +1,7 @@
 # A FULLTEXT index still hid new rows in some tables
 
 **How it showed.** After a crash, `MATCH` found 5 of 20 new rows if the table's first deletion came after the start, if its index was `IGNORED`, or if it was named like a device, such as `con`.
-Without a crash it did the same after an `ALTER TABLE` that has InnoDB load the table anew, if the deleted rows had no words.
+Without a crash it did the same after an `ALTER TABLE` that has InnoDB load the table anew, if the deleted rows had no words. Who found it was not recorded.
 
 **Cause.** InnoDB sets its counter of documents at the first insert or search, by the rows that are left then. [The first fix](fulltext-index-lacks-rows-after-a-crash.md) knew only the deletions from before the start, and needed a `MATCH` to work.
 

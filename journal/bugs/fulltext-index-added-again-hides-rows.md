@@ -1,6 +1,6 @@
 # A FULLTEXT index that was added again hid rows
 
-**How it showed.** A table lost its last such index, the member restarted, and the table got new rows and an index again. `MATCH` found 6 of 21.
+**How it showed.** A table lost its last such index, the member restarted, and the table got new rows and an index again. `MATCH` found 6 of 21. Who found it was not recorded.
 
 **Cause.** InnoDB keeps the rows' numbers and the list of deleted ones. Without an index no statement reads that list, so [the counter](fulltext-hides-rows-after-a-crash.md) was not raised above it.
 

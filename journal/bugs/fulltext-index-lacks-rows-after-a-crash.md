@@ -1,7 +1,7 @@
 # A FULLTEXT index lacked rows after a crash
 
 After a kill in a commit, `MATCH` on that member found none of ten committed rows. InnoDB commits its list of deleted documents before the rows. When the record was applied again,
-it stopped at the first number that was in the list already, and never added the new documents.
+it stopped at the first number that was in the list already, and never added the new documents. It was known before, and a reviewer of transactions showed it at da5c29de.
 
 Now a start reads those lists, and commits leave out the removals that are in them.
 

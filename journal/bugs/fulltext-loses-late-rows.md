@@ -1,6 +1,6 @@
 # A crash lost the words of rows that had committed late
 
-**How it showed.** Eight clients wrote ten rows at a time, in transactions of up to 80 ms. After six kills of the store, `MATCH` lacked 220 of 30,750 rows for good.
+**How it showed.** Eight clients wrote ten rows at a time, in transactions of up to 80 ms. After six kills of the store, `MATCH` lacked 220 of 30,750 rows for good. Who found it was not recorded.
 
 **Cause.** A row gets its number when it is written, and its words are cached when it commits. InnoDB saves the cache now and then, with the highest number. A start reads only the rows above that.
 

@@ -1,7 +1,7 @@
 # Rows that were given up answered a strong read
 
 A member was cut off during `member force`, and held commits that it gave up. When the network healed, a strong read there returned those, and lacked
-one that the new primary had acknowledged. The read compared positions only, and a recovery uses them again. The store's own check came too late.
+one that the new primary had acknowledged. The read compared positions only, and a recovery uses them again. The store's own check came too late. A reviewer of the log found it at da5c29de.
 
 A confirmation now names its leader's epoch. If a recovery lies between that and the last epoch for which the rows were checked, `Runtime::confirm`
 waits for the local log to reach it, and asks whether it holds the rows' last transaction, and the last that the engine was given. If not, the read gets no position, and

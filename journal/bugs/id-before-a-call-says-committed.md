@@ -2,6 +2,7 @@
 
 **How it showed.** On MariaDB, a procedure rolled its payment back, and its handler noted the failure. The ID that the client had taken for the payment read `committed`.
 After a failed `EXECUTE IMMEDIATE` in a procedure it read `aborted` instead, though the call went on to commit.
+It was known before, and reviewers of the promises and of transactions showed it at da5c29de.
 
 **Cause.** The ID went to the call's first commit, since `aborted` would be false of a handler that tries again.
 

@@ -1,7 +1,7 @@
 # An ID spoke for another transaction
 
 **How it showed.** On MariaDB, the ID of a declined payment, which wrote nothing, read `committed` once the session's next transaction had committed. And after a failed
-`SET` or `SHOW`, an ID read `aborted` for the payment that followed.
+`SET` or `SHOW`, an ID read `aborted` for the payment that followed. A reviewer of transactions found it at da5c29de.
 
 **Cause.** An ID was spent only where a `BEGIN` ended or a statement failed, and by any failure but a `SELECT`'s.
 

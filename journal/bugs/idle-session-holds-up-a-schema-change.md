@@ -2,6 +2,7 @@
 
 **How it showed.** On MariaDB, a session with autocommit off had called a procedure that tests `IF EXISTS (SELECT ...)`. An instant `ALTER TABLE`, and so all writes, waited for its `idle_transaction_timeout`.
 A request that committed, locked a table and then did not read did the same. So did a client that did not read the rows of its own `ANALYZE TABLE`.
+A reviewer of transactions found the bug at da5c29de.
 
 **Cause.** The server finds no transaction to abort. The keeper had a list of the kinds of session that may hold a lock, and of the states that mean a wait, and both had gaps.
 It also never killed a session whose request had committed.

@@ -2,6 +2,7 @@
 
 The rules for tables judge only what a statement makes. So three kinds of table kept their faults after an upgrade. [An unfit foreign key](unfit-key-wakes-at-a-restart.md) woke when
 replicas restarted, and they failed on a `DELETE`. [Two inserts](two-inserts-stop-all-writes.md) into partitions with a key `WITHOUT OVERLAPS` stopped them. And `DELETE HISTORY` beside a `FULLTEXT` index could crash them.
+Who found it was not recorded.
 
 Now the primary judges each row before InnoDB changes it (`provider/src/inherited.rs`), and refuses only the use that does the harm. An update of a parent's or a child's other columns goes on,
 and so does a child without a parent, and a session without `foreign_key_checks`. As for new keys, InnoDB's dictionary and the definitions decide, and no cache.

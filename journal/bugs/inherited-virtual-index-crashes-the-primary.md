@@ -1,7 +1,7 @@
 # A cascade into an earlier build's index on a virtual column crashed the primary
 
 InnoDB needs such a child to be open, and the server does not open it if a `SET NULL` goes on as an update. Appliers opened all children for that reason, and so
-[a broken trigger](broken-trigger-on-a-child-stops-writes.md) on any child could stop all writes.
+[a broken trigger](broken-trigger-on-a-child-stops-writes.md) on any child could stop all writes. Who found it was not recorded.
 
 Now a client's update or deletion opens each table on the way to such an index. An applier opens only those on the way from a row that it updates or deletes, which the primary has opened too.
 No new cascade may lead there, since a prepared statement would not open it.

@@ -1,6 +1,6 @@
 # KILL committed its sender's transaction
 
-**How it showed.** On MariaDB, `BEGIN`, an `UPDATE`, a `KILL` and a `ROLLBACK` left the update committed.
+**How it showed.** On MariaDB, `BEGIN`, an `UPDATE`, a `KILL` and a `ROLLBACK` left the update committed. It was known before, and the check of the promises showed it at da5c29de.
 
 **Cause.** The server commits before a `KILL` whenever it has a replication library loaded.
 

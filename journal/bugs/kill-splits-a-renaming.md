@@ -1,7 +1,7 @@
 # A `KILL` left half of a `RENAME TABLE`, and stopped all writes
 
 **How it showed.** A `RENAME TABLE` of twelve tables with triggers got a `KILL QUERY` while it waited for `mysql.table_stats`. It failed with 1064, and its first table kept the new name. Both replicas
-renamed all twelve, and stopped at the result.
+renamed all twelve, and stopped at the result. Who found it was not recorded.
 
 **Cause.** The server denies a `KILL` of a logged schema change, except while that uses the tables of statistics, with `wsrep_on` turned off. The interruption failed the parsing of the table's triggers, and then
 also the undoing of the earlier renamings, which parses theirs. The primary did not take 1064 for an interruption, so it logged that as a result.

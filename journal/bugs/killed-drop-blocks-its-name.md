@@ -1,7 +1,7 @@
 # A kill in `DROP TABLE` blocked the table's name
 
 A member was killed as InnoDB was about to delete a dropped table's file. It came back without the table, but with the file. From then on `CREATE TABLE` of that name failed there with 1005,
-"Tablespace already exists". The server's recovery had deleted the file for a table that was just written, and not for one that had lain unused since the start.
+"Tablespace already exists". The server's recovery had deleted the file for a table that was just written, and not for one that had lain unused since the start. Who found it was not recorded.
 
 A recovery that finds a `DROP` whole now deletes that file, if the statement names it, it has no definition, and InnoDB knows no such table.
 

@@ -1,6 +1,6 @@
 # A killed restore did not start over
 
-**How it showed.** A restore was killed while it copied the rows to the members. The next run said that the folder held a part of a cluster.
+**How it showed.** A restore was killed while it copied the rows to the members. The next run said that the folder held a part of a cluster. A reviewer of operations found it at da5c29de.
 
 **Cause.** Nothing told such a part from a real cluster's files.
 

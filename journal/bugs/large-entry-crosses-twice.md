@@ -1,6 +1,7 @@
 # A failover in a very large commit took up to 19 s
 
 The primary crashed in a commit of 140 MB that only some followers had. Over links of 20 MB/s one crossing takes 7 s, and the failover took up to 18.8 s. If the only holder's link was blocked, it took up to 18.9 s.
+Who found it was not recorded.
 
 The entry crossed twice. A candidate that lacked it began a fetch, and gave up. The holder then led, and sent it again behind that fetch. Now a holder that is asked for an entry of 4 MB or more
 stands itself, once, unless it is sick or barred.

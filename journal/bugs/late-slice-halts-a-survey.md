@@ -1,6 +1,6 @@
 # A late slice halted a sound member
 
-This was shown in the simulator, and not played on real processes. No commit is lost.
+This was shown in the simulator, and not played on real processes. No commit is lost. Who found it was not recorded.
 
 A surveying member fetched from a deposed leader, and the slice was over a lease period late. Meanwhile the source cut those entries, and a second attempt brought its new base. The late slice
 then contradicted a chosen entry, and the member stopped as diverged. Two attempts of one survey can have the same epoch and the same boots, so nothing told their slices apart.

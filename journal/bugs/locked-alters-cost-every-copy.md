@@ -2,6 +2,7 @@
 
 A crash at the end of an `ALTER TABLE` beside foreign keys costs that member its rows, so the primary waits until a replica is past the last such statement. It did not wait under
 `LOCK TABLES`, for the sake of dumps, nor if no replica was running. One kill of all stores could then find each of them in one, and all set their rows aside.
+It was known before, and a reviewer of schema changes showed it at da5c29de.
 
 Now only `DISABLE KEYS` and `ENABLE KEYS` are let through. Any statement that a crash can split needs another store that runs, is past the last such statement, and has rows from which
 the log can go on. Without one it gets 1205. A cluster of one member is exempt, and so is one whose log is whole, since that can make the rows again.

@@ -1,6 +1,7 @@
 # A lost gap lock let a child in under a deleted parent
 
 At `READ COMMITTED`, a transaction deleted a parent and then ran a `REPLACE`. Another committed a child without `foreign_key_checks`, and replicas alone cascaded to it.
+It was known before, and a reviewer of transactions showed it at da5c29de.
 
 **Cause.** During a `REPLACE` or an upsert at that level, InnoDB does not pass a shared lock on when the entry that carries it is removed.
 

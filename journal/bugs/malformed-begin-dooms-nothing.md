@@ -1,6 +1,6 @@
 # A malformed START TRANSACTION doomed nothing
 
-**How it showed.** On the row store, `START TRANSACTION READ WRTE` got 1064, and the statements that had been sent behind it each committed alone.
+**How it showed.** On the row store, `START TRANSACTION READ WRTE` got 1064, and the statements that had been sent behind it each committed alone. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** A syntax error left the request without passing the place that decides what an error does to the transaction.
 

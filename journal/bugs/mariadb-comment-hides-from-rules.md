@@ -1,7 +1,7 @@
 # A comment of MariaDB's own hid a statement from the rules
 
 **How it showed.** `EXECUTE IMMEDIATE 'ALTER TABLE t /*M! ADD z INT DEFAULT ? */' USING 5` succeeded on the primary. Both replicas failed it with 1064, and all writes stopped.
-Some 25 other spellings of `?`, `NOWAIT` and a partition's `INTERVAL`, with nested and skipped comments, quotes and control characters, were refused or are not SQL.
+Some 25 other spellings of `?`, `NOWAIT` and a partition's `INTERVAL`, with nested and skipped comments, quotes and control characters, were refused or are not SQL. Who found it was not recorded.
 
 **Cause.** The rules put the text in lower case before they split it, and `/*m!` begins a plain comment. That hid its inside from all rules on wording, from the limit on depth,
 and from the checks for a dump's `DISABLE KEYS` and for `SHOW`.

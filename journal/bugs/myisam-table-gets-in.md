@@ -1,6 +1,6 @@
 # A failed rehearsal let a MyISAM table in
 
-A `CREATE TABLE` with a MyISAM partition and no key succeeded, in a database with a narrower character set than `mysql`.
+A `CREATE TABLE` with a MyISAM partition and no key succeeded, in a database with a narrower character set than `mysql`. A reviewer of schema changes found it at da5c29de.
 
 **Cause.** Its rehearsal failed there for the length of a column. We took that for a pass, expecting the real statement to fail too.
 

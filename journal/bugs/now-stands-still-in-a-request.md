@@ -1,6 +1,6 @@
 # NOW() stood still in a request
 
-**How it showed.** On MariaDB, one request updated a system-versioned row twice, and its history lacked the version in between.
+**How it showed.** On MariaDB, one request updated a system-versioned row twice, and its history lacked the version in between. It was known before, and a reviewer of operations showed it at da5c29de.
 
 **Cause.** With a replication library, the server reads its clock only once for a request.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Below format level 3, a configured user got `GRANT ... IDENTIFIED BY`. A restore from an earlier backup had that account, with that password, and no start dropped it.
 So it was with `CREATE USER IF NOT EXISTS`, with a `CREATE USER` that had failed for that user, and with a plain `GRANT` under an empty `sql_mode`, which gave it no password at all.
+Who found it was not recorded.
 
 **Cause.** Such a log does not say which users were configured, and the statement makes an account that is missing.
 

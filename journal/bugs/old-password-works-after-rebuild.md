@@ -2,6 +2,7 @@
 
 `SET PASSWORD` gave a configured user a password, and its entry later got another. A member that was rebuilt from the start of the log took the first, and
 not the second. It had applied today's entry as it started, and the old statement afterwards. The members' comparison passes over configured accounts.
+It was known before, and reviewers of the runtime and of security showed it at da5c29de.
 
 The primary now logs, with the result of each statement about accounts, the rows that the configured users had before it. An applier whose entries are others puts
 those rows in place, runs the statement, and applies its own entries again. Such a user cannot log in meanwhile.

@@ -1,6 +1,6 @@
 # One byte crashed a member
 
-**How it showed.** Any user who could log in crashed any MariaDB member with a request of the one byte 254. A stock server survives it.
+**How it showed.** Any user who could log in crashed any MariaDB member with a request of the one byte 254. A stock server survives it. A reviewer of security found it at da5c29de.
 
 **Cause.** The server has no name for that command, and gives audit plugins a null pointer for it. Ours read that.
 

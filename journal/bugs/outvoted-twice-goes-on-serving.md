@@ -1,7 +1,7 @@
 # A member that was outvoted twice went on serving
 
 **How it showed.** A member was outvoted in a row, rebuilt, and outvoted in the same row again. It went on giving the wrong balance, also to strong
-reads, and after a failover as the primary.
+reads, and after a failover as the primary. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** To spare its disk, a member that still kept rows from the same difference dropped the charge without a trial.
 

@@ -2,6 +2,7 @@
 
 A table had `DEFAULT (synod_role())` and an index on a virtual column, or a hashed key. After a stop, the store never served again, and printed nothing. da5c29de does the same.
 The server that recovers the rows spun in InnoDB's purge, in `open_purge_table`, and its shutdown waited for that. It has none of Synod's functions, so it could not open the table.
+A reviewer of another fix found it.
 
 In the runs before a start, the parser now takes a constant for any such call. The purge computes only indexed columns, which cannot call these functions. The server that serves has the real ones.
 Such tables were refused for a while, and are allowed again, so the test of that refusal is gone.

@@ -1,6 +1,7 @@
 # After a crash, a partitioned table's FULLTEXT index hid new rows
 
 A member that had crashed found only 5 of 10 rows that were written afterwards, while its rows were right. The fuzzer met the warning `cannot check the FULLTEXT indexes` in seed 50027.
+The SQL fuzzer found it.
 
 A start mends such indexes, since InnoDB would give new rows the numbers of deleted ones. It took InnoDB's name of a partition, such as `t#P#p0`, for that of a table, found none, and went on.
 It now names the table and the partition or subpartition.

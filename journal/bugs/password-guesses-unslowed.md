@@ -1,6 +1,6 @@
 # Guesses at passwords were not slowed
 
-**How it showed.** On MariaDB, one client tried about 800 passwords a second. None was slowed, logged or counted, so `SynodLoginsDenied` could not fire.
+**How it showed.** On MariaDB, one client tried about 800 passwords a second. None was slowed, logged or counted, so `SynodLoginsDenied` could not fire. A reviewer of security found it at da5c29de.
 
 **Cause.** Only the row store did those things.
 

@@ -1,7 +1,7 @@
 # A strong read could fall behind a schema change after a failover
 
 **How it showed.** Only by reading. A strong read does not wait for a schema change that ends the log, while that change's epoch is in force. For a moment after a failover a replica could still
-take the old epoch for the one in force, and give the position before a change that another member had run and shown.
+take the old epoch for the one in force, and give the position before a change that another member had run and shown. Who found it was not recorded.
 
 **Cause.** The epoch came from the member's own view of the lease, which may be late.
 

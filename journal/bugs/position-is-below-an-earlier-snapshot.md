@@ -1,6 +1,7 @@
 # A position lay below the snapshot that an earlier statement took
 
 **How it showed.** On MariaDB, after `BEGIN` and a read, `synod_position()` could be below the rows that were read. As the minimum for a read elsewhere, it could give older rows.
+Who found it was not recorded.
 
 **Cause.** Only a `SELECT` that named the function took its snapshot between two commits. Any other could overlap one, and noted the position before it.
 

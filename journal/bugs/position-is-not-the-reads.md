@@ -1,6 +1,7 @@
 # A read's position was not its own
 
 **How it showed.** On MariaDB, `SELECT synod_position(), n FROM t` gave a position beyond its rows, if a commit had come since its snapshot. Only a call before the read was true, and only as a lower bound.
+Who found it was not recorded.
 
 **Cause.** The function gave the member's position, and nothing knew that of a snapshot.
 

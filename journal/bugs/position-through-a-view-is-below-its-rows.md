@@ -1,6 +1,6 @@
 # A position that came through a view lay below its rows
 
-**How it showed.** On MariaDB, a lone statement that reached `synod_position()` through a view could get a position below its rows: 94 of 8,826 did, beside a writer.
+**How it showed.** On MariaDB, a lone statement that reached `synod_position()` through a view could get a position below its rows: 94 of 8,826 did, beside a writer. Who found it was not recorded.
 
 **Cause.** Only a transaction, or a `SELECT` whose text named the function, took its snapshot between two commits. A view, a stored function or a prepared statement hides the name.
 And a locking read, as in a `SET`, has no snapshot, and gets a commit's rows a moment before the member has its position.

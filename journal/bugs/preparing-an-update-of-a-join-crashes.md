@@ -2,6 +2,7 @@
 
 Beside an `OPTIMIZE TABLE`, the server closed the statement's tables and opened them again, while its columns still pointed into the old ones. A stock server crashes too.
 [Our guard](../server-crashes.md#an-update-of-a-join-that-opens-its-tables-twice) watched for a table that was given back before any was locked, which every preparation does.
+It was known before, and a reviewer of transactions showed it at da5c29de.
 
 Now the server's method that resolves the columns leads to us, and its second run for one statement fails with 1205. That replaces the old guard.
 

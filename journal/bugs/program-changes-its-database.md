@@ -1,7 +1,7 @@
 # Replicas dropped a table of another database
 
 A procedure or a block ran `EXECUTE IMMEDIATE 'USE other'; DROP TABLE t`. The primary had looked `t` up in the first database, and checked the rights there. It logged the
-statement with `other`, so replicas dropped `other.t` with every privilege, and all writes stopped.
+statement with `other`, so replicas dropped `other.t` with every privilege, and all writes stopped. Who found it was not recorded.
 
 The provider now notices a statement of a program that changes the default database, and refuses the schema changes that follow in it. Prepared statements keep their own database, and still work.
 

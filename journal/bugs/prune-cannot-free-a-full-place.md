@@ -1,6 +1,6 @@
 # `prune` could not free a full place
 
-**How it showed.** Once the archiver had filled the disk, `prune` failed and deleted nothing.
+**How it showed.** Once the archiver had filled the disk, `prune` failed and deleted nothing. A reviewer of operations found it at da5c29de.
 
 **Cause.** No file may go while the catalog counts it, and writing the catalog takes room.
 

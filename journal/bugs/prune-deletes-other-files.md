@@ -1,6 +1,6 @@
 # `prune` deleted other people's files
 
-**How it showed.** A mariadb-backup copy lay beside the backups. `prune` deleted the files of its partitions, and said "Files deleted: 0".
+**How it showed.** A mariadb-backup copy lay beside the backups. `prune` deleted the files of its partitions, and said "Files deleted: 0". A reviewer of operations found it at da5c29de.
 
 **Cause.** It took any old file with a `#` in its name for a draft of its own. It also took any file such as `backups/7-01/manifest` for part of a backup.
 

@@ -1,6 +1,7 @@
 # A range over 32 parts of an index crashed the member
 
 It did so in a temporary table, and in one that an earlier build had allowed. To estimate a range, the optimizer walks its intervals with a stack that is one entry short.
+A reviewer of another fix found it.
 
 It has the table's engine do that walk. So that method of each engine now leads to `wsrep/src/ranges.rs`, which hides the last part's intervals meanwhile. They are put back
 for the search itself, since a loose scan for `MIN()` relies on them. Each start tries out that the intervals are found.

@@ -1,7 +1,7 @@
 # A renamed reader of the binlog made triggers
 
 A read-only user with `binlog = true` holds `TRIGGER` and `EVENT`, since a dump needs them. Only its name kept it from using them, and only over TCP. Once it was renamed,
-it made a trigger that failed every payment.
+it made a trigger that failed every payment. It was known before, and reviewers of the runtime and of security showed it at da5c29de.
 
 For a view, a trigger or a stored program, the primary now looks the sender's account up. It refuses one that has the mark of a configured user and those rights, and may not create tables.
 It also refuses a session whose account is gone, since that keeps its rights through a second renaming.

@@ -1,7 +1,7 @@
 # A read with an alias, and then a renamed column, stopped all writes
 
 A `SELECT ... FROM orders o` was the first to open a table on the replicas. `RENAME COLUMN` of a `JSON` column then failed there alone. An open table
-has its own copy of each expression, which keeps the alias, and the server lends that table to the next statement.
+has its own copy of each expression, which keeps the alias, and the server lends that table to the next statement. The SQL fuzzer met it first, and a reviewer of schema changes traced it at da5c29de.
 
 **A schema change now reads nothing from a cache.** While it runs, the server's cache of open tables is emptied and has no room, on every member.
 Emptying it once would lose a race with a reader. Under `LOCK TABLES`, the session's own tables are opened anew first.

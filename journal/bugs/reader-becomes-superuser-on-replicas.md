@@ -1,7 +1,7 @@
 # A comment made any user a superuser on the replicas
 
 The primary ran what was in `/*!099997 ... */`, and checked the rights for that. Replicas skipped it, and ran a hidden `GRANT ALL` with every privilege.
-The user could then read a member's key. Status stayed healthy.
+The user could then read a member's key. Status stayed healthy. A reviewer of security found it at da5c29de.
 
 Only a session runs a comment of version 99997. We looked for the bytes `!99997`, but a version may have six digits. `tokens` also skipped
 digits that the server reads as SQL.

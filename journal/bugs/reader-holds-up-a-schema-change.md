@@ -1,6 +1,7 @@
 # A query that no KILL ends held up a schema change
 
 **How it showed.** On MariaDB, a reader called `LOCATE` on texts of some megabytes, which takes many minutes. The next `ALTER TABLE` stopped all writes until then. On a replica it stopped the applier.
+A reviewer of security found it at da5c29de.
 
 **Cause.** The server looks for a `KILL` only between rows, and a change that is logged waits for its locks without a limit.
 

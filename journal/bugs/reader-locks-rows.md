@@ -1,6 +1,7 @@
 # A read-only user locked rows
 
 **How it showed.** On MariaDB, a read-only user locked rows with `FOR UPDATE`, `LOCK IN SHARE MODE` or `SERIALIZABLE`, and lifted its own `idle_transaction_timeout`. Payments got 1205.
+A reviewer of security found it at da5c29de.
 
 **Cause.** The server wants only the `SELECT` privilege for row locks.
 

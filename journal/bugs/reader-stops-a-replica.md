@@ -1,7 +1,7 @@
 # A reader stopped a replica
 
 **How it showed.** On MariaDB, a session on a replica held a row lock and did not read its result, or was idle after `SET @v = (SELECT ...)` with autocommit off. The applier waited
-for as long as the session liked. With one on each replica, no failover ended.
+for as long as the session liked. With one on each replica, no failover ended. Reviewers of transactions and of security found it at da5c29de.
 
 **Cause.** An abort does not wake a thread that writes to its socket, and wsrep knows no transaction for a `SET`. The keeper guessed at waits from the states of threads, and a wait for a row shows none.
 

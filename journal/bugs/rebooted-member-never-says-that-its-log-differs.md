@@ -1,7 +1,7 @@
 # A rebooted member never said that its log differs
 
 Two of three disks were rolled back, and the third member's chosen entries contradicted theirs. After a restart it stopped and said so. After a reboot it fetched their log
-again and again, and said nothing.
+again and again, and said nothing. A reviewer of the log found it at da5c29de.
 
 **Cause.** A rebooted member hears no leader until it has fetched the best log. There, a contradiction ended only the attempt, unless the member had been given up.
 

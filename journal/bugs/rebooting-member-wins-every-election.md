@@ -1,6 +1,6 @@
 # A member that kept rebooting behind a thin link won every election
 
-In the simulator's seed 300000100585, one member of five rebooted every second and had a link of 4 kB/s. Nothing was committed for over 3 s.
+In the simulator's seed 300000100585, one member of five rebooted every second and had a link of 4 kB/s. Nothing was committed for over 3 s. The simulator found it.
 
 It had led, and alone held some unchosen entries. So each candidate whose first majority included it fetched from it, and was still waiting when that member stood itself.
 A leader with such a link blames itself, and candidates then do without its log. But this one never lived long enough for that, and each reboot erased what it had measured.

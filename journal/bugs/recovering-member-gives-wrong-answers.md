@@ -1,6 +1,7 @@
 # A recovering member gave wrong answers
 
 **How it showed.** On MariaDB, a member that was being rebuilt gave 1049 for its clients' database. For a moment at each start, `synod_role()` gave bytes instead of text.
+The check of the promises found it at da5c29de.
 
 **Cause.** The server lets clients in before the member has its rows, and before the library has made its functions return text.
 

@@ -1,6 +1,7 @@
 # A recovery could cut the log, and forget why
 
 A seed of the storage's tests of damage showed a folder that had lost accepted entries, and kept its vote. It takes a crash in a skip, another in the recovery, and then damage to one state file.
+One of the project's tests found the bug.
 
 The first crash left the skip in one copy of the state. Recovery cut the log before it wrote the other, which then vouched for the shorter log. It now writes both copies first,
 under the same sequence number, so that a folder which was rolled back looks no newer.

@@ -1,7 +1,7 @@
 # A refused statement's table counted
 
 A refused `CREATE TABLE t ... SELECT` wrote its definition before InnoDB was asked. Beside a `DROP TABLE t`, that draft hid the drop from the
-primary's digest, and both replicas stopped. Beside the comparison it failed `synod verify`, since the table was listed and locked.
+primary's digest, and both replicas stopped. Beside the comparison it failed `synod verify`, since the table was listed and locked. A reviewer of schema changes found it at da5c29de.
 
 The statement is now refused before it locks or writes anything, if its text is plain. For the other cases, a draft [counts as
 absent](crash-in-rename-false-alarm.md) in a digest, and the comparison leaves out a listed table that the server then does not find.

@@ -1,7 +1,7 @@
 # A member stopped at a grant to a user who had been removed
 
 The log had a `GRANT` to a configured user whose entry was removed later. A member that replayed the log lacked the account, got another error than the primary, and stopped.
-With two such members all writes stopped. A view over one whose definer had been removed did the same.
+With two such members all writes stopped. A view over one whose definer had been removed did the same. A reviewer of the runtime found it at da5c29de.
 
 The statement now [meets the users of its time](old-password-works-after-rebuild.md). A missing definer gets a locked account that may read, for the one statement. If an
 earlier build has logged the statement, a member that catches up forgives an error that only says which accounts exist, as a restore does.

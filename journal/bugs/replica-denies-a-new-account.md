@@ -1,6 +1,6 @@
 # A replica denied a new account
 
-**How it showed.** On MariaDB, a replica that was behind gave 1045 for an account whose creation had been acknowledged.
+**How it showed.** On MariaDB, a replica that was behind gave 1045 for an account whose creation had been acknowledged. Who found it was not recorded.
 
 **Cause.** The server checks a password against the accounts that it has, and asks for no strong read first.
 

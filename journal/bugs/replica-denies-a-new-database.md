@@ -1,6 +1,7 @@
 # A replica denied a new database
 
 **How it showed.** On MariaDB, a replica that was behind gave 1049 at a login, for a database whose creation had been acknowledged. A `SET` of a system variable there ran the former body of a function.
+It was known before, and the check of the promises showed it at da5c29de.
 
 **Cause.** The server asks for no strong read before it chooses a database, or before a `SET`.
 

@@ -2,7 +2,7 @@
 
 `SET STATEMENT explicit_defaults_for_timestamp = 0 FOR ALTER ...` stopped all writes, and so did `old_mode` there, and a setting before `CREATE VIEW`. The primary parses a statement
 before its own settings hold, and replicas afterwards. The server logs a view without them. [The list of what may be set](set-statement-crashes-replicas.md) ends these three.
-Their test is `mariadb::rights::a_schema_change_sets_only_listed_variables`.
+Their test is `mariadb::rights::a_schema_change_sets_only_listed_variables`. The SQL fuzzer met the bug first, and a reviewer of schema changes traced it at da5c29de.
 
 So did a statement that was prepared under one `collation_connection` and executed under another, and a block that ran in another `sql_mode` than it was parsed in.
 The server remembers only a prepared statement's mode and character set, and nothing of a block's.

@@ -1,6 +1,7 @@
 # A restarted primary forgot a deadlock
 
 **How it showed.** A dispute had stopped the writes. One stopped store went down and the primary restarted. It then acknowledged payments on top of the disputed record, which a void would undo.
+It was known before, and a reviewer of the runtime showed it at da5c29de.
 
 **Cause.** A store kept the others' objections only in memory, and a store that is down cannot repeat its own.
 

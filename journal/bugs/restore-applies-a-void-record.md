@@ -1,6 +1,7 @@
 # A restore applied a void record
 
 **How it showed.** The archiver was down while a record was voided. Neither the command nor status named the archive, and a restore had the record.
+It was known before, and a reviewer of operations showed it at da5c29de.
 
 **Cause.** Only `follow` and `create` wrote voids to the catalog, and the cluster did not know whether they had.
 

@@ -1,6 +1,7 @@
 # A restore had an altered trigger
 
 **How it showed.** One byte of a trigger's file went bad on a member. `verify` passed its backup, and the restored cluster charged 90 for 10.
+It was known before, and a reviewer of operations showed it at da5c29de.
 
 **Cause.** The files of triggers and views have neither a checksum nor a version, so nothing kept a sum of them.
 

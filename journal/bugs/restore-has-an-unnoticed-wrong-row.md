@@ -1,6 +1,7 @@
 # A restore had a wrong row that nobody had noticed
 
 **How it showed.** A backup came from a member with a wrong row, before any pass of the comparison. A restore had that row. And one with a wrong default in a table passed `verify`.
+Who found it was not recorded.
 
 **Cause.** A restore compared its backup with nothing, and the sums covered only rows.
 

@@ -1,7 +1,7 @@
 # A restore kept a right that had been revoked
 
 `REVOKE ... FROM late, clerk` named a configured user who was added after the backup. The replay lacked that account, the server stopped there, and the clerk kept the right.
-A `GRANT ... IDENTIFIED BY` also left the old cluster's user in the new one, with a password.
+A `GRANT ... IDENTIFIED BY` also left the old cluster's user in the new one, with a password. It was known before, and reviewers of operations and of security showed it at da5c29de.
 
 The statement now [meets the users of its time](old-password-works-after-rebuild.md), and the new cluster's first start drops those. A `GRANT` or `REVOKE` that an earlier build has logged,
 and that fails for a missing account, is run again for each of its accounts alone.

@@ -1,6 +1,7 @@
 # A restore stopped one segment short
 
 **How it showed.** Both files of the catalog were put back one segment old. `verify` passed, and a restore had 5 of 25 archived rows, without a word.
+It was known before, and a reviewer of the journal showed it at da5c29de.
 
 **Cause.** A segment that began just at the catalog's end was taken for one that a killed archiver had not counted, and was passed over.
 

@@ -1,7 +1,7 @@
 # A retry after 1205 committed half a payment
 
 **How it showed.** On MariaDB a payment's second statement got 1205 or 1969. The client ran the payment again, as it is told to, and the retry's `BEGIN` committed
-the first half. The payer was debited twice, and the failed attempt's ID read `committed`.
+the first half. The payer was debited twice, and the failed attempt's ID read `committed`. A reviewer of transactions found it at da5c29de.
 
 **Cause.** Those errors undo only their statement, and nothing remembered that the client had been told "no".
 

@@ -1,7 +1,7 @@
 # A router went back to members that were given up
 
 After `member force`, the two lost members were started while the kept log node restarted. They formed a second cluster, and the router led
-there: a strong read lacked a commit, and a payment was acknowledged and then lost. It ranked only the views of the moment.
+there: a strong read lacked a commit, and a payment was acknowledged and then lost. It ranked only the views of the moment. It was known before, and a reviewer of the journal showed it at da5c29de.
 
 It now keeps each believed member's highest epoch, and passes over any view from before a forced recovery. `member force` also writes its
 epoch to `forced-epoch` in the `tls` folders that it reaches, for commands and for routers that start anew. The binlog server takes no log from

@@ -1,6 +1,6 @@
 # The router kept a session to a frozen primary
 
-**How it showed.** The primary's processes froze while another member was down. The router knew of no primary, and its client waited until it gave up.
+**How it showed.** The primary's processes froze while another member was down. The router knew of no primary, and its client waited until it gave up. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** Only a higher epoch closed a session, and without a majority there is none.
 

@@ -1,7 +1,7 @@
 # `ROWS EXAMINED` left a row that the server had not logged
 
 **How it showed.** In the fuzzer's seeds 47000 and 50047, a transaction with an `INSERT IGNORE ... SELECT ... LIMIT ROWS EXAMINED` got 1213, since "the server was about to commit it without the log".
-With other rows in the transaction, the message was that the server and InnoDB had counted different rows. Nothing was committed in either case.
+With other rows in the transaction, the message was that the server and InnoDB had counted different rows. Nothing was committed in either case. The SQL fuzzer found it.
 
 **Cause.** Below `REPEATABLE READ`, the server checks a hashed key or one `WITHOUT OVERLAPS` after InnoDB has written the row, and logs the row only after that. The check's reads count
 as examined rows. If the limit ends the check, the statement says OK, and the row is neither logged nor undone. This is inferred from experiments: with each limit from 1 to 25, on six kinds of table,

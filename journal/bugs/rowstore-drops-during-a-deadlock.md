@@ -1,6 +1,6 @@
 # The row store dropped a table while a dispute had stopped all writes
 
-**How it showed.** Inserts got 1040, since both replicas had stopped at a record. `DROP TABLE` was acknowledged all the same.
+**How it showed.** Inserts got 1040, since both replicas had stopped at a record. `DROP TABLE` was acknowledged all the same. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** A drop makes room, so it skipped the test for a full disk. The test for a dispute was in the same call.
 

@@ -1,6 +1,7 @@
 # Rulings ran out for good
 
 **How it showed.** After one void with 1,999 dependents, the next dispute could be neither voided nor trusted. Writes stayed stopped, and only a restore was left.
+A reviewer of the runtime found it at da5c29de.
 
 **Cause.** Rulings travel in every view, so the leader refused any beyond 2,000 records, of either kind. None is ever forgotten.
 

@@ -1,6 +1,6 @@
 # The scrub ended after a void
 
-**How it showed.** The row store's members that had stopped at a record never scrubbed again.
+**How it showed.** The row store's members that had stopped at a record never scrubbed again. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** The scrubber kept the engine that was closed to pass over the record.
 

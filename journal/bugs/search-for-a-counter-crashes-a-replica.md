@@ -1,7 +1,7 @@
 # The way to a FULLTEXT counter crashed a member
 
 **How it showed.** Once, in the SQL fuzzer's seed 63068, a replica's applier got SIGSEGV in Synod's `numbering::raise` as it locked a partitioned table. Another table had a `FULLTEXT` index. No mark was lost, and no members differed.
-The primary died in the same place in 3 of about 28 runs of `mariadb::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened`.
+The primary died in the same place in 3 of about 28 runs of `mariadb::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened`. The SQL fuzzer found it.
 
 **Probable cause.** It came with [the wider mending of those counters](fulltext-hides-rows-after-a-crash.md). The place of a handler's `row_prebuilt_t` was taken from the first word that points to any such object, and kept for all handlers.
 That function follows no other pointer by itself, so the word in that place was bad. One that the server never initializes can be left from an earlier handler, and happen to point to such an object.

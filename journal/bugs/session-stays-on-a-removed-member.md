@@ -2,7 +2,7 @@
 
 Whoever kept a removed member's disk forced it to a high epoch. A router that started with an old folder and heard it first sent it
 clients, and it acknowledged payments that the cluster never saw. Its sessions stayed there once the router knew better. With one
-old member down, all sessions went there for good.
+old member down, all sessions went there for good. It was known before, and a reviewer of the journal showed it at da5c29de.
 
 The router took the highest epoch. It closed sessions only for a higher one, asked only the members that the best view named, and
 needed two reports to doubt anybody.

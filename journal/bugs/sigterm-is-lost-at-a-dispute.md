@@ -1,6 +1,6 @@
 # SIGTERM was lost at a dispute
 
-**How it showed.** A MariaDB store got SIGTERM just after a record had failed on it. It started over, and went on running.
+**How it showed.** A MariaDB store got SIGTERM just after a record had failed on it. It started over, and went on running. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** The store opens its rows again by replacing its process, and the new program knows nothing of the signal.
 

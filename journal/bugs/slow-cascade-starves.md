@@ -1,6 +1,7 @@
 # A slow cascade got 1213 on every try (partly open)
 
 **How it showed.** A transaction that cascaded and took over 2 s never committed, while others kept writing the children of other parents, without `foreign_key_checks` or through a key that is not unique.
+Who found it was not recorded.
 
 **Cause.** [The check for such loose writes](acknowledged-child-is-cascaded-away.md) went by table, and they wait for a retry for at most 2 s.
 

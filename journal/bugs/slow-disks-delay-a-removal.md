@@ -1,6 +1,7 @@
 # On very slow disks a rebuild outlasts the scenario `shrink`
 
 On MariaDB, with 200 ms for each sync, a removal gave up on two newcomers after the 120 s that the scenario allows. The next ended 211 s after that had begun. Nothing was lost. It is shorter now, but **not fixed**.
+A reviewer of the fault tests found the bug at da5c29de.
 
 A newcomer starts its server twice, on empty rows and then on a checkpoint. That took 116 s, nearly all in syncs. It then gained slowly on the log: a schema change costs it 11 to 46 syncs, which is 2 to 9 s, and they came 5 s apart.
 

@@ -1,6 +1,7 @@
 # A follower with a slow disk stalled a failover
 
 With one follower of three at 400 ms a sync and 8 MB of log a second, a crash of the primary stopped writes for 11 to 14 s. With segments of 1 MiB it took 49 s.
+The check of the promises found it at da5c29de.
 
 That follower could not keep up, since only 8 MiB were in flight, and it made many more syncs than it had rounds of writes. So it skipped again and again, at ten syncs each.
 Its promise waited for one skip, and the epoch record for another. Four things have changed:

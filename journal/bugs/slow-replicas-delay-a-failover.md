@@ -2,6 +2,7 @@
 
 With replicas at a quarter to a half of the primary's speed, a crash stopped writes for 12.6 s after 64 MB on the row store, 11.7 s after a pause on MariaDB, and 1.7 s under steady load.
 Each trial has [held since](../scenario-runs.md), but the one under steady load only just, so the [script](../../tests/known-bugs/slow-replicas-delay-a-failover.py) stays.
+A fault scenario found the bug.
 
 A profile of the row store's replicas in such a gap showed about 3 s of the processor's time, and nothing done twice after a lost lease. There were four causes.
 

@@ -1,6 +1,6 @@
 # Calls of synod_snapshot starved commits
 
-**How it showed.** On MariaDB, twelve sessions that called `synod_snapshot()` in a loop held up a commit for over 15 s. That needs no privilege.
+**How it showed.** On MariaDB, twelve sessions that called `synod_snapshot()` in a loop held up a commit for over 15 s. That needs no privilege. A reviewer of transactions found it at da5c29de.
 
 **Cause.** Each call holds the commit order for a moment. A new hold went before a commit that was waiting, so holds that overlapped never let it through.
 

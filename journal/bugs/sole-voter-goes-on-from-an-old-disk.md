@@ -1,7 +1,7 @@
 # A sole voter went on from an old disk, without a vouch
 
 A sole voter sent a learner the record that gave it a vote, crashed before its own write, and went on alone. When its disk later went back,
-its survey took the learner's log, which showed two voters, for everybody's answer. The cluster went on without the commits in between.
+its survey took the learner's log, which showed two voters, for everybody's answer. The cluster went on without the commits in between. A reviewer of the log found it at da5c29de.
 
 A sole voter now lets no entry leave, to a follower or in answer to a fetch, until it has synced the record that gives the second vote.
 So any log that shows two voters proves that the first has stopped deciding alone.

@@ -1,6 +1,7 @@
 # A start slept on a full disk
 
 **How it showed.** A MariaDB store that started on a full disk printed nothing, and slept for a minute, though room was made at once.
+A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 
 **Cause.** During the recovery, Aria waits for room a minute at a time. The launcher waited for it without a limit, and kept its messages until it had ended.
 

@@ -1,6 +1,6 @@
 # Status said healthy while no write completed
 
-**How it showed.** A table lock, a global read lock, used-up connections, `read_only`, `wsrep_reject_queries` and a dead router each did it.
+**How it showed.** A table lock, a global read lock, used-up connections, `read_only`, `wsrep_reject_queries` and a dead router each did it. A reviewer of operations found it at da5c29de.
 
 **Cause.** The primary watched only commits that had been sequenced, and nothing asked the router.
 

@@ -1,6 +1,6 @@
 # A stopped archiver left commits out, and exited with 0
 
-**How it showed.** On SIGTERM an archiver with a slow place gave up after 10 s, with a warning.
+**How it showed.** On SIGTERM an archiver with a slow place gave up after 10 s, with a warning. A reviewer of operations found it at da5c29de.
 
 **Cause.** The limit was on the whole of its last work, and reaching it was no error.
 

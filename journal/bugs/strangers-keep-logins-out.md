@@ -1,6 +1,7 @@
 # Strangers kept logins out
 
 **How it showed.** Some thousands of connections through the router guessed at the application's password, or began TLS handshakes. Up to 27 of 30 honest logins failed.
+It was known before, and a reviewer of the journal showed it at da5c29de.
 
 **Cause.** The store queues both by address, and all of a router's clients have the router's.
 

@@ -1,6 +1,7 @@
 # Strangers took all connections
 
 **How it showed.** On MariaDB, sockets that never logged in took all of `max_connections`, and administrators got 1040 too. One read-only user could do the same.
+A reviewer of security found it at da5c29de.
 
 **Cause.** The limit was the server's, which counts from `accept`, and knows no kinds of user.
 

@@ -1,6 +1,6 @@
 # A survey counted an answer from before a repair
 
-This was found by reading, and shown in the simulator. It was not played on real processes.
+This was found by reading, and shown in the simulator. It was not played on real processes. Who found it was not recorded.
 
 Three of five members chose a payment, and two of their disks went back. The first surveyed, and the second answered without the payment. The second then finished its own survey, out of
 the first one's reach. Now the third disk was lost, and answered too. The first had heard from everybody, voted again without the payment, and made a majority with the two that never had

@@ -1,6 +1,6 @@
 # `tail --follow` hung once its members were replaced
 
-**How it showed.** It printed nothing more after the only member of its file had been removed.
+**How it showed.** It printed nothing more after the only member of its file had been removed. Who found it was not recorded.
 
 **Cause.** Each poll began with the members of the file alone.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A virtual column was `at IN (TIME '01:00:00', ...)`. After `ADD KEY` in a statement that also said `DEFAULT`, the key gave 1 for a row, a scan gave 0, and `CHECK TABLE` called it corrupt.
 And under `ALLOW_INVALID_DATES`, a new default or stored column with `'2020-02-31'` in an `IN` was filled with 1 by da5c29de and with `NULL` since, so members would differ in an upgrade.
+Who found it was not recorded.
 
 **Cause.** The server works out the constants of all of a table's lists at once. A new column needs the session's date and modes, as the logs of earlier builds have them, and [a key needs the server's](constant-in-a-virtual-key-takes-a-time-zone.md).
 

@@ -1,6 +1,6 @@
 # A statement that ran out of time got 1317
 
-**How it showed.** On a busy machine `a_statement_that_fails_leaves_all_members_the_same` got 1317 in place of 1969.
+**How it showed.** On a busy machine `a_statement_that_fails_leaves_all_members_the_same` got 1317 in place of 1969. Who found it was not recorded.
 
 **Cause.** Synod's own waits, as for a schema change's turn or for a strong read, gave 1317 whatever had interrupted them.
 

@@ -1,7 +1,7 @@
 # An ALTER gave a TIMESTAMP a default on some members only
 
 With `explicit_defaults_for_timestamp = 0`, any `ALTER TABLE` or `DROP INDEX` gave a `TIMESTAMP NOT NULL` column `DEFAULT NOW() ON UPDATE NOW()`, or did not. One member was rebuilt, or all writes stopped.
-A stock server does the same at random, which suggests that it reads memory that it has not set.
+A stock server does the same at random, which suggests that it reads memory that it has not set. A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 
 Whatever defines an existing table anew is now refused while that variable is off. `CREATE TABLE` still works. An options file may still turn it off, so that such a member starts and its backups restore.
 

@@ -1,7 +1,7 @@
 # A torn page that was free cost a member its rows
 
 A power cut inside `CREATE INDEX` can leave a page torn that its table does not use, and that nothing writes again. The scrub took it for damage. It
-now passes over a table's free pages, and flushes before it judges any other.
+now passes over a table's free pages, and flushes before it judges any other. A reviewer of the fault tests found the bug at da5c29de, with the fuzzer.
 
 That alone would have left a member that cannot be copied, since `mariadb-backup` fails at such a page. So it is told to list bad pages, and its
 preparation clears the free ones. Any other still fails the copy.

@@ -1,7 +1,7 @@
 # `synod txn` believed a removed member
 
 After `member remove --config`, the removed member was forced by its keeper. `synod txn` then called a committed payment `aborted`, and status
-named that member as the primary. A poll took the highest epoch, and a removal with `--config` wrote no `revocations`.
+named that member as the primary. A poll took the highest epoch, and a removal with `--config` wrote no `revocations`. A reviewer of the journal found it at da5c29de.
 
 A poll now judges its answers [as a router does](session-stays-on-a-removed-member.md), by the certificate that each log node showed. One that is
 not believed counts as giving no answer, for every command and for backups. A newcomer is asked at every address that is given for it.

@@ -1,7 +1,7 @@
 # An unfit foreign key woke at a restart
 
 Without `foreign_key_checks`, a parent could be made after a child whose column it did not suit. InnoDB took the key for dead, and enforced it after a restart.
-A `DELETE` then failed on the restarted replicas, and all writes stopped.
+A `DELETE` then failed on the restarted replicas, and all writes stopped. A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 
 Now no statement leaves such a key. Before InnoDB makes, alters or renames a table, each key from or to that name is held against the definitions of both tables.
 Keys come from InnoDB's dictionary and definitions from their files, so no cache has a say. Renaming needed one more hook, on InnoDB's `rename_table`.

@@ -1,6 +1,7 @@
 # Verify raised a false alarm during an upgrade from 4d1d0fb
 
 While builds were mixed, `synod verify` stopped at the owner's account, in which later builds spell out fields that are at their defaults. The configured users' rights differ between the builds too.
+A reviewer of operations found it at da5c29de.
 
 While a store is of that build, the command now passes over the accounts that each start makes, with a warning for each, as the members' own comparison always does. Leaving the fields
 out of the sum was no way: it would then have differed from that of da5c29de.

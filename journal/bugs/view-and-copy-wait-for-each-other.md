@@ -1,6 +1,6 @@
 # A schema change met the last step of a copy
 
-**How it showed.** `mariadb::last_copy::a_stream_of_views_does_not_hold_up_the_only_rebuild` got 1040 in about one run of twenty.
+**How it showed.** `mariadb::last_copy::a_stream_of_views_does_not_hold_up_the_only_rebuild` got 1040 in about one run of twenty. One of the project's tests found it.
 
 **Cause.** While `mariadb-backup` holds the commit order, the server refuses each schema change that gets as far as the provider. That check also came too early. A view that had passed it was logged behind
 the hold, with a lock for which the copy then waited.

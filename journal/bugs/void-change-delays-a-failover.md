@@ -1,6 +1,7 @@
 # A failover amid schema changes took longer than the lease
 
 On MariaDB, a cut amid schema changes stopped writes for 1.1 s or more, against a lease of 1 s. The new primary had its lease after 0.7 s, and then waited 0.4 s before it voided the open change.
+Who found it was not recorded.
 
 [That wait](denied-role-granted-by-switchover.md) makes a replica outlive the change's primary, in case one blow is ending them all. It began only once a new epoch was known. But a primary whose
 lease has run out has already been silent for longer. The store now asks its log node how long that was, takes off a fifth of a lease period, and waits only for the rest. After a kill it still waits nearly all of it.

@@ -1,6 +1,6 @@
 # `synod txn` called a void schema change committed
 
-**How it showed.** On MariaDB, a schema change had lost its primary and was void. Once the log was trimmed there and all stores were down, `synod txn` said `committed`.
+**How it showed.** On MariaDB, a schema change had lost its primary and was void. Once the log was trimmed there and all stores were down, `synod txn` said `committed`. Who found it was not recorded.
 
 **Cause.** The log remembers only that the ID was chosen, and the stores which changes were void. The command took their silence for a no, and so it would that of a store which lags.
 

@@ -1,6 +1,7 @@
 # A void reached readers only with the next commit
 
 **How it showed.** On an idle cluster a binlog replica kept the rows of a void record, got heartbeats, and showed no lag.
+It was known before, and reviewers of operations and of the runtime showed it at da5c29de.
 
 **Cause.** A log node sent its rulings only before a batch.
 

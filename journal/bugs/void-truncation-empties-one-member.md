@@ -1,7 +1,7 @@
 # A void truncation emptied one member
 
 A primary was killed at the end of a `TRUNCATE`. The next primary made that void, and two members kept the table's rows. The first came back with an empty table, and served it.
-A `TRUNCATE` changes no definition, so its recovery took it for not run. That did no harm as long as every logged change was run again.
+A `TRUNCATE` changes no definition, so its recovery took it for not run. That did no harm as long as every logged change was run again. Who found it was not recorded.
 
 The footprint of a `TRUNCATE` now has the highest ID of InnoDB's tables. If there is a higher one after the recovery, the change is whole. That holds for rows that are taken back, too.
 

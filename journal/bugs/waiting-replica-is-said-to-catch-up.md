@@ -1,6 +1,6 @@
 # A replica that waited was said to catch up
 
-**How it showed.** Status described a replica that waited at a dispute, or for the result of a schema change, as "catching up, 0% done".
+**How it showed.** Status described a replica that waited at a dispute, or for the result of a schema change, as "catching up, 0% done". Who found it was not recorded.
 
 **Cause.** Every replica that lagged by a lease period was taken to catch up.
 

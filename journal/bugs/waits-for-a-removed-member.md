@@ -1,6 +1,6 @@
 # All members waited for a removed one
 
-The power failed within a second of `synod member remove`, which left an even number of voters. All came back, and waited for ever for the removed member.
+The power failed within a second of `synod member remove`, which left an even number of voters. All came back, and waited for ever for the removed member. A reviewer of the log found it at da5c29de.
 
 The chosen point is saved lazily, so the removal looked unchosen, and its member might have held a decision. Now a node saves as soon as it knows that a voter's removal is chosen,
 and the command answers only after the leader has. A survey believes any answer that shows the removal to be chosen, and not only that with the highest log.

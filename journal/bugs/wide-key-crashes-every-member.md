@@ -1,7 +1,7 @@
 # A wide key crashed every member
 
 A table whose primary key had 32 columns crashed all members at once, and again after each start. The comparison's condition names every column of the key, and
-the server's range optimizer crashes on a range over 32 parts of an index.
+the server's range optimizer crashes on a range over 32 parts of an index. A reviewer of the runtime found it at da5c29de.
 
 Now the optimizer sees only the first 15 columns, and the rest of the condition is inside an `IF`. The limit is 15 since a secondary index can have each column twice.
 The same rows are selected, so members of two builds still agree.

@@ -1,7 +1,7 @@
 # A wrong member and its copy outvoted the right one
 
 **How it showed.** One replica had a wrong balance. The other lost its disk, and copied it. The two outvoted the primary, which set its rows aside,
-and all three then gave the wrong balance. The same happened on a record that the wrong member wrote after the copy.
+and all three then gave the wrong balance. The same happened on a record that the wrong member wrote after the copy. A reviewer of the runtime found it at da5c29de.
 
 **Cause.** Both counts took each voter for a witness. The count of a record left a copy out only for the records before its checkpoint.
 

@@ -1,6 +1,6 @@
 # `wsrep_cluster_status` said `Primary` without a majority
 
-**How it showed.** A member that was alone gave the answer by which Galera's proxies know a good node.
+**How it showed.** A member that was alone gave the answer by which Galera's proxies know a good node. It was known before, and a reviewer of operations showed it at da5c29de.
 
 **Cause.** The server is shown one view, which never changes.
 
