@@ -11,4 +11,5 @@ The test is `sql::refusals::a_double_that_stands_for_several_keys_changes_none_o
 **Cost.** Such a comparison is refused, also in a `SELECT`. Send the number as an integer or a decimal.
 
 An attack compared 60 conditions with doubles and long strings, on keys of four types, with a stock server. None that compares a key directly took more rows than there.
-With arithmetic on the key, `id + 0e0` takes the neighbours on both, and `id / 3 * 3 >= 100e0` takes a `DECIMAL` of 100 only here. That is a known issue of division, in `answers-differ-from-mariadb`.
+With arithmetic on the key, `id + 0e0` takes the neighbours on both. `id / 3 * 3 >= 100e0` took a `DECIMAL` of 100 only here, until a quotient came to keep its spare digits beside a double.
+That case is in `like_mariadb::small_cases_get_mariadbs_answer_or_are_refused`. A tester then compared 13 such conditions, on keys of five types: 60 cases had the stock server's rows, and five got 1235.
