@@ -2016,7 +2016,7 @@ but `force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid
 `force::whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it` needs a member that gets none of the recovery's log. Its relay limited only what the caller sent, but a log node also sends on
 a connection that its peer has opened. In 1 run of 18 the member caught up, so there was no other side. The relay now limits both directions. The test also has one more assertion, and none has changed.
 
-*Check,* by reading: stricter. The members, the faults and their order are the same. The relay now also withholds the memo on the way back, as the scene always meant, and the test still demands that members 1 and 3
+*Check,* by reading and by a run: stricter. The members, the faults and their order are the same. The relay now also withholds the memo on the way back, as the scene always meant, and the test still demands that members 1 and 3
 have no row. The new assertion demands one more refusal. The record that it writes is replaced before the router's restart, so the next assertion tests what it did.
 
 ### A waiting applier has one of two states
@@ -2091,5 +2091,5 @@ The tests of the attached store, of strangers and of the router's views fill in 
 `mariadb::answers::a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id` ended by asking an interrupted transaction for its ID. That now gets 1213 on purpose, since a retry would take the ID for its own.
 The test sets a savepoint at the start, and returns to it before it asks. The 3,000 kills are the same, and it still demands the first ID.
 
-*Check,* by reading: as strict about the ID. A return to a savepoint cannot bring back an ID that is spent, so the old bug would still give another one. It also fails if the kills have ended the transaction.
+*Check,* by reading and by a run: as strict about the ID. A return to a savepoint cannot bring back an ID that is spent, so the old bug would still give another one. It also fails if the kills have ended the transaction.
 The test no longer demands that an interrupted transaction tells its ID at once, which [the guide](../docs/lost-answers.md) now rules out.
