@@ -15,3 +15,5 @@ A tester of other fixes found a fourth, `EMPTY_STRING_IS_NULL` in `sql_mode`, wi
 
 **Cost.** No format changes, and the check runs only at a start. The options file must spell the harmless values as `0`, `off` or `false`, and for `autocommit` as `1`, `on` or `true`.
 Any other spelling is refused, and so is a harmful value that a later line would override.
+A tester of that last refusal found that it stops a store which da5c29de starts: `innodb_fast_shutdown = 2` failed only the start of one that has no rows yet. It is kept, since such a member could not come back from a lost disk,
+and the changelog says to remove the setting before an upgrade.
