@@ -140,6 +140,17 @@ They sent 526,678 requests, and 27 rounds had a power cut. So there has been an 
 **CI does not run it on MariaDB yet.** A line there must fail less than once in a hundred runs, which for two seeds is once in two hundred. A fixed seed does not fix how its clients interleave, and the last hour
 brought one new bug and two new false alarms in 120 seeds. 37 clean ones bound the rate only below 8% a seed, with 95% confidence. It would take about 600 in a row.
 
+## At ef8bebd5
+
+Seeds 95001 to 95110 ran on MariaDB with power cuts, three at a time on a very busy machine, for 49 minutes. They sent 2,072,987 requests. No mark was lost and no members differed. Two failed:
+
+| seed | | |
+|---|---|---|
+| 95041 | A payment had committed, and its ID read `aborted` | [Fixed](bugs/first-statement-spends-an-id-unnoticed.md). A script repeats its likely cause, also on the build before |
+| 95085 | The primary logged that a cascade was deeper than 15 | A false alarm: the server logs that when it refuses such a statement, and the client got its error. It has no excuse, so it will fail seeds again |
+
+Neither seed was replayed. There is still no clean hour.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
