@@ -17,6 +17,8 @@ use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::{reads, session};
 
+const NO_SUCH_TABLE: u32 = 1146;
+
 /// What a session has already waited for.
 #[derive(Default)]
 pub struct Freshness {
@@ -105,13 +107,23 @@ pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) ->
 /// The thread is raising the error `code`. Returns the true one, if that denies a table to `COM_FIELD_LIST`, for which the
 /// server does not wait either. The thread has a lock on the name, so a change that makes the table interrupts this wait.
 pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
-    const NO_SUCH_TABLE: u32 = 1146;
     let is_unasked = code == NO_SUCH_TABLE
         && thread.is_listing_fields()
         && thread.wants_strong_reads()
         && !session::with(thread, |local| local.freshness.is_fresh(thread));
     let why = "this member cannot tell yet whether that table exists; try again, or use another member";
     (is_unasked && reads::confirm(member, thread).is_err()).then(|| Failure::new(failure::UNAVAILABLE, why))
+}
+
+/// Returns the true error, if the server denies a table only because it could not open its file.
+/// A schema change keeps its error, which is logged.
+pub fn before_denying_unread_table(thread: &Thread, code: u32) -> Option<Failure> {
+    let is_false = code == NO_SUCH_TABLE
+        && thread.has_unopened_definition()
+        && thread.is_remote()
+        && !thread.is_changing_schema();
+    let why = "this member cannot read that table's definition; try again, or use another member";
+    is_false.then(|| Failure::new(failure::UNAVAILABLE, why))
 }
 
 /// Whether the thread may send its answer, or a part. A `COM_FIELD_LIST` that succeeds is first seen here, so it can only wait

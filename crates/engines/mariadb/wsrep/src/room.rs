@@ -23,6 +23,8 @@ thread_local! {
     static DROPPER: Cell<Option<u64>> = const { Cell::new(None) };
     /// The fault of the machine for which a file could not be made or grown. InnoDB mostly gives a general error for that.
     static FAULT: Cell<Option<c_int>> = const { Cell::new(None) };
+    /// The last statement that could not open a definition which may well exist.
+    static UNOPENED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 fn errno() -> c_int {
@@ -53,6 +55,13 @@ pub fn take_lack_of_room() -> bool {
     matches!(FAULT.take(), Some(libc::ENOSPC | libc::EDQUOT))
 }
 
+impl Thread {
+    /// Whether its statement has failed to open a definition that may well exist. The server takes that table for missing.
+    pub fn has_unopened_definition(&self) -> bool {
+        UNOPENED.get() == Some(self.statement())
+    }
+}
+
 pub(crate) fn note_drop() {
     DROPPER.set(Thread::current_if_any().map(|it| it.statement()));
 }
@@ -70,7 +79,12 @@ fn waits(error: c_int) -> bool {
 pub(crate) fn open(path: &CStr, flags: c_int, own: impl Fn() -> c_int) -> c_int {
     let is_definition = || DEFINITIONS.iter().any(|it| path.to_bytes().ends_with(it.as_bytes()));
     if flags & libc::O_CREAT == 0 || !is_definition() || !has_dropped() {
-        return noted(own());
+        let file = noted(own());
+        let may_exist = || ![libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG].contains(&errno());
+        if file < 0 && may_exist() && is_definition() {
+            UNOPENED.set(Thread::current_if_any().map(|it| it.statement()));
+        }
+        return file;
     }
     loop {
         let (file, error) = (own(), errno());

@@ -3,7 +3,7 @@
 use synod_cluster::{Knob, Process, Shim};
 use synod_mysql_protocol::client::Connection;
 
-use super::{as_owner, ask, mariadb};
+use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, eventually, store};
 
 const VICTIM: u8 = 2;
@@ -122,4 +122,22 @@ async fn a_primary_loses_no_commit_whichever_write_or_sync_fails() {
 #[tokio::test]
 async fn a_replica_loses_no_commit_whichever_write_or_sync_fails() {
     Scene::start().await.sweep(1).await;
+}
+
+/// A link to itself fails the opening of a file, as a failed disk does.
+#[tokio::test]
+async fn a_table_whose_definition_cannot_be_opened_is_not_called_missing() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
+    let mut session = cluster.connect(1).await;
+    let file = cluster.data(store(1)).join("engine/synod/t.frm");
+    let (kept, link) = (cluster.folder.path().join("kept"), cluster.folder.path().join("link"));
+    std::fs::copy(&file, &kept).unwrap();
+    std::os::unix::fs::symlink("t.frm", &link).unwrap();
+    std::fs::rename(link, &file).unwrap();
+    as_owner(&cluster, 1, "FLUSH LOCAL TABLES t").await.ok();
+    assert_eq!(error_of(&mut session, "SELECT id FROM t").await, Some(1040));
+    assert_eq!(error_of(&mut session, "SELECT id FROM missing").await, Some(1146));
+    std::fs::rename(kept, file).unwrap();
+    assert_eq!(ask(&mut session, "SELECT id FROM t").await, "1");
 }
