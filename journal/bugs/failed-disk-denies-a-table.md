@@ -9,4 +9,7 @@ A schema change that is under way keeps the server's error, since that is logged
 
 **Test.** `mariadb::failing_disks::a_table_whose_definition_cannot_be_opened_is_not_called_missing` fails without the fix.
 
+**What is left.** A tester of this fix found that `DESCRIBE`, `SHOW COLUMNS`, `SHOW INDEX` and `CREATE TABLE ... LIKE` still say 1146, a view of the table says 1356, and `information_schema` leaves it out.
+`nor_is_it_when_its_columns_are_listed` is expected to fail. No second fix has been tried.
+
 **Cost.** Like any 1040, that error keeps an open transaction from committing.

@@ -44,6 +44,19 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
     }
 }
 
+/// The server takes any failure to look up a table's triggers to mean that it has none. This has it go on to read them, and
+/// fail the opening of the table if it cannot.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
+    // SAFETY: the arguments are those of the original, which has read the path unless it says otherwise.
+    unsafe {
+        let result = libc::faccessat(AT_FDCWD, path, mode, 0);
+        let absent = [libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG, libc::EFAULT];
+        let is_unknown = result < 0 && !absent.contains(&*libc::__errno_location());
+        if is_unknown && CStr::from_ptr(path).to_bytes().ends_with(b".TRG") { 0 } else { result }
+    }
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     // SAFETY: the arguments are those of the original, and it succeeds only if they are C strings.

@@ -124,20 +124,53 @@ async fn a_replica_loses_no_commit_whichever_write_or_sync_fails() {
     Scene::start().await.sweep(1).await;
 }
 
-/// A link to itself fails the opening of a file, as a failed disk does.
+/// Has the server open the table `t` anew, while its file `name` is a link to itself. That fails as a disk does.
+/// Returns what puts the file back.
+async fn hide(cluster: &Cluster, name: &str) -> impl FnOnce() + use<> {
+    let file = cluster.data(store(1)).join("engine/synod").join(name);
+    let (kept, link) = (cluster.folder.path().join("kept"), cluster.folder.path().join("link"));
+    std::fs::copy(&file, &kept).unwrap();
+    std::os::unix::fs::symlink(name, &link).unwrap();
+    std::fs::rename(link, &file).unwrap();
+    as_owner(cluster, 1, "FLUSH LOCAL TABLES t").await.ok();
+    move || std::fs::rename(kept, file).unwrap()
+}
+
 #[tokio::test]
 async fn a_table_whose_definition_cannot_be_opened_is_not_called_missing() {
     let cluster = mariadb(1).not_comparing().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
     let mut session = cluster.connect(1).await;
-    let file = cluster.data(store(1)).join("engine/synod/t.frm");
-    let (kept, link) = (cluster.folder.path().join("kept"), cluster.folder.path().join("link"));
-    std::fs::copy(&file, &kept).unwrap();
-    std::os::unix::fs::symlink("t.frm", &link).unwrap();
-    std::fs::rename(link, &file).unwrap();
-    as_owner(&cluster, 1, "FLUSH LOCAL TABLES t").await.ok();
+    let put_back = hide(&cluster, "t.frm").await;
     assert_eq!(error_of(&mut session, "SELECT id FROM t").await, Some(1040));
     assert_eq!(error_of(&mut session, "SELECT id FROM missing").await, Some(1146));
-    std::fs::rename(kept, file).unwrap();
+    put_back();
     assert_eq!(ask(&mut session, "SELECT id FROM t").await, "1");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "it was called missing")]
+async fn nor_is_it_when_its_columns_are_listed() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let mut session = cluster.connect(1).await;
+    let put_back = hide(&cluster, "t.frm").await;
+    let error = error_of(&mut session, "DESCRIBE t").await;
+    put_back();
+    assert_ne!(error, Some(1146), "it was called missing");
+}
+
+#[tokio::test]
+async fn no_row_is_written_without_a_trigger_that_cannot_be_looked_up() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE audit LIKE t").await;
+    cluster.write("CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW INSERT audit VALUES (NEW.id)").await;
+    let mut session = cluster.connect(1).await;
+    let put_back = hide(&cluster, "t.TRG").await;
+    let _ = session.query("INSERT t VALUES (1)").await;
+    put_back();
+    cluster.write("REPLACE t VALUES (2)").await;
+    let unaudited = "SELECT COUNT(*) FROM t WHERE id NOT IN (SELECT id FROM audit)";
+    assert_eq!(ask(&mut session, unaudited).await, "0");
 }
