@@ -117,7 +117,7 @@ SECONDS ?= $(if $(filter mariadb,$(ENGINE)),900,360)
 .PHONY: promises
 promises: build ## Check the promises from outside, as root (ENGINE=mariadb MEMBERS=3 SEED=1 SECONDS=360 PROMISES=--help)
 	@scripts/packages promises $(filter mariadb,$(ENGINE))
-	$(if $(filter 0,$(shell id -u)),,sudo )tests/promises/run $(SYNOD) --engine $(ENGINE) --members $(MEMBERS) --seed $(SEED) \
+	$(if $(filter 0,$(shell id -u)),,sudo )tests/outside/run $(SYNOD) --engine $(ENGINE) --members $(MEMBERS) --seed $(SEED) \
 	  --seconds $(SECONDS) --out run/promises/$(ENGINE)-$(MEMBERS)-$(SEED)-$$(date +%s) $(PROMISES)
 
 SQL_SEEDS ?= 1-6

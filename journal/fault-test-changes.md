@@ -1412,12 +1412,12 @@ from being cleared, so that waits for the missing voter or an operator. That is 
 
 ### The outside check excuses five more things
 
-`tests/promises` was loosened for behaviour that the fixes brought: the rebuild of a former primary after a void change, `void` for its ID, an exit after a failed sync, later alarms after
+`tests/outside` was loosened for behaviour that the fixes brought: the rebuild of a former primary after a void change, `void` for its ID, an exit after a failed sync, later alarms after
 a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 
 *Check:* **Weaker.** The first hid a real break of D37, which is now a known issue, and has been taken back. The others hid nothing in the runs so far.
-[The results](../tests/promises/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
-[Most of the last has been taken back since](../tests/promises/RESULTS.md#with-the-fixes-of-parts-2-to-4), which only makes the check stricter.
+[The results](../tests/outside/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
+[Most of the last has been taken back since](../tests/outside/RESULTS.md#with-the-fixes-of-parts-2-to-4), which only makes the check stricter.
 
 ### Debezium's reader writes each line at once
 
@@ -1594,7 +1594,7 @@ Nothing else in those tests has changed.
 
 [That is no longer refused](bugs/id-before-a-call-says-committed.md). `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed` is now `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`.
 It has every case that it had, and twelve more. Those that expected 1235, `aborted` and no row now expect no error, `unclear` and the rows. Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` changed likewise.
-`a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/promises` no longer excuses 1235 for a call, and its doctor checks that.
+`a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/outside` no longer excuses 1235 for a call, and its doctor checks that.
 
 *Check,* by reading and running: as strict. Every earlier case is there, and none that declines may read `committed`. The check then narrowed second tries, so four cases that had come to expect `committed` after a bare `ROLLBACK`
 now expect `unclear`. The two with `add_up` got a further write, so that they still tell equal values from others. A third reader found that as strict: each case still demands one outcome and its rows, and the changed ones claim less of a program that rolls back by itself.
@@ -1669,7 +1669,7 @@ The excuse now holds only on MariaDB, for an error that says "Input/output error
 was not demanded before. The row store documents 1040 for a failed disk, and gets no excuse. Nor does `failed-sync`. Workload, faults and timing are the same.
 Seed 1021 has one such error, 44 ms into a cut, and no longer breaks D28. On that record `doctor.py`'s five new cases were caught: another member, time or error, and a write or a change that took effect.
 
-One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/promises/RESULTS.md#at-c933f687) weigh the others.
+One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/outside/RESULTS.md#at-c933f687) weigh the others.
 
 *Check,* by reading, and by judging seed 1021's record again with nine changes: as strict as it says. D28 breaks if that error comes from another member, before the cut, without a cut, in other words, or without an ID.
 A committed write with that error breaks B4 and D20. A `failed-sync` opens no window, since no boot follows its mark. The nine windows lasted 1.3 to 2.9 s. Two things are not said above. The error's number is not looked at,

@@ -22,7 +22,7 @@ That commit now gets 1213, and the ID reads `aborted`. The same goes for an abor
 procedure updates a row, signals, and then pays. `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is expected to fail. A procedure that declines with neither an error nor a `ROLLBACK`, and notes that, reads `committed` too.
 
 No narrower rule can be right. The check's procedure appends to list `a`, signals, rolls back, and appends to `a` and `b`. Another application could run the same text on the same rows, with `a` as its attempts and `b` as its refusals,
-and the server would see no difference. So a build was made in which every later transaction reads `unclear`. It passed that test, but `tests/promises` then found B15, D22, D23 and D25 broken, and it was undone:
+and the server would see no difference. So a build was made in which every later transaction reads `unclear`. It passed that test, but `tests/outside` then found B15, D22, D23 and D25 broken, and it was undone:
 it took the answer from every procedure that retries after a deadlock, and D25 promises of `committed` only that the call has committed something.
 
 That leaves no small fix. The answer can depend only on what the server sees, and that is the same for both applications, so one of them gets the other's. `committed` is false for the one that declines, and `aborted` for the one that pays.

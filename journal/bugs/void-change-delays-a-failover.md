@@ -8,7 +8,7 @@ lease has run out has already been silent for longer. The store now asks its log
 
 The test is `the_silence_of_a_changes_own_primary_counts_toward_the_wait`, which checks only that sum. No test in CI times the failover.
 
-`tests/promises/run` played `kill-successors` and `cut-off-in-schema-changes` with seed 823 for 70 s, on six cores of its own, once on each build. At c933f687, five cuts took 0.69 to 1.10 s, and four grants were followed
+`tests/outside/run` played `kill-successors` and `cut-off-in-schema-changes` with seed 823 for 70 s, on six cores of its own, once on each build. At c933f687, five cuts took 0.69 to 1.10 s, and four grants were followed
 by a void after 0.42 to 0.44 s. With the fix, six cuts took 0.67 to 0.84 s, and the one such void came after 0.02 s. B14 held in both runs, since it allows the clients 0.1 s.
 
 **Still open.** If all three stores are killed within a second, no server is left, and writes wait until one has started. That took up to 1.03 s in those runs, and up to 1.96 s on busy cores.
