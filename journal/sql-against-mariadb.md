@@ -1,7 +1,7 @@
 # Comparing SQL with MariaDB
 
 **Problem.** MySQL's rules for decimals, coercion and strict mode are mostly unwritten. I wrote them from memory, and needed
-something that knows better. `crates/tools/cli/tests/cluster/sql/oracle` makes one random table and 400 statements for each seed,
+something that knows better. `tests/system/rowstore/sql/oracle` makes one random table and 400 statements for each seed,
 a third of them prepared, and compares every answer and, after anything but a `SELECT`, the whole table.
 
 | seeds | differences | |

@@ -1,0 +1,19 @@
+//! The commands and the procedures with which a cluster is run.
+
+mod addresses;
+mod advice;
+mod alarms;
+pub mod backup;
+mod commands;
+mod dashboard;
+mod fleet;
+mod force;
+mod membership;
+mod monitoring;
+mod outages;
+mod package;
+mod routing;
+pub mod runbook;
+mod switchover;
+mod tailing;
+mod verify;

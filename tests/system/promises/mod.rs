@@ -1,0 +1,22 @@
+//! What Synod guarantees, whatever fails.
+
+pub mod access;
+mod catch_up;
+mod clocks;
+mod compare;
+mod copies;
+mod failover;
+pub mod filling_disks;
+mod forgotten_epochs;
+mod given_up_rows;
+mod large_transactions;
+mod log;
+mod log_disk;
+mod old_disks;
+mod old_voters;
+mod older_folders;
+mod reads;
+mod rebuild;
+mod store_disk;
+mod trimming;
+pub mod witnesses;
