@@ -91,7 +91,7 @@ deny: $(DENY) ## Check the dependencies' licences and sources (CHECKS=advisories
 	$(DENY) check $(CHECKS)
 
 .PHONY: bench
-bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BENCH=--help for less)
+bench: build ## Measure Synod and its peers, and rewrite docs/reference/benchmarks.md (BENCH=--help for less)
 	@scripts/packages bench
 	bench/run $(BENCH)
 
@@ -106,7 +106,7 @@ faults: build ## Check every promise on real processes under faults (SEEDS=1-4 E
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
 
 .PHONY: known-bugs
-known-bugs: build ## Show that each of the README's known bugs is still there (BUGS=name for fewer; needs root)
+known-bugs: build ## Show that each bug of docs/known-issues.md is still there (BUGS=name for fewer; needs root)
 	@scripts/packages test plugins faults
 	tests/known-bugs/run $(SYNOD) $(BUGS)
 

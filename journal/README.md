@@ -1,7 +1,7 @@
 # Journal
 
 Why Synod is as it is: each file has a problem, the options with their numbers, the choice, and what went wrong.
-[The tour](../docs/architecture.md) says what is where.
+[The tour](../docs/internals/architecture.md) says what is where.
 
 ## Consensus
 

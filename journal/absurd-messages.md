@@ -107,7 +107,7 @@ the same message was overwritten, because the first majority to answer left that
 
 To refuse it, a member would need proof that a majority had promised the epoch, and a true leader could still send the same
 membership. So each kind of record would need its author's signature too, and agreeing despite one liar takes four members, not three.
-That is another protocol. What holds is narrower, and [promises](../docs/promises.md#what-is-assumed) states it.
+That is another protocol. What holds is narrower, and [promises](../docs/guarantees.md#what-is-assumed) states it.
 
 ## Epochs that look forced
 

@@ -62,7 +62,7 @@ given the record; rows without the note are replaced. Rows are set aside only on
 dies meanwhile leaves the others as they were, and the record can still be voided.
 
 Trusting a member rebuilds those that cannot apply the record, and leaves alone others that could. Nothing speaks against their rows,
-and the [comparison](../docs/runbook.md#stores-that-differ) goes on checking them.
+and the [comparison](../docs/operating/incidents.md#stores-that-differ) goes on checking them.
 
 One void is seldom enough on a hot row, where each later payment has the void one's result as its before image. So the command finds
 those, and voids them in the same order if asked to.

@@ -438,7 +438,7 @@ number of episodes.
 
 *Check:* The checks are all stricter. **But that setting is 10, where the harness's own default had given 20,** and the
 message does not say so. It halved `make faults` shortly before CI began to run it (0aa847c), and it stayed 10 until after da5c29de. A
-seed's first ten episodes are the same either way, and [the last check](../docs/promises.md#the-last-check) ran 20.
+seed's first ten episodes are the same either way, and [the last check](../docs/guarantees.md#the-last-check) ran 20.
 
 ### Schema changes and heavy seeds (f29b1ba)
 
@@ -530,7 +530,7 @@ on still meet the real backlogs of the router and the stores.
 
 ### `synod-faults`, with `--engine mariadb`
 
-New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had
+New, and different only as [promises.md](../docs/guarantees.md#on-mariadb) lists. Two allowances came after runs had
 failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that
 misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though
 the checker was rearranged and a saved history has another shape.
@@ -2092,4 +2092,4 @@ The tests of the attached store, of strangers and of the router's views fill in 
 The test sets a savepoint at the start, and returns to it before it asks. The 3,000 kills are the same, and it still demands the first ID.
 
 *Check,* by reading and by a run: as strict about the ID. A return to a savepoint cannot bring back an ID that is spent, so the old bug would still give another one. It also fails if the kills have ended the transaction.
-The test no longer demands that an interrupted transaction tells its ID at once, which [the guide](../docs/lost-answers.md) now rules out.
+The test no longer demands that an interrupted transaction tells its ID at once, which [the guide](../docs/using/transaction-ids.md) now rules out.

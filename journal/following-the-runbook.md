@@ -3,7 +3,7 @@
 **The problem.** Each procedure had a test, but on a young, healthy cluster, and in the test's own words. The document had drifted:
 the router's step lacked its `chown`, and the fleet's sizes were wrong.
 
-The tests now read the commands from `docs/runbook.md`, and run them under load, with the log trimmed and a member dead. A machine is
+The tests now read the commands from `docs/operating/incidents.md`, and run them under load, with the log trimmed and a member dead. A machine is
 a folder, and a stand-in for `systemctl` reads the installed unit files. Containers with a real systemd would also check the
 sandboxing and restarts, but need privileges that a test run may not have. Under root the services run as `nobody`, and with the
 `chown` taken out of the document the router never comes up.

@@ -4,7 +4,7 @@ The aim is 120,000 double-entry Zipf payments a second, open loop, at p99 ≤ 10
 view from 32 quiet cores that hold three members and the client. Each step has an entry of its own, mostly measured on eight.
 
 Every figure here is **one run**, of 9 to 25 s unless it says otherwise. Different rows may come from different hosts, whose speeds
-differ by a tenth or more. So they show where to look, and are not results; those are in [the benchmarks](../docs/benchmarks.md).
+differ by a tenth or more. So they show where to look, and are not results; those are in [the benchmarks](../docs/reference/benchmarks.md).
 
 ## 1. The tail was the disk
 

@@ -25,7 +25,7 @@ The long runs used one store behind the real MySQL server, without a log. The te
 
 **MariaDB's, which we do not copy.** Through its index, `SELECT MAX(id) WHERE id = 1.4` gives 1 and `COUNT(*) WHERE id = 2.5e0` counts a
 row, so its aggregates run with the index off. `x % 3` can be a decimal `-0.00` that is unequal to `0.00`. The double 2^63 is stored
-as the largest `BIGINT`. These and the rest are in docs/sql.md.
+as the largest `BIGINT`. These and the rest are in docs/using/row-store.md.
 
 **Locking aggregates and `NULL`s** came in c02cc91, which changed what every seed means. The default seeds then found the abort
 that [bugs-sql](bugs-sql.md) tells of. Longer runs, on a cluster, found that an aggregate with `LIMIT 0 FOR UPDATE` still read its

@@ -28,7 +28,7 @@ answers back and replacing them on failure. Not built: such a query cannot act o
 - *Keep the ID until something commits.* A client that noted the ID for a payment that then deadlocked would later
   find it `committed`, by some other payment. That loses money for a client that did everything right.
 - *Spend it when the transaction ends* (chosen). A client that retries without asking again gets `aborted` for a
-  payment that went through. But that client broke a rule that is easy to state, and docs/lost-answers.md states it.
+  payment that went through. But that client broke a rule that is easy to state, and docs/using/transaction-ids.md states it.
 
 Two exceptions keep ordinary drivers safe. `ROLLBACK` or `COMMIT` with no transaction open, which pools send freely,
 spends nothing. And with autocommit off a mere read opens a transaction, so the `BEGIN` that closes it does not spend

@@ -25,4 +25,4 @@ plays either part (6039a53).
 - **More states.** A store can be cut off from its own log node, or be ahead of it after that lost its disk. An append can
   be lost between the two, so [the client library](client-library.md) must say what became of it.
 - **More to run:** two units, folders and sets of metrics for each member. Idle, at 52137a2, the two took
-  [0.5% of a core](../docs/scale.md) together.
+  [0.5% of a core](../docs/reference/benchmarks.md) together.

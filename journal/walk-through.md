@@ -15,7 +15,7 @@ got lost at the seams, where the next step is not a call but a wake-up, a socket
 | `base` | Glossed as a snapshot's metadata, though it moves with every commit | Also glossed as the commit index |
 | `Event::Closed` | It looks like what settles a deposed primary. The runtime drops its position, and [asks every log node](rejoin-and-binlog.md) | Said at both ends |
 | A leader without a lease | It goes on leading, and may stand again. Nothing said so | `leader/lease.rs` does |
-| The failover | Two paragraphs, without the grant or the router's source of news | Nine steps in [the tour](../docs/architecture.md#one-failover), which now names functions |
+| The failover | Two paragraphs, without the grant or the router's source of news | Nine steps in [the tour](../docs/internals/architecture.md#one-failover), which now names functions |
 
 **What was false.** The session does not send the OK; it buffers it. A deposed primary's clients do not all get "OK or
 1290": some get 1180, and the router hangs up on those of a frozen one. The lease does not decide elections "and nothing
@@ -32,7 +32,7 @@ else"; it also stops appends. Two comments left a failover a quarter of the leas
 | `Lease::Promised`, `probe_for_loss`, `Event::Rejoined` | phase 1b; PreVote; a store's rejoining | `Proposed`, `check_for_loss`, `SurveyEnded` |
 | `stand_while_near`, `reach` | nothing to do with becoming a replica, or the primary | `catch_up_and_stand`, `apply_up_to_grant` |
 
-**Left with two meanings,** and explained in the [glossary](../docs/glossary.md): *engine* (the database, and RocksDB
+**Left with two meanings,** and explained in the [glossary](../docs/reference/glossary.md): *engine* (the database, and RocksDB
 inside it), and *standing* (a store's offer, and its log node's candidacy). Each is the field's word for both. The glossary
 also gained the words that the walk needed and it lacked, such as tip, grant, attachment and lease period.
 

@@ -1,5 +1,5 @@
 # `page` means that payments are failing, or that one more fault would make them. The rest can wait for morning.
-# docs/runbook.md says what to do about each.
+# docs/operating/incidents.md says what to do about each.
 groups:
   - name: synod
     rules:
@@ -201,7 +201,7 @@ groups:
         expr: increase(synod_binlog_stranded_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "A reader of {{ $labels.instance }} cannot go on from its position. Its log says why; see docs/binlog.md."
+          summary: "A reader of {{ $labels.instance }} cannot go on from its position. Its log says why; see docs/using/binlog.md."
 
       - alert: SynodArchiveBehind
         expr: synod_archive_lag_seconds > 300 and synod_log_leader == 1

@@ -14,7 +14,7 @@ Other columns, and a database's clause, are [another bug](row-store-ignores-coll
 
 **Tests.** `like_mariadb`, among the row store's session tests.
 
-**Cost.** [The reference](../../docs/sql.md#differences-from-mariadb) lists the new refusals. An update with an unsigned parameter shares no hot row, and a statement that compares
+**Cost.** [The reference](../../docs/using/row-store.md#differences-from-mariadb) lists the new refusals. An update with an unsigned parameter shares no hot row, and a statement that compares
 two string constants is planned each time. Speed was not measured.
 
 **Attack.** `mariadb-dump` failed against the row store before and after the change, with each of six sets of options, and its output's user variables were always refused. Its `/*M! */` settings now get 1235 too.

@@ -11,7 +11,7 @@
 **Cost.** By reading, a replica's own binlog gets the statement without those settings, so one that follows it still stops.
 
 **An attempt that failed.** A replica was sent a statement that sets `innodb_strict_mode` inside a `BEGIN NOT ATOMIC` block that turned the setting off. It then followed `CREATE TABLE`, `ALTER TABLE` and `CREATE INDEX`.
-But a replica does not apply `replicate_wild_do_table` inside a block. One with the filter that [the guide](../../docs/binlog.md) asks for ran a statement about a database that it leaves out, and stopped with 1049.
+But a replica does not apply `replicate_wild_do_table` inside a block. One with the filter that [the guide](../../docs/using/binlog.md) asks for ran a statement about a database that it leaves out, and stopped with 1049.
 Where it has such a table, it would change it in silence. That is worse, so the change was undone.
 
 **An attack** found that the group did harm to other statements, for which it was sent at first. After `STOP SLAVE` or a shutdown amid an `ALTER TABLE`, a replica with one applier finished the statement, left the group

@@ -11,7 +11,7 @@ We did not make `synod finish-upgrade` wait for such tables. That would mend not
 
 Tests: `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica` and `only_the_harmful_writes_are_refused_until_the_table_is_mended`.
 
-Cost: [those refusals](../../docs/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
+Cost: [those refusals](../../docs/using/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
 and each row costs a look-up. Neither was measured. If the keys cannot be read, rows pass unjudged for a second.
 
 A default from a sequence is not covered: the server does its harm before any row comes to us. A cascade into a system-versioned table [was refused later](cascade-dates-history-otherwise.md).

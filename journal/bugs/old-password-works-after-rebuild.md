@@ -31,7 +31,7 @@ The test is `finishing_the_upgrade_takes_old_passwords_from_a_member_that_has_re
 
 A reviewer of that fix found that a rebuilt member that was itself the primary then logged the wrong rows, and so kept the password and a removed user for good. A member that has replayed a statement about accounts
 now logs no such record, and leaves it to the next primary that has not. Its status says so, and `finish-upgrade` refuses and names another member. If all have replayed, nothing in the cluster tells a removed user from
-a rightful account that the same `GRANT` made, so [an operator must](../../docs/runbook.md#finishing-an-upgrade). Other schema changes no longer count as such a replay, or most members of a busy upgrade would have one.
+a rightful account that the same `GRANT` made, so [an operator must](../../docs/operating/upgrade.md#finishing-an-upgrade). Other schema changes no longer count as such a replay, or most members of a busy upgrade would have one.
 The tests are `a_primary_that_has_replayed_old_passwords_leaves_the_end_of_the_upgrade_to_another` and `an_upgrade_waits_for_an_operator_if_every_member_has_replayed_old_passwords`.
 The cost is that switchover or that check, also if the statement was harmless, and one more field in a store's status.
 

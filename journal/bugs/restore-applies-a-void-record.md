@@ -21,8 +21,8 @@ To leave the record out loses a payment in the second, and to refuse forbids eve
 An option that names the old cluster would help only an operator who can reach both, and that one can run `synod dispute void` again, which tells the place.
 
 **So a fix must give up one of two promises.** By that argument, a restore can be right in both histories only if one of them cannot happen. Either the place lacks the record while it can still be voided,
-or no ruling is made while a place that has it is away. The first breaks [what the archiver promises](../../docs/backups.md): a commit is in the place after about `--interval`, whatever the stores do.
-The second breaks [what a void needs](../../docs/runbook.md#a-record-that-members-cannot-apply): only a majority of the log nodes.
+or no ruling is made while a place that has it is away. The first breaks [what the archiver promises](../../docs/operating/backups.md): a commit is in the place after about `--interval`, whatever the stores do.
+The second breaks [what a void needs](../../docs/operating/incidents.md#a-record-that-members-cannot-apply): only a majority of the log nodes.
 
 **An attempt that failed** built both halves. The archiver wrote a record only once most stores had applied it, and `synod dispute void` refused while a place that had the record was out of reach.
 With the stores of two members of three killed, the primary acknowledged 20 commits, and 15 s later the archive had none of them. Without the change it had all.

@@ -12,7 +12,7 @@ Found by the simulator, in seed 16145. The checker was wrong, and the system is 
 | 1.00 s | It starts, and reports that it lacks outcomes. It then gets those up to slot 6 from member 1 |
 | 1.46 s | Member 3's disk is emptied, while member 2 still lacks those of slots 7 to 10 |
 
-No log node's disk had those IDs then. The [promises](../../docs/promises.md) assume that no more than a minority has lost data that it has not yet got back, and here two of three had.
+No log node's disk had those IDs then. The [promises](../../docs/guarantees.md) assume that no more than a minority has lost data that it has not yet got back, and here two of three had.
 The simulator took member 2 for repaired, since it voted and its store had flushed the rows. It never asked about outcomes. The system did not count member 2 as a copy, and `forgotten` was the only true answer.
 Saving outcomes sooner would not close this: the same fault can destroy a file of outcomes, as in [the open bug](aborted-turns-into-forgotten.md), and a commit is promised on no more than a majority.
 

@@ -9,5 +9,5 @@ The threads with which InnoDB builds a `FULLTEXT` index in place are not counted
 
 **Test.** The [script](../../tests/known-bugs/starved-primary-holds-up-writes.py) has the change share a core with four rivals. On a busy machine writes stopped for 26 s, and for 4.5 s without the rivals.
 
-**Why it stays.** No fix was built. A limit by the clock would end the wait, but would fail small migrations on a slow machine, which [are promised to work](../../docs/mariadb.md).
+**Why it stays.** No fix was built. A limit by the clock would end the wait, but would fail small migrations on a slow machine, which [are promised to work](../../docs/using/mariadb.md).
 A session that prefers the limit can have it with `SET max_statement_time`.

@@ -571,7 +571,7 @@ async fn the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_sch
     assert!(cluster.output(store(1)).contains("in the middle of a schema change"));
     cluster.stop(store(1)).await;
 
-    let guide = include_str!("../../../docs/mariadb.md");
+    let guide = include_str!("../../../docs/operating/mariadb.md");
     let command = guide.lines().find(|line| line.contains("rm engine/synod-schema-change")).unwrap();
     run("sh", &["-c", &format!("cd {}/.. && {command}", cluster.data(store(1)).display())]).await.ok();
     cluster.restart(store(1)).await;

@@ -79,7 +79,7 @@ fn diverged(cluster: &Cluster, process: Process) -> Vec<PathBuf> {
     files_in(&cluster.data(process)).into_iter().filter(is_diverged).collect()
 }
 
-/// Follows "A lost majority" in docs/runbook.md, step by step.
+/// Follows "A lost majority" in docs/operating/force.md, step by step.
 #[tokio::test]
 async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
     let (cluster, ledger) = with_a_trimmed_log().await;

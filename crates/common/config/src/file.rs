@@ -66,7 +66,7 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
         let path = path.as_ref();
         self.check().map_err(|problem| refuse(path, problem))?;
         let text = toml::to_string(self).map_err(|error| refuse(path, error))?;
-        replace(path, &format!("# Every key is described in docs/configuration.md.\n{text}"))
+        replace(path, &format!("# Every key is described in docs/reference/configuration.md.\n{text}"))
             .map_err(|error| refuse(path, format!("cannot be written: {error}")))
     }
 }
@@ -100,7 +100,7 @@ fn check_version(table: &Table) -> Result<(), String> {
         Some(Value::Integer(version)) if *version == i64::from(VERSION) => Ok(()),
         Some(Value::Integer(other)) => Err(format!(
             "`version` is {other}, but this build reads version {VERSION}: run the Synod that wrote the file, \
-             and see docs/runbook.md for moving to this one"
+             and see docs/operating/upgrade.md for moving to this one"
         )),
         _ => Err(format!(
             "`version` is missing, or is not a number: begin the file with `version = {VERSION}`"

@@ -5,7 +5,7 @@
 //! every value is in range, its paths are absolute, and it listens beyond loopback only with
 //! credentials. Every refusal names the file and the key, and says how to fix it.
 //!
-//! `docs/configuration.md` describes each key.
+//! `docs/reference/configuration.md` describes each key.
 
 mod admin;
 mod descriptors;

@@ -175,7 +175,7 @@ pub(crate) mod default {
     pub fn lease() -> Duration {
         Duration::from_secs(1)
     }
-    /// The default covers the rebuild of a 2 TB store at peak load: see docs/scale.md.
+    /// The default covers the rebuild of a 2 TB store at peak load: see docs/reference/benchmarks.md.
     pub fn retention_budget() -> u64 {
         512 * GIB
     }

@@ -29,7 +29,7 @@ fn a_saved_file_loads_with_paths_beside_it() {
 
 #[test]
 fn the_documented_examples_are_valid_and_show_the_defaults() {
-    let mut examples = include_str!("../../../../docs/configuration.md").split("```toml\n").skip(1);
+    let mut examples = include_str!("../../../../docs/reference/configuration.md").split("```toml\n").skip(1);
     let mut next = || examples.next().unwrap().split("```").next().unwrap();
     let config = Config::parse(next()).unwrap();
     assert_eq!((config.log, config.store), (member().log, member().store));
@@ -96,7 +96,7 @@ fn no_refusal_quotes_a_value() {
         |text| RouterConfig::parse(text).err(),
         |text| AdminConfig::parse(text).err(),
     ];
-    let examples = include_str!("../../../../docs/configuration.md").split("```toml\n").skip(1);
+    let examples = include_str!("../../../../docs/reference/configuration.md").split("```toml\n").skip(1);
     let mistakes = [
         "= \"x7417\"",
         "= \"x7417",

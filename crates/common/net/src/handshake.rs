@@ -39,7 +39,7 @@ const HELLO_BYTES: usize = 4 << 10;
 /// Why a caller connects. Each kind of port has an enum of its own.
 pub trait Purpose: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The port's protocol and version, such as `log/1`. Two ends that differ in it cannot talk at all,
-    /// so a message changes as `docs/formats.md` says instead.
+    /// so a message changes as `docs/reference/formats.md` says instead.
     const PROTOCOL: &'static str;
 
     /// Whether `caller` may connect to `listener` for this purpose.

@@ -1,4 +1,4 @@
-//! The bytes and names of a log's files. docs/formats.md draws them.
+//! The bytes and names of a log's files. docs/reference/formats.md draws them.
 //!
 //! A record's checksum covers the log's owner, the segment and the offset, so bytes that are
 //! zeroed, moved or left over from another file never validate. Records are *whitened*, so that

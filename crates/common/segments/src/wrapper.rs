@@ -30,7 +30,7 @@ impl Wrapper {
                 ErrorKind::Unsupported,
                 format!(
                     "a {} file has format {version} and this build reads format {}; \
-                     run the release that wrote it, and see docs/runbook.md for moving to this one",
+                     run the release that wrote it, and see docs/operating/upgrade.md for moving to this one",
                     self.magic.escape_ascii(),
                     self.version
                 ),

@@ -10,7 +10,7 @@
 //! it is nested, and puts it in the trailer. A build that knows the tag finds it there, and an older one
 //! passes over it. A value in which no added field is set is plain postcard.
 //!
-//! `docs/formats.md` has the rule for changing a type.
+//! `docs/reference/formats.md` has the rule for changing a type.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

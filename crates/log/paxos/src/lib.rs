@@ -25,7 +25,7 @@
 //! | epoch record | a new leader's no-op | |
 //! | base | the commit index, with a snapshot's metadata as of there | It holds no rows |
 //!
-//! `docs/glossary.md` has the rest.
+//! `docs/reference/glossary.md` has the rest.
 //!
 //! # Electing a leader
 //!
@@ -114,7 +114,7 @@
 //! new one. A disk that was rolled back looks healthy, so there are two more defences. Peers remember
 //! how far each disk has got, and pass that on, much like the crash vectors of \[9\]. And after a reboot
 //! a node takes over the highest promise and log of a majority, without itself, before it votes.
-//! `docs/old-disks.md` says why that is enough, also when the voters change.
+//! `docs/internals/old-disks.md` says why that is enough, also when the voters change.
 //!
 //! # Using the core
 //!

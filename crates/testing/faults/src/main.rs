@@ -1,4 +1,4 @@
-//! The `synod-faults` command. docs/promises.md explains what it checks, and docs/fault-runs.md how to use it.
+//! The `synod-faults` command. docs/guarantees.md explains what it checks, and docs/internals/testing.md how to use it.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};

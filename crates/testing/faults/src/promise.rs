@@ -1,4 +1,4 @@
-//! The promises that a run gives a verdict on. docs/promises.md traces each to its source.
+//! The promises that a run gives a verdict on. docs/guarantees.md traces each to its source.
 
 use serde::{Deserialize, Serialize};
 

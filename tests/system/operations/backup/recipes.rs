@@ -1,9 +1,9 @@
-//! Every form of every command in docs/backups.md, read from there.
+//! Every form of every command in docs/operating/backups.md, read from there.
 
 use super::{Place, end_of_log, scalar, tail};
 use crate::support::*;
 
-const DOCUMENT: &str = include_str!("../../../../docs/backups.md");
+const DOCUMENT: &str = include_str!("../../../../docs/operating/backups.md");
 
 /// Each command of the table without its options, and then with each of them.
 fn forms() -> Vec<String> {

@@ -1,26 +1,33 @@
 //! The commands in the README and in docs/, as they are written there.
 
 const README: &str = include_str!("../../../../README.md");
-const ENGINES: &str = include_str!("../../../../docs/attach-an-engine.md");
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
-const BINLOG: &str = include_str!("../../../../docs/binlog.md");
-const DASHBOARD: &str = include_str!("../../../../docs/dashboard.md");
-const MARIADB: &str = include_str!("../../../../docs/mariadb.md");
+const ENGINES: &str = include_str!("../../../../docs/internals/engines.md");
+const OPERATING: &[&str] = &[
+    include_str!("../../../../docs/operating/backups.md"),
+    include_str!("../../../../docs/operating/deploy.md"),
+    include_str!("../../../../docs/operating/force.md"),
+    include_str!("../../../../docs/operating/incidents.md"),
+    include_str!("../../../../docs/operating/upgrade.md"),
+];
+const OPERATING_MARIADB: &str = include_str!("../../../../docs/operating/mariadb.md");
+const BINLOG: &str = include_str!("../../../../docs/using/binlog.md");
+const DASHBOARD: &str = include_str!("../../../../docs/operating/monitoring.md");
+const MARIADB: &str = include_str!("../../../../docs/using/mariadb.md");
 
 /// The text under one heading.
 pub struct Section(&'static str);
 
 impl Section {
     pub fn named(heading: &str) -> Self {
-        Self::within(RUNBOOK, heading)
+        Self::within(OPERATING, heading)
     }
 
     pub fn on_mariadb(heading: &str) -> Self {
-        Self::within(MARIADB, heading)
+        Self::within(&[MARIADB, OPERATING_MARIADB], heading)
     }
 
     pub fn on_the_binlog(heading: &str) -> Self {
-        Self::within(BINLOG, heading)
+        Self::within(&[BINLOG], heading)
     }
 
     /// The whole page.
@@ -46,8 +53,8 @@ impl Section {
         Self(document.split("\n## ").next().unwrap())
     }
 
-    fn within(document: &'static str, heading: &str) -> Self {
-        let mut sections = document.split("\n## ");
+    fn within(pages: &[&'static str], heading: &str) -> Self {
+        let mut sections = pages.iter().flat_map(|page| page.split("\n## "));
         let text = sections.find_map(|section| section.strip_prefix(heading)?.strip_prefix('\n'));
         Self(text.unwrap_or_else(|| panic!("there is no section `{heading}`")))
     }

@@ -102,7 +102,7 @@ async fn a_member_that_starts_asks_its_peers_who_was_removed_before_it_listens_t
     missed.payments.finish().await.check(cluster).await;
 }
 
-/// This is the limit that docs/promises.md states. Such a member sees just what it would see if member 3
+/// This is the limit that docs/guarantees.md states. Such a member sees just what it would see if member 3
 /// had not been removed and the others were dead.
 #[tokio::test]
 async fn a_member_that_reaches_no_other_takes_a_removed_one_for_present() {

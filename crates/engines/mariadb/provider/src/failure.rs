@@ -1,4 +1,4 @@
-//! The errors that clients get from Synod, with the meanings that `docs/lost-answers.md` gives them.
+//! The errors that clients get from Synod, with the meanings that `docs/using/transaction-ids.md` gives them.
 
 use synod_types::{MAX_TXN_BYTES, NotAdmitted, TxnId};
 

@@ -95,7 +95,7 @@ errors! {
 // The statement's text and names.
 errors! {
     syntax(near: &str, line: usize) = 1064 "42000" "You have an error in your SQL syntax near '{near}' at line {line}";
-    unsupported(what: impl Display) = 1235 "42000" "Synod doesn't support '{what}'; see docs/sql.md";
+    unsupported(what: impl Display) = 1235 "42000" "Synod doesn't support '{what}'; see docs/using/row-store.md";
     empty_query() = 1065 "42000" "Query was empty";
     invalid_name(name: &str) = 1300 "HY000" "Invalid utf8mb4 character string: '{name}'";
     name_too_long(name: &str) = 1059 "42000" "Identifier name '{name:.100}' is too long";

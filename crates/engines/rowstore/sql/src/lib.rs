@@ -1,4 +1,4 @@
-//! The store's SQL, without the sockets. docs/sql.md is the reference for users.
+//! The store's SQL, without the sockets. docs/using/row-store.md is the reference for users.
 //!
 //! A statement passes through four layers, each of which knows only those before it:
 //!

@@ -6,7 +6,7 @@
 //! Whatever this node helped to decide, it decided with others. So it asks until one of those others
 //! must be among the answers, and takes over the highest promise and the highest log. The voters are
 //! those of that log, but the decision may be one of the voters just before or after them. Three kinds
-//! of answers suffice, and `docs/old-disks.md` has the argument:
+//! of answers suffice, and `docs/internals/old-disks.md` has the argument:
 //!
 //! - those of a majority of the voters, not counting this node or any other that is surveying;
 //! - those of everybody, as after a power cut to all, unless there is, or may since have been, only one voter;

@@ -1,4 +1,4 @@
-//! Random SQL against a real cluster. docs/fault-runs.md says how to use it, and journal/sql-fuzzer.md why it is so.
+//! Random SQL against a real cluster. docs/internals/testing.md says how to use it, and journal/sql-fuzzer.md why it is so.
 //!
 //! A seed is a series of short rounds. In each, clients open connections and send [`script`]s that a [`grammar`]
 //! draws, perhaps through a fault. A [`model`] turns their answers into claims. The cluster then comes to rest, and

@@ -1,4 +1,4 @@
-//! What a client may conclude from the answers on one connection. It follows docs/lost-answers.md, and knows nothing
+//! What a client may conclude from the answers on one connection. It follows docs/using/transaction-ids.md, and knows nothing
 //! of rows but the marks.
 
 use super::script::{Mark, Role, Step};

@@ -1,4 +1,4 @@
-//! Which disks may go back in time. This is the assumption of `docs/old-disks.md`, as code.
+//! Which disks may go back in time. This is the assumption of `docs/internals/old-disks.md`, as code.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -25,7 +25,7 @@ const BINLOG_WORKERS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The configuration file, as docs/configuration.md describes it
+    /// The configuration file, as docs/reference/configuration.md describes it
     #[arg(long, value_name = "F")]
     config: PathBuf,
 }

@@ -162,7 +162,8 @@ async fn ensure_database(address: &str, login: &Login, tls: Option<Tls>) -> Resu
 }
 
 fn login(folder: &Folder) -> Result<Login> {
-    let missing = || format!("{} has no [login]: see docs/configuration.md", folder.admin_file().display());
+    let missing =
+        || format!("{} has no [login]: see docs/reference/configuration.md", folder.admin_file().display());
     folder.admin()?.login.with_context(missing)
 }
 
@@ -209,7 +210,7 @@ fn check_created(folder: &Folder) -> Result<()> {
     }
     bail!(
         "no member in {folder} has a log. If `synod init` wrote it, start each member on its own machine, as \
-         docs/runbook.md shows; to begin anew here, remove {folder}"
+         docs/operating/upgrade.md shows; to begin anew here, remove {folder}"
     )
 }
 

@@ -32,6 +32,9 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(!stores.is_empty(), "no store is ready: see `synod status`");
     let verdict = synod_runtime::verify(&remote.credentials, &stores).await?;
     say!("{verdict}");
-    ensure!(verdict.is_same(), "the stores differ: see \"Stores that differ\" in docs/runbook.md");
+    ensure!(
+        verdict.is_same(),
+        "the stores differ: see \"Stores that differ\" in docs/operating/incidents.md"
+    );
     Ok(())
 }

@@ -18,7 +18,7 @@ fn every_released_layout_is_kept() {
     let broken = Vec::from_iter(released.lines().filter(|line| !current.contains(*line)));
     assert!(
         broken.is_empty(),
-        "a neighbouring release relies on these, and they have changed:\n\n{}\n\nSee docs/formats.md. If no bytes \
+        "a neighbouring release relies on these, and they have changed:\n\n{}\n\nSee docs/reference/formats.md. If no bytes \
          change, as in a renaming, or if they were never released, run\n\
          cargo test --release --package synod --test formats -- --ignored",
         broken.join("\n")

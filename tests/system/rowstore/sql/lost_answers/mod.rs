@@ -1,4 +1,4 @@
-//! Runs the code of docs/lost-answers.md, as it stands there, while its answers get lost.
+//! Runs the code of docs/using/transaction-ids.md, as it stands there, while its answers get lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
@@ -9,7 +9,7 @@ use tokio::process::{Child, Command};
 use crate::rowstore::clients::{CONNECTOR_J, PYTHON};
 use crate::support::*;
 
-const GUIDE: &str = include_str!("../../../../../docs/lost-answers.md");
+const GUIDE: &str = include_str!("../../../../../docs/using/transaction-ids.md");
 const RECIPES: [&str; 3] = ["asking", "one_round_trip", "by_key"];
 
 /// All the guide's code in `language`.

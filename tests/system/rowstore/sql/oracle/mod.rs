@@ -1,6 +1,6 @@
 //! The same random statements go to Synod and to a real MariaDB, as text and prepared, and must
 //! give the same rows, types, counts and error numbers. Where the two differ on purpose
-//! (docs/sql.md has the list), the generator says so and steers clear.
+//! (docs/using/row-store.md has the list), the generator says so and steers clear.
 //!
 //! `SYNOD_SQL_SEEDS=100..2000` runs other seeds.
 
