@@ -6,8 +6,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
+
 /// What holds the rows and serves SQL.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EngineKind {
     /// Synod's own stand-in.
@@ -15,6 +17,11 @@ pub enum EngineKind {
     RowStore,
     /// An unpatched MariaDB server, which loads Synod as its wsrep provider.
     MariaDb,
+}
+
+impl EngineKind {
+    /// Every engine.
+    pub const ALL: [Self; 2] = [Self::RowStore, Self::MariaDb];
 }
 
 impl fmt::Display for EngineKind {
@@ -30,8 +37,22 @@ impl FromStr for EngineKind {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let mut all = [Self::RowStore, Self::MariaDb].into_iter();
-        all.find(|engine| engine.to_string() == name).ok_or("choose rowstore or mariadb")
+        Self::ALL.into_iter().find(|engine| engine.to_string() == name).ok_or("choose rowstore or mariadb")
+    }
+}
+
+/// The sections that belong to one engine each. They are left out of a file for as long as they have only defaults.
+pub(crate) const ENGINE_SECTIONS: [&str; 1] = ["mariadb"];
+
+impl Config {
+    /// The operator's own files that the engines' sections name, which must go wherever this configuration goes.
+    pub fn named_files(&self) -> impl Iterator<Item = &Path> {
+        self.mariadb.named_files()
+    }
+
+    /// Whether the engines' sections are the same as in `other`.
+    pub fn has_engine_settings_of(&self, other: &Self) -> bool {
+        self.mariadb == other.mariadb
     }
 }
 
@@ -56,8 +77,7 @@ impl MariaDbConfig {
         *self == Self::default()
     }
 
-    /// The operator's own files that it names, which must go wherever it goes.
-    pub fn named_files(&self) -> impl Iterator<Item = &Path> {
+    fn named_files(&self) -> impl Iterator<Item = &Path> {
         // Every field is listed, so that a new one cannot be forgotten here.
         let Self { server, options_file, commit_thread: _ } = self;
         [server, options_file].into_iter().filter_map(Option::as_deref)

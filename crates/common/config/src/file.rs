@@ -127,15 +127,10 @@ pub struct Setting {
 
 impl Setting {
     fn apply(&self, table: &mut Table) -> Result<(), String> {
-        if self.key.starts_with("mariadb.") {
-            // This section is left out as long as it has nothing but defaults.
-            table.entry("mariadb").or_insert_with(|| Table::new().into());
-        }
         let (table, key) = match self.key.split_once('.') {
             None => (table, self.key.as_str()),
             Some((section, key)) => {
-                // This section is left out of a file for as long as it has only defaults.
-                if section == "mariadb" {
+                if crate::engine::ENGINE_SECTIONS.contains(&section) {
                     table.entry(section).or_insert_with(|| Table::new().into());
                 }
                 let Some(Value::Table(inner)) = table.get_mut(section) else {

@@ -1,8 +1,9 @@
 //! Everything behind the `synod` command.
 //!
 //! [`commands`] has a module for each command. They rest on [`layout`], the folder of files and
-//! processes that `synod up` and `synod init` make, and on [`remote`], which talks to a running
-//! cluster. This is a library so that the end-to-end tests can use both.
+//! processes that `synod up` and `synod init` make, on [`remote`], which talks to a running
+//! cluster, and on [`engines`], which has all that differs between database engines.
+//! This is a library so that the end-to-end tests can use both.
 
 /// `println!`, except that a reader who has gone away does not interrupt the work.
 macro_rules! say {
@@ -13,6 +14,7 @@ macro_rules! say {
 }
 
 pub mod commands;
+pub mod engines;
 pub mod layout;
 pub mod system;
 

@@ -5,11 +5,12 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use synod_config::{EngineKind, PasswordHash, Ports};
+use synod_config::{PasswordHash, Ports};
 use synod_types::{Epoch, MemberId, Position};
 
 use super::Usage;
 use super::options::{ClusterOptions, parse_ports};
+use crate::engines::driver;
 use crate::layout::{Folder, Host, Plan};
 
 #[derive(clap::Args)]
@@ -79,8 +80,9 @@ pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
         say!("  {} to {host}", folder.member_folder(member).display());
     }
     say!("Keep the rest of {folder} off the members: it has the authority's and the administrator's keys.");
-    if plan.engine == EngineKind::MariaDb {
-        say!("Each machine needs mariadb-server-core, mariadb-backup, and libsynod_wsrep.so beside `synod`.");
+    let engine = driver(plan.engine);
+    if let Some(requirements) = engine.requirements() {
+        say!("Each machine needs {requirements}.");
     }
     say!("In each copy, run:");
     say!("  synod log --config synod.toml --create    # once, and never again");
@@ -93,7 +95,7 @@ pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
         say!("  synod binlog --config binlog.toml");
     }
     say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
-    say!("  CREATE DATABASE IF NOT EXISTS `{}`;", plan.database);
+    say!("  {};", engine.client().create_database(&plan.database));
     if plan.password.is_none() {
         say!("The password is in {}.", folder.password_file().display());
     }

@@ -266,13 +266,13 @@ fn choose_model(folder: &Folder, poll: &ClusterPoll) -> Result<MemberId> {
     let copied = Config::load_as_written(folder.member_file(model))?;
     for other in present {
         let theirs = Config::load_as_written(folder.member_file(other))?;
-        if theirs.users != copied.users || theirs.mariadb != copied.mariadb {
+        if theirs.users != copied.users || !theirs.has_engine_settings_of(&copied) {
             say!(
-                "The new member gets member {model}'s [[users]] and [mariadb], but member {other}'s differ: check them."
+                "The new member gets member {model}'s [[users]] and engine settings, but member {other}'s differ: check them."
             );
         }
     }
-    for file in copied.mariadb.named_files().filter(|file| file.is_absolute()) {
+    for file in copied.named_files().filter(|file| file.is_absolute()) {
         say!("Its machine needs {}, which its settings name.", file.display());
     }
     Ok(model)

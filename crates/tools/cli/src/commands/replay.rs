@@ -3,26 +3,20 @@
 //! `synod restore` founds a cluster with them. `synod backup verify` and `prune` make them in the same way and throw
 //! them away, so whatever those take for restorable has been restored.
 
-use std::collections::BTreeSet;
 use std::fmt;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use synod_backup::{Archive, Backup, Inventory, RestorePlan, Standing};
-use synod_config::{Config, ConfigFile, EngineKind, Ports, Setting};
-use synod_mariadb_record::Record;
-use synod_mariadb_server::{Founding, Launcher, Options, Programs};
-use synod_rowstore::RowStore;
-use synod_runtime::{Engine, Moment, RowSums, engine_folder};
-use synod_types::{Batch, Epoch, Position, Tip, Txn};
+use synod_config::{Config, EngineKind, Ports, Setting};
+use synod_runtime::{Moment, RowSums};
+use synod_types::{Epoch, Position, Txn};
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
 
 use super::Usage;
+use crate::engines::{Options, RecordKind, Store, driver};
 use crate::layout::{Folder, FoundingRows, Plan};
-use crate::system;
 
 /// How many batches wait for the engine. Each has about 256 KiB, or else one large transaction.
 const QUEUED_BATCHES: usize = 4;
@@ -40,7 +34,7 @@ pub struct Replayer<'a> {
 pub struct Replayed {
     pub rows: FoundingRows,
     pub template: Config,
-    /// The MariaDB options that came with the backup, unless the operator has named others.
+    /// The server's options that came with the backup, unless the operator has named others.
     pub options: Option<Options>,
     trial: Trial,
 }
@@ -144,15 +138,16 @@ impl<'a> Replayer<'a> {
 
     /// Plans to restore `position` from `backup`, or the position next to it if that is in the middle of a schema change.
     ///
-    /// MariaDB logs a schema change before it runs, and its result next. Only the result tells whether to run it: it may
-    /// have been denied. So the result is included, or else the change is left out too: if its result is not archived, or
+    /// An engine may log a schema change before it runs, and its result next. Only the result tells whether to run it: it
+    /// may have been denied. So the result is included, or else the change is left out too: if its result is not archived, or
     /// if the position `is_a_limit`.
     pub async fn plan(&self, backup: &Backup, position: Position, is_a_limit: bool) -> Result<RestorePlan> {
         let inventory = self.inventory;
         let plan = inventory.plan(backup, position)?;
+        let engine = driver(self.template.engine);
         let is_schema_change =
-            |txn: Txn<'_>| matches!(Record::decode(txn.payload), Ok(Record::SchemaChange { .. }));
-        if self.template.engine != EngineKind::MariaDb
+            |txn: Txn<'_>| matches!(engine.kind_of(txn.payload), RecordKind::Announcement { .. });
+        if !engine.announces_schema_changes()
             || (position == backup.position && !is_a_limit)
             || inventory.look_at(position, is_schema_change).await? != Some(true)
         {
@@ -177,16 +172,12 @@ impl<'a> Replayer<'a> {
         template.founded_at = Some(plan.position.max(Position(1)));
         template.founding_epoch = Some(self.last_epoch().restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
 
-        if template.engine == EngineKind::MariaDb {
-            // Their lack is no fault of the backup's, and should not show only once that has been fetched.
-            Programs::find(&template, &std::env::current_exe()?)?;
-        }
+        let engine = driver(template.engine);
+        // Their lack is no fault of the backup's, and should not show only once that has been fetched.
+        engine.check_programs(&template)?;
         let scratch = self.folder.scratch()?;
         check_room(scratch.path(), &plan.backup)?;
-        let mut alone = Config { tls: None, ..template.clone() };
-        alone.store.dir = scratch.path().join("store");
-        alone.store.require_tls = false;
-        let dir = engine_folder(&alone);
+        let dir = Store::rows_in(scratch.path(), &template);
         if !is_empty {
             match plan.fetch_rows(&dir).await {
                 Err(error @ synod_backup::Error::Disk(_)) => return Err(error.into()),
@@ -194,35 +185,19 @@ impl<'a> Replayer<'a> {
             }
         }
 
-        let options = Options::take(&dir)?.filter(|_| template.mariadb.options_file.is_none());
-        if let Some(options) = &options {
-            let file = scratch.path().join(Options::FILE);
-            fs::write(&file, options.for_replay(alone.store.memory))?;
-            alone.mariadb.options_file = Some(file);
-        }
-        let config_file = scratch.path().join("synod.toml");
-        alone.save(&config_file)?;
-        let config = Config::load(&config_file)?;
-
+        let options = engine.take_options(&dir, &template)?;
+        let store = Store::in_scratch(scratch.path(), &template, options.as_ref())?;
         if is_empty {
-            make_empty_rows(&config, &config_file)?;
+            engine.create(&store)?;
         }
-        summed.iter().try_for_each(|moment| moment.ask(&config))?;
+        summed.iter().try_for_each(|moment| moment.ask(&store.config))?;
         for position in &plan.voids {
             tracing::warn!("the record at position {position} is void, and is left out");
         }
         let began = Instant::now();
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
         let send = async { plan.send_log(sender).await.context("cannot replay the log") };
-        let apply = async {
-            let applied = match config.engine {
-                EngineKind::RowStore => replay_on_row_store(&config, &plan.voids, batches).await,
-                EngineKind::MariaDb => {
-                    replay_on_mariadb(&config, &config_file, plan.voids.clone(), batches).await
-                }
-            };
-            applied.with_context(unusable)
-        };
+        let apply = async { engine.replay(&store, &plan.voids, batches).await.with_context(unusable) };
         let (sent, reached) = tokio::try_join!(send, apply)?;
         if reached.position != plan.position || sent.is_some_and(|sent| !sent.is_same_chain(reached)) {
             let (reached, wanted) = (reached.position, plan.position);
@@ -234,8 +209,8 @@ impl<'a> Replayer<'a> {
         tracing::info!("replayed {count} transactions in {:.2} s", began.elapsed().as_secs_f64());
         let trial = Trial {
             position: plan.position,
-            start: Moment::Start.sums(&config),
-            end: Moment::End.sums(&config),
+            start: Moment::Start.sums(&store.config),
+            end: Moment::End.sums(&store.config),
         };
         Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options, trial })
     }
@@ -277,8 +252,8 @@ impl<'a> Replayer<'a> {
         let copied = self.run(plan, &[Moment::Start]).await?;
         // The server needs the options that have come with the backup.
         let mut founder = Self::new(self.inventory, self.folder.clone(), self.template.clone());
-        if copied.options.is_some() {
-            founder.template.mariadb.options_file = Some(copied.rows.scratch.path().join(Options::FILE));
+        if let Some(options) = &copied.options {
+            (options.name_in)(&mut founder.template, copied.rows.scratch.path().join(options.file_name));
         }
         tracing::info!("also replaying the log from the founding, to compare; --backup skips that");
         let logged = founder.run(&to_backup, &[Moment::End]).await.map(|it| it.trial.end);
@@ -292,9 +267,10 @@ impl<'a> Replayer<'a> {
             "backup {name} has other rows in {table}, or another definition of it, than the log leads to, so the \
              log alone is restored; --backup restores the backup as it is"
         );
-        let mut logged = founder.run(&to_end, &[]).await?;
-        logged.template.mariadb.options_file = copied.template.mariadb.options_file;
-        Ok(Replayed { options: copied.options, ..logged })
+        let logged = founder.run(&to_end, &[]).await?;
+        let Config { founded_at, founding_epoch, .. } = logged.template;
+        let template = Config { founded_at, founding_epoch, ..copied.template };
+        Ok(Replayed { template, options: copied.options, ..logged })
     }
 
     /// Restores `position` from `backup`, and throws the rows away.
@@ -355,57 +331,4 @@ fn check_room(scratch: &Path, backup: &Backup) -> Result<()> {
         free >> 20
     );
     Ok(())
-}
-
-/// Makes what a store starts with in a new cluster.
-fn make_empty_rows(config: &Config, config_file: &Path) -> Result<()> {
-    match config.engine {
-        EngineKind::RowStore => {
-            fs::create_dir_all(&config.store.dir)?;
-            RowStore::open(&engine_folder(config), config)?.close()?;
-        }
-        EngineKind::MariaDb => {
-            let binary = &std::env::current_exe()?;
-            Launcher { config, config_file, binary, tie: system::die_with_parent }.prepare()?;
-        }
-    }
-    Ok(())
-}
-
-/// Returns the tip that the rows had reached before they were given the new cluster's.
-async fn replay_on_row_store(
-    config: &Config,
-    voids: &BTreeSet<Position>,
-    batches: mpsc::Receiver<Batch>,
-) -> Result<Tip> {
-    let dir = engine_folder(config);
-    // The archive's checksums cannot show damage that the replica's files had already.
-    RowStore::scrub_checkpoint(&dir, &mut |_| true)?;
-    let store = RowStore::open(&dir, config)?;
-    Moment::Start.answer(config, || store.snapshot_at(store.position())).await;
-    let reached = synod_runtime::replay(&store, voids, batches).await?;
-    Moment::End.answer(config, || store.snapshot_at(store.position())).await;
-    let founding = config.founding_tip();
-    ensure!(reached.position <= founding.position, "the backup lies beyond its position in the catalog");
-    store.close_for_founding(founding)?;
-    Ok(reached)
-}
-
-/// The same on MariaDB, where the server scrubs its own files.
-async fn replay_on_mariadb(
-    config: &Config,
-    config_file: &Path,
-    voids: BTreeSet<Position>,
-    mut batches: mpsc::Receiver<Batch>,
-) -> Result<Tip> {
-    let (config, config_file) = (config.clone(), config_file.to_owned());
-    let replay = move || {
-        let binary = &std::env::current_exe()?;
-        let launcher =
-            Launcher { config: &config, config_file: &config_file, binary, tie: system::die_with_parent };
-        let reached = launcher.replay(&voids, std::iter::from_fn(|| batches.blocking_recv()))?;
-        Founding::begin(&engine_folder(&config), config.founding_tip())?;
-        Ok(reached)
-    };
-    spawn_blocking(replay).await?
 }

@@ -3,15 +3,13 @@
 //! Each runs until SIGTERM or SIGINT and then exits with 0, or until it cannot safely go on and
 //! then exits with 1, having said why. SIGHUP makes it read its certificates again.
 
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use synod_config::{Config, ConfigFile, EngineKind, RouterConfig};
-use synod_mariadb_server::{Launcher, is_data_directory};
-use synod_rowstore::RowRuntime;
-use synod_telemetry::{Metrics, logging};
+use synod_telemetry::logging;
 
+use crate::engines::{Store, driver};
 use crate::layout::PidFile;
 use crate::system;
 
@@ -68,42 +66,16 @@ pub fn store(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let claim = begin(config.store.pid_file.as_deref())?;
     system::make_private(&config.store.dir);
-    match config.engine {
-        EngineKind::RowStore => row_store(&config),
-        EngineKind::MariaDb => become_mariadb(&config, &std::path::absolute(args.config)?, claim),
+    let store = Store { config, config_file: std::path::absolute(args.config)? };
+    for other in EngineKind::ALL.into_iter().filter(|&engine| engine != store.config.engine).map(driver) {
+        ensure!(
+            !other.has_files_in(&store.rows()),
+            "{} holds a {} data directory; correct `engine` in the configuration",
+            store.config.store.dir.display(),
+            other.title()
+        );
     }
-}
-
-/// Returns only if that fails. The process keeps its ID, so the pid file and signals reach the server itself.
-fn become_mariadb(config: &Config, config_file: &Path, claim: Option<PidFile>) -> Result<()> {
-    let binary = &std::env::current_exe()?;
-    let mut server = Launcher { config, config_file, binary, tie: system::die_with_parent }.prepare()?;
-    claim.iter().try_for_each(PidFile::keep_across_exec)?;
-    logging::flush();
-    Err(server.exec()).context("cannot run mariadbd")
-}
-
-fn row_store(config: &Config) -> Result<()> {
-    let dir = config.store.dir.display();
-    ensure!(
-        !is_data_directory(&synod_runtime::engine_folder(config)),
-        "{dir} holds a MariaDB data directory; correct `engine` in the configuration"
-    );
-    system::run(config.store.thread_count(), async {
-        let (terminated, metrics) = (system::termination()?, Metrics::new());
-        let server = synod_sql_server::Server::bind(config)?;
-        let runtime = RowRuntime::start(config, metrics.clone()).await?;
-        let mut retired = Ok(());
-        // Sessions stay open until the lease is handed over, so that every commit in flight is answered.
-        let retire = async {
-            terminated.await;
-            retired = runtime.shut_down().await;
-        };
-        tokio::select! {
-            () = server.serve(runtime.clone(), &metrics, retire) => Ok(retired?),
-            failure = runtime.failed() => Err(failure.into()),
-        }
-    })
+    driver(store.config.engine).serve(&store, claim)
 }
 
 pub fn router(args: Args) -> Result<()> {

@@ -1,6 +1,6 @@
 //! `synod tail`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
@@ -9,11 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
-use synod_transactions::record::{Decoded, Decoder};
+use synod_config::EngineKind;
 use synod_types::{Batch, Epoch, MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
+use crate::engines::{self, Description, driver};
 use crate::remote::{ANSWER_WITHIN, Remote};
 
 /// A quiet log cannot be told from a frozen log node, so after this much silence the best log node is
@@ -187,27 +188,29 @@ fn as_void(txn: Txn<'_>, mut logged: Option<Json>) -> Json {
     json!({ "position": txn.position, "id": id, "time": time, "changes": [], "void": void })
 }
 
-/// Turns consecutive transactions of either engine into JSON.
+/// Turns consecutive transactions of any engine into JSON.
 #[derive(Default)]
 pub struct Describer {
-    decoder: Decoder,
+    of_engine: HashMap<EngineKind, Box<dyn engines::Describer>>,
 }
 
 impl Describer {
     /// Gives `None` if the transaction depends on others that the log no longer has.
     pub async fn describe(&mut self, log: &Client, txn: Txn<'_>, chosen: Position) -> Result<Option<Json>> {
-        if synod_mariadb_record::is_record(txn.payload) {
-            return Ok(Some(synod_mariadb_record::to_json(txn)?));
-        }
-        let mut decoded = self.decoder.decode(txn)?;
-        if let Decoded::Needs(others) = decoded {
+        let mut description = self.for_record(txn).describe(txn)?;
+        if let Description::Needs(others) = description {
             self.learn(log, *others.start()..=chosen.min(*others.end())).await?;
-            decoded = self.decoder.decode(txn)?;
+            description = self.for_record(txn).describe(txn)?;
         }
-        Ok(if let Decoded::Json(json) = decoded { Some(json) } else { None })
+        Ok(if let Description::Json(json) = description { Some(json) } else { None })
     }
 
-    /// Shows the decoder whatever the log still has of `positions`.
+    fn for_record(&mut self, txn: Txn<'_>) -> &mut dyn engines::Describer {
+        let engine = engines::of_record(txn.payload);
+        self.of_engine.entry(engine).or_insert_with(|| driver(engine).describer()).as_mut()
+    }
+
+    /// Shows the engine's describer whatever the log still has of `positions`.
     async fn learn(&mut self, log: &Client, positions: RangeInclusive<Position>) -> Result<()> {
         let mut subscription = timeout(SILENCE, log.subscribe(positions.start().previous())).await??;
         while subscription.position() < *positions.end() {
@@ -215,7 +218,9 @@ impl Describer {
                 Err(Error::Trimmed { oldest }) => {
                     subscription = timeout(SILENCE, log.subscribe(oldest)).await??
                 }
-                batch => batch?.iter().flat_map(Batch::txns).try_for_each(|txn| self.decoder.learn(txn))?,
+                batch => {
+                    batch?.iter().flat_map(Batch::txns).try_for_each(|txn| self.for_record(txn).learn(txn))?
+                }
             }
         }
         Ok(())

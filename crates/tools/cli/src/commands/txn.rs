@@ -5,11 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use synod_client::{Client, Error};
 use synod_config::units;
-use synod_mariadb_record::{Record, is_record};
 use synod_types::{Outcome, Position, TxnId};
 use tokio::time::Instant;
 
 use super::Target;
+use crate::engines::{self, RecordKind, driver};
 use crate::remote::{ANSWER_WITHIN, Remote};
 
 #[derive(clap::Args)]
@@ -62,7 +62,7 @@ async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Answer, Erro
         Outcome::Committed => match outcome_of_chosen(log, id).await {
             Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => {
                 let chosen = log.status().await?.chosen;
-                let is_safe = is_of_another_engine(log, chosen).await;
+                let is_safe = has_no_void_changes(log, chosen).await;
                 Ok(if is_safe { Answer::Known(Outcome::Committed) } else { Answer::MayBeVoid { chosen } })
             }
             outcome => outcome.map(Answer::Known),
@@ -71,10 +71,12 @@ async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Answer, Erro
     }
 }
 
-/// Whether the record at `position` shows that the log is not MariaDB's, which alone has void changes.
-async fn is_of_another_engine(log: &Client, position: Position) -> bool {
+/// Whether the record at `position` shows that the log is of an engine whose schema changes are never void.
+async fn has_no_void_changes(log: &Client, position: Position) -> bool {
     let batch = async { log.subscribe(position.previous()).await?.next().await }.await;
-    batch.is_ok_and(|batch| batch.txns().any(|txn| !is_record(txn.payload)))
+    batch.is_ok_and(|batch| {
+        batch.txns().any(|txn| !driver(engines::of_record(txn.payload)).announces_schema_changes())
+    })
 }
 
 /// A provisional schema change that is the last record of its epoch is void, unless the next primary has kept it.
@@ -83,7 +85,7 @@ async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
     let end = if status.view.epoch > id.epoch { log.closed_at(id.epoch).await? } else { status.chosen };
     let batch = log.subscribe(end.previous()).await?.next().await?;
     let is_provisional =
-        |payload| matches!(Record::decode(payload), Ok(Record::SchemaChange { is_provisional: true, .. }));
+        |payload| engines::kind_of(payload) == RecordKind::Announcement { is_provisional: true };
     if !batch.txns().next().is_some_and(|last| last.id == id && is_provisional(last.payload)) {
         return Ok(Outcome::Committed);
     }
@@ -92,8 +94,8 @@ async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
     }
     let mut later = log.subscribe(end).await?;
     let batch = later.next().await?;
-    let is_void = |payload| matches!(Record::decode(payload), Ok(Record::SchemaResult { is_void: true, .. }));
-    let is_void = batch.txns().next().is_some_and(|result| is_void(result.payload));
+    let is_void =
+        batch.txns().next().is_some_and(|result| engines::kind_of(result.payload) == RecordKind::VoidResult);
     Ok(if is_void && !later.voids().contains_key(&end.next()) { Outcome::Void } else { Outcome::Committed })
 }
 

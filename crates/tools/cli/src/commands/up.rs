@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use synod_config::{Config, ConfigFile, EngineKind, Login, Ports, RouterConfig, Setting};
-use synod_mysql_protocol::client::{Connection, Options, Tls};
+use synod_config::{Config, ConfigFile, Login, Ports, RouterConfig, Setting};
 use synod_types::MemberId;
 use tokio::time::{sleep, timeout};
 
 use super::options::{ClusterOptions, parse_ports};
+use crate::engines::{LoginFailure, SqlClient, driver};
 use crate::layout::{Folder, Plan, Process, edit};
 use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, Remote};
 
@@ -97,11 +97,14 @@ pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process
     let started = folder.start(processes).await?;
     let (router, login) = (folder.address(Process::Router)?.to_string(), login(folder)?);
     let remote = Remote::load(&folder.admin_file())?;
-    let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
-    let tls =
-        folder.required_authority()?.map(trust).transpose().context("cannot use the cluster's ca.pem")?;
+    let authority = folder
+        .required_authority()?
+        .map(std::fs::read)
+        .transpose()
+        .context("cannot use the cluster's ca.pem")?;
+    let client = driver(folder.engine()?).client();
     tokio::select! {
-        outcome = ensure_database(&router, &login, tls) => outcome.with_context(|| {
+        outcome = ensure_database(client, &router, &login, authority.as_deref()) => outcome.with_context(|| {
             format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
         })?,
         () = until_a_sole_voter_waits(&remote), if folder.members().len() == 1 => bail!(
@@ -136,25 +139,18 @@ async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()>
 }
 
 /// Waits until a primary answers at `address`, and has it create the database if that is missing.
-async fn ensure_database(address: &str, login: &Login, tls: Option<Tls>) -> Result<()> {
-    let options = Options { tls, ..Options::new(address, &login.user, &login.password) };
-    let attempt = async || {
-        let mut connection = Connection::open(&options).await?;
-        // Only a primary hands out IDs, and its reads wait for a majority.
-        connection.query("SELECT synod_txn_id()").await?;
-        let databases = connection.query("SHOW DATABASES").await?.text();
-        if !databases.iter().flatten().any(|name| *name == login.database) {
-            connection.query(format!("CREATE DATABASE IF NOT EXISTS `{}`", login.database)).await?;
-        }
-        Ok::<_, synod_mysql_protocol::client::Error>(())
-    };
+async fn ensure_database(
+    client: &dyn SqlClient,
+    address: &str,
+    login: &Login,
+    authority: Option<&[u8]>,
+) -> Result<()> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
-        match timeout(ATTEMPT, attempt()).await {
+        match timeout(ATTEMPT, client.ensure_database(address, login, authority)).await {
             Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) if Instant::now() > deadline || error.code() == Some(1045) => {
-                return Err(error.into());
-            }
+            Ok(Err(LoginFailure::Lasting(error))) => return Err(error),
+            Ok(Err(LoginFailure::Passing(error))) if Instant::now() > deadline => return Err(error),
             Err(_) if Instant::now() > deadline => bail!("{address} does not answer"),
             _ => sleep(RETRY_AFTER).await,
         }
@@ -175,7 +171,7 @@ pub fn check_free(plan: &Plan) -> Result<()> {
             .map(|at| at(ports, id))
     };
     let members = (1..=plan.hosts.len() as u8).map(MemberId::new);
-    let binlog = (plan.engine == EngineKind::MariaDb).then(|| [ports.binlog(), ports.binlog_metrics()]);
+    let binlog = driver(plan.engine).has_binlog_server().then(|| [ports.binlog(), ports.binlog_metrics()]);
     let front_ends = [ports.router(), ports.router_metrics()].into_iter().chain(binlog.into_iter().flatten());
     for address in front_ends.chain(members.flat_map(of_member)) {
         TcpListener::bind(address)
@@ -238,7 +234,7 @@ fn describe(folder: &Folder, started: usize, chosen_password: Option<&str>) -> R
     let (members, login) = (folder.members(), login(folder)?);
     let router = folder.address(Process::Router)?;
     let user = folder.member(members[0])?.users.first().map_or(login.user.clone(), |user| user.name.clone());
-    // A bare -p makes the client ask.
+    // Without a password, the client asks.
     let password = if user == login.user { &login.password } else { chosen_password.unwrap_or_default() };
     let sql_ports =
         members.iter().map(|&member| Ok(folder.address(Process::Store(member))?.port().to_string()));
@@ -249,11 +245,8 @@ fn describe(folder: &Folder, started: usize, chosen_password: Option<&str>) -> R
         if started == 1 { "" } else { "es" }
     );
     say!(
-        "  mysql -h {} -P {} -u {user} -p{} {}\n",
-        router.ip(),
-        router.port(),
-        quote(password),
-        login.database
+        "  {}\n",
+        driver(folder.engine()?).client().command(router, &user, &quote(password), &login.database)
     );
     say!(
         "That port always leads to the primary. The members' own are {}.",

@@ -1,17 +1,14 @@
-//! Founding a cluster with rows: those of an existing MariaDB database, or those that a restore has made.
+//! Founding a cluster with rows: those of an existing database, or those that a restore has made.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use synod_config::{Config, EngineKind};
-use synod_mariadb_server::{Adopted, Founding};
-use synod_rowstore::RowStore;
-use synod_runtime::Engine;
-use synod_types::{Epoch, Position};
+use anyhow::{Context, Result};
+use synod_config::Config;
+use synod_types::{Epoch, Position, Tip};
 
 use super::{Folder, Scratch};
-use crate::system;
+use crate::engines::driver;
 
 /// An engine's folder that is at a new cluster's founding tip, and waits for the members' folders to be written.
 pub struct FoundingRows {
@@ -24,20 +21,11 @@ pub struct FoundingRows {
 impl Folder {
     /// Copies and checks `backup`, and has `template` found the cluster with it.
     pub(super) fn adopt(&self, template: &mut Config, backup: &Path) -> Result<FoundingRows> {
-        ensure!(template.engine == EngineKind::MariaDb, "--adopt needs --engine mariadb");
         let scratch = self.scratch()?;
         let dir = scratch.path().join("rows");
-        let adopted = Adopted::from_backup(template, backup, &dir, system::die_with_parent)?;
-        if !adopted.privileged.is_empty() {
-            let accounts = adopted.privileged.join(", ");
-            eprintln!(
-                "warning: these accounts could bypass the log, so keep them from applications: {accounts}"
-            );
-        }
-        template.founded_at = Some(adopted.position);
-        // The rows may hold another cluster's commits, whose IDs this one must call forgotten, and never aborted.
-        template.founding_epoch = Some(adopted.epoch.restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
-        Founding::begin(&dir, template.founding_tip())?;
+        driver(template.engine).adopt(&template.clone(), backup, &dir, &mut |epoch, position| {
+            found_after(template, epoch, position)
+        })?;
         Ok(FoundingRows { dir, scratch })
     }
 
@@ -49,12 +37,11 @@ impl Folder {
         epoch: Epoch,
         position: Position,
     ) -> Result<FoundingRows> {
-        ensure!(template.engine == EngineKind::RowStore, "--after is only for --engine rowstore");
         let scratch = self.scratch()?;
         let dir = scratch.path().join("rows");
         (template.founded_at, template.founding_epoch) =
             (Some(position.next()), Some(epoch.inherited_after()));
-        RowStore::open(&dir, template)?.close_for_founding(template.founding_tip())?;
+        driver(template.engine).create_at_founding(&dir, template)?;
         Ok(FoundingRows { dir, scratch })
     }
 
@@ -63,4 +50,12 @@ impl Folder {
         let founders: Vec<_> = self.members().into_iter().map(|id| self.member(id)).collect::<Result<_>>()?;
         synod_runtime::give_rows(&rows.dir, &founders).context("cannot give the members their rows")
     }
+}
+
+/// Has `template` found the cluster with rows that reach `position` in `epoch`, and returns its founding tip.
+pub(super) fn found_after(template: &mut Config, epoch: Epoch, position: Position) -> Result<Tip> {
+    template.founded_at = Some(position);
+    // The rows may hold another cluster's commits, whose IDs this one must call forgotten, and never aborted.
+    template.founding_epoch = Some(epoch.restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
+    Ok(template.founding_tip())
 }

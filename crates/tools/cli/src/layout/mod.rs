@@ -21,8 +21,8 @@ mod unfinished;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use synod_config::{AdminConfig, Config, ConfigFile};
+use anyhow::{Context, Result, ensure};
+use synod_config::{AdminConfig, Config, ConfigFile, EngineKind};
 pub use synod_remote::Process;
 use synod_types::MemberId;
 
@@ -107,6 +107,15 @@ impl Folder {
     /// A member's configuration.
     pub fn member(&self, member: MemberId) -> Result<Config> {
         Ok(Config::load(self.member_file(member))?)
+    }
+
+    /// The cluster's engine, as the first member whose configuration can be read has it.
+    pub fn engine(&self) -> Result<EngineKind> {
+        let mut configs = self.members().into_iter().filter_map(|member| self.member(member).ok());
+        Ok(configs
+            .next()
+            .with_context(|| format!("{self} has no member's configuration that can be read"))?
+            .engine)
     }
 
     /// The operator's configuration.

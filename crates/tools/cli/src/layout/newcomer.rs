@@ -40,7 +40,7 @@ impl Folder {
     pub(super) fn copy_named_files(&self, member: MemberId, to: &Folder, recipient: MemberId) -> Result<()> {
         let config = Config::load_as_written(self.member_file(member))?;
         let (source, target) = (self.member_folder(member), to.member_folder(recipient));
-        for name in config.mariadb.named_files().filter(|name| name.is_relative()) {
+        for name in config.named_files().filter(|name| name.is_relative()) {
             let (original, copy) = (source.join(name), target.join(name));
             let write = || {
                 std::fs::create_dir_all(&target)?;

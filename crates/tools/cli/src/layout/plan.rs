@@ -19,6 +19,7 @@ use synod_types::{ClusterId, Epoch, MemberId, Position, Serial};
 use super::adoption::FoundingRows;
 use super::certificates::write_secret;
 use super::{Folder, edit};
+use crate::engines::driver;
 
 /// Stands in for the operator in `admin.toml`, so that a chosen password is never written down.
 const TOOLS_USER: &str = "synod_tools";
@@ -163,7 +164,7 @@ impl Plan {
         config.database = Some(self.database.clone());
         config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
         config.users.push(User { access: Access::Admin, ..User::new(&login.user, &login.password) });
-        config.users.iter_mut().for_each(|user| user.binlog = self.engine == EngineKind::MariaDb);
+        config.users.iter_mut().for_each(|user| user.binlog = driver(self.engine).has_binlog_server());
         config.tls = self.tls.then(|| TlsFiles::in_folder("tls"));
         config.log.pid_file = Some("log.pid".into());
         config.store.pid_file = Some("store.pid".into());
@@ -236,7 +237,7 @@ impl Folder {
         router.pid_file = Some("router.pid".into());
         listen_on(&plan.hosts[0], [Some(&mut router.listen), router.metrics.as_mut()]);
         router.save(self.router_file())?;
-        let has_binlog = template.engine == EngineKind::MariaDb;
+        let has_binlog = driver(template.engine).has_binlog_server();
         let binlog =
             has_binlog.then(|| self.write_binlog(&template, plan, authority.as_ref())).transpose()?;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
-use synod_mariadb_record::Record;
 use synod_types::{Position, Rulings, Timestamp, TxnId};
 
 use crate::commands::tail::Describer;
+use crate::engines::{self, RecordKind};
 use crate::remote::ClusterPoll;
 
 const SILENCE: Duration = Duration::from_secs(10);
@@ -49,8 +49,7 @@ impl Stakes {
                 let record = describer.describe(log, txn, head).await.ok().flatten();
                 let changed = record.as_ref().map(rows_of).unwrap_or_default();
                 if txn.position == position {
-                    let is_void_result =
-                        matches!(Record::decode(txn.payload), Ok(Record::SchemaResult { is_void: true, .. }));
+                    let is_void_result = engines::kind_of(txn.payload) == RecordKind::VoidResult;
                     first = Some((txn.id, is_void_result, txn.time, record));
                 } else if changed.iter().any(|row| rows.contains(row)) {
                     dependents.push((txn.position, txn.id));
