@@ -2093,3 +2093,29 @@ The test sets a savepoint at the start, and returns to it before it asks. The 3,
 
 *Check,* by reading and by a run: as strict about the ID. A return to a savepoint cannot bring back an ID that is spent, so the old bug would still give another one. It also fails if the kills have ended the transaction.
 The test no longer demands that an interrupted transaction tells its ID at once, which [the guide](../docs/using/transaction-ids.md) now rules out.
+
+### The scripts and the model begin at format level 3
+
+Both founded their clusters at level 1. A leader now raises such a cluster before it grants a lease, so they begin at level 3, as every real cluster does.
+`a_leader_raises_an_old_level_before_it_grants_a_lease` plays the raise itself.
+
+At level 1 an epoch has no nonce, so `no_number_in_any_message_stops_the_cluster` saw every inflated nonce dropped as implausible. At level 3 any number can be a nonce, and a wrong one
+makes its recipient conclude that its log has forked, and stop. 0f3f3aec does the same. For those 16 copies of a message the test now demands that the other two members still choose a payment.
+All other numbers are judged as before.
+
+*Check: pending*
+
+### Tests of clusters that serve below format level 3 are gone
+
+No store serves below level 3, so these tests could no longer set their clusters up. See [the decision](no-service-below-level-3.md).
+
+| test | what holds its line now |
+|---|---|
+| The ten tests of `configured_users` that began at level 2, `a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished`, and `text_compares_by_its_collation_before_the_upgrade_is_finished` | `promises::older_folders`, on folders that the older builds themselves wrote, with the same statements |
+| `a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_finished` | The older digest is no longer written. `older_folders` rebuilds members from logs that have it |
+| `a_session_and_an_applier_name_the_same_error`, `no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, `a_lookup_right_after_a_refused_call_leaves_its_session_open`, and the second cluster of `a_replacement_that_no_replica_can_undo_waits_for_room` | Nothing: they tested behaviour that only a cluster below level 3 had |
+| `beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row`, and the second half of the test of views that asked with `is_as_stored` unset | Nothing: no store compares itself with those builds |
+
+`a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log` now attaches its store before the first election, since that raises the level. Its three assertions are the same.
+
+*Check: pending*

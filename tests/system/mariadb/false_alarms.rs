@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use synod_cluster::{Knob, Process, Shim};
 use synod_mariadb_audit::{Client, REHEARSAL, Session};
-use synod_mariadb_server::{Before, Marker, Stamp};
+use synod_mariadb_server::{Before, Stamp};
 
 use super::caches::assert_alike;
-use super::configured_users::at_level_two;
 use super::copies::outgrow_the_log;
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
@@ -126,34 +125,6 @@ async fn a_kill_of_the_primary_in_a_renaming_that_fails_or_of_both_replicas_cost
         cluster.write("REPLACE t VALUES (1)").await;
         assert_alike(&cluster, last_step).await;
         assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
-    }
-}
-
-/// A digest's lowest bit tells the way of summing, and an earlier build compares none of the newer way.
-#[tokio::test]
-async fn a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_finished() {
-    let digest = async |cluster: &Cluster, change: &str| {
-        cluster.write(change).await;
-        cluster.wait_until_settled().await;
-        let of = |member| match Marker::read(&cluster.data(store(member)).join("engine")).unwrap() {
-            Some(Marker::Finished(_, _, Some(digest), ..)) => digest,
-            _ => panic!("member {member} has no digest"),
-        };
-        assert!(cluster.members().into_iter().all(|member| of(member) == of(1)), "{change}");
-        of(1)
-    };
-    let (unfinished, finished) = tokio::join!(at_level_two(2), mariadb(1).start());
-    for (change, difference) in [
-        ("CREATE TABLE t (id INT PRIMARY KEY)", 1),
-        ("ALTER TABLE t ADD n INT", 1),
-        ("CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1", 0),
-        ("RENAME TABLE t TO u", 0),
-    ] {
-        assert_eq!(
-            (digest(&unfinished, change).await ^ digest(&finished, change).await) & 1,
-            difference,
-            "{change}"
-        );
     }
 }
 

@@ -318,21 +318,6 @@ async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() 
     assert_eq!(wrong, [""; 0]);
 }
 
-#[tokio::test]
-async fn a_lookup_right_after_a_refused_call_leaves_its_session_open() {
-    // An earlier build knows no `unclear`, so such a call is refused until the upgrade is finished.
-    let cluster = super::configured_users::at_level_two(1).await;
-    let schema = "CREATE TABLE t (id INT PRIMARY KEY);
-        CREATE PROCEDURE p() BEGIN START TRANSACTION; INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (2); END";
-    cluster.write(schema).await;
-    let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
-    for _ in 0..3000 {
-        let id = ask(&mut session, "SELECT synod_txn_id()").await;
-        assert_eq!(session.query("CALL p()").await.unwrap_err().code(), Some(1235));
-        assert_eq!(ask(&mut other, &format!("SELECT synod_txn_status('{id}')")).await, "aborted");
-    }
-}
-
 /// Logs in as a client that may send batches, which is one of MariaDB's own capabilities.
 async fn log_in(cluster: &Cluster, user: &str) -> Raw {
     const NOT_MARIADB: u32 = 1;

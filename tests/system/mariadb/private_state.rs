@@ -135,25 +135,7 @@ async fn fail_after_a_drop(cluster: &Cluster, fault: impl FnOnce()) -> Option<u1
     hold_up(cluster, change, meanwhile).await
 }
 
-/// The next primary logs the statement's result, as it does until an upgrade to format level 3 is finished.
-#[tokio::test]
-async fn a_session_and_an_applier_name_the_same_error() {
-    let cluster = mariadb(3).proxied().create();
-    for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
-        std::fs::remove_dir_all(&config.log.dir).unwrap();
-        synod_node::create_at(&config, synod_types::Level(2)).unwrap();
-    }
-    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
-    cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
-    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    fail_after_a_drop(&cluster, || cluster.isolate(primary)).await;
-    cluster.heal();
-    assert_all_agree(&cluster).await;
-    assert_eq!(error_of(&mut cluster.connect_primary().await, "SELECT * FROM t").await, Some(1146));
-}
-
-/// The same from level 3 on. The first time its primary is cut off before it can log the failure, so nobody else drops the table.
+/// The first time its primary is cut off before it can log the failure, so nobody else drops the table.
 #[tokio::test]
 async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     let cluster = mariadb(3).proxied().start().await;

@@ -189,24 +189,6 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
     assert_eq!(state(&place.restore(1, "").await, 1).await, before, "the restore");
 }
 
-/// A known issue: a member of an earlier build would run the statement, so all must.
-#[tokio::test]
-#[should_panic(expected = "the denied statement has run")]
-async fn a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished() {
-    let cluster = super::configured_users::start_at_level_two(mariadb(3).create()).await;
-    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    as_owner(&cluster, primary, OBJECTS).await.ok();
-    let (before, grant) = (state(&cluster, primary).await, "GRANT dba TO synod");
-    let mut session = cluster.connect(primary).await;
-    assert!(error_of(&mut session, grant).await.is_some());
-    assert_eq!(state(&cluster, primary).await, before);
-
-    let _held = hold(&cluster, primary, session, grant).await;
-    cluster.kill(store(primary));
-    cluster.write("REPLACE gate VALUES (1)").await;
-    assert_eq!(state(&cluster, cluster.primary().await).await, before, "the denied statement has run");
-}
-
 /// Asks the command about a void change before and after the log is trimmed. Returns the change's ID.
 async fn ask_about_a_void_change(cluster: &Cluster) -> String {
     cluster.write("CREATE TABLE filling (id INT AUTO_INCREMENT PRIMARY KEY, memo LONGBLOB)").await;

@@ -184,41 +184,39 @@ async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
     cluster.synod("verify").await.ok();
 }
 
-/// The disk fills after the trial. No replica could take over with the old table, and none would keep it during an upgrade.
+/// The disk fills after the trial. No replica could take over with the old table.
 #[tokio::test]
 async fn a_replacement_that_no_replica_can_undo_waits_for_room() {
-    for cluster in [mariadb(1).start().await, super::configured_users::at_level_two(2).await] {
-        let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
-        for member in cluster.members() {
-            cluster.stop(store(member)).await;
-            cluster
-                .spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
-            cluster.wait_until_settled().await;
-        }
-        cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
-        let primary = cluster.primary().await;
-        let waits = || cluster.output(store(primary)).matches("and waits for room").count();
-        for (file, rest) in [
-            (2, ", t TEXT, FULLTEXT (t))"),
-            (3, ", t TEXT, FULLTEXT (t))"),
-            (1, ")"),
-            (2, ") PARTITION BY HASH (id) PARTITIONS 2"),
-        ] {
-            let (before, mut session) = (waits(), cluster.connect(primary).await);
-            shim.set(Process::Store(primary), Knob::Starved, file).unwrap();
-            let script = format!(
-                "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest} | INSERT starved (id) VALUES (1)"
-            );
-            let make_room = async {
-                wait_until("the statement to wait", async || waits() > before).await;
-                shim.set(Process::Store(primary), Knob::Starved, 0).unwrap();
-            };
-            tokio::join!(play(&mut session, &script), make_room);
-        }
+    let cluster = mariadb(1).start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    for member in cluster.members() {
+        cluster.stop(store(member)).await;
+        cluster.spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
         cluster.wait_until_settled().await;
-        super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
-        cluster.synod("verify").await.ok();
     }
+    cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
+    let primary = cluster.primary().await;
+    let waits = || cluster.output(store(primary)).matches("and waits for room").count();
+    for (file, rest) in [
+        (2, ", t TEXT, FULLTEXT (t))"),
+        (3, ", t TEXT, FULLTEXT (t))"),
+        (1, ")"),
+        (2, ") PARTITION BY HASH (id) PARTITIONS 2"),
+    ] {
+        let (before, mut session) = (waits(), cluster.connect(primary).await);
+        shim.set(Process::Store(primary), Knob::Starved, file).unwrap();
+        let script = format!(
+            "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest} | INSERT starved (id) VALUES (1)"
+        );
+        let make_room = async {
+            wait_until("the statement to wait", async || waits() > before).await;
+            shim.set(Process::Store(primary), Knob::Starved, 0).unwrap();
+        };
+        tokio::join!(play(&mut session, &script), make_room);
+    }
+    cluster.wait_until_settled().await;
+    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
 }
 
 /// The disk fails after the trial, with EIO, ENOMEM or EMFILE, and no replica could take over with the old table.
@@ -265,24 +263,6 @@ async fn a_trial_has_the_real_names_and_the_sessions_clock() {
         | CREATE TABLE SHOP.t (id INT KEY, {plain}) | 1005 {head}, {plain}) | SELECT * FROM t
         | SET timestamp = 2147483000
         | 1690 {head}) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY PARTITIONS 5 | SELECT * FROM t"
-    );
-    play(&mut cluster.connect_primary().await, &script).await;
-}
-
-/// A member of an earlier build would lose the database's collation.
-#[tokio::test]
-async fn no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade() {
-    let cluster = super::configured_users::at_level_two(1).await;
-    let fill = "CREATE DATABASE `a-b` | CREATE TABLE `a-b`.a (id INT KEY) | CREATE TABLE `a-b`.p (id INT KEY)
-        | CREATE TABLE `a-b`.z (id INT KEY REFERENCES `a-b`.p (id))";
-    let whole = "SELECT * FROM `a-b`.a, `a-b`.p, `a-b`.z";
-    let script = format!(
-        "{fill} | 1451 CREATE OR REPLACE DATABASE `a-b` | {whole} | DROP DATABASE `a-b` | {fill}
-        | CREATE TABLE child (id INT KEY REFERENCES `a-b`.p (id)) | 1451 DROP DATABASE `a-b` | {whole}
-        | CREATE DATABASE IF NOT EXISTS `a-b` | ALTER DATABASE `a-b` COMMENT 'c' | CREATE DATABASE a | DROP DATABASE a
-        | SET STATEMENT foreign_key_checks = 0 FOR DROP DATABASE `a-b` | CREATE DATABASE `a-b`
-        | DROP DATABASE `a-b` | CREATE DATABASE b
-        | CREATE TABLE b.p (id INT KEY) | CREATE TABLE b.c (id INT KEY REFERENCES b.p (id)) | CREATE OR REPLACE DATABASE b"
     );
     play(&mut cluster.connect_primary().await, &script).await;
 }

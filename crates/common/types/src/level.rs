@@ -15,6 +15,9 @@ impl Level {
     /// The level of the first release. A cluster is founded at the newest level that its founders read.
     pub const FIRST: Self = Self(1);
 
+    /// The lowest level at which a store serves. A leader raises an older cluster to it before it grants a lease.
+    pub const SERVED: Self = Self(3);
+
     /// The highest level that this build reads.
     pub const NEWEST: Self = Self(3);
 }

@@ -29,7 +29,7 @@ pub enum Call {
     History,
     /// The node's own store attaches: [`FromStore`] in, [`ToStore`] out.
     Attach {
-        /// The newest format level that it reads. A build that does not say reads level 2 at most.
+        /// The newest format level that it reads. A store that does not say is refused.
         #[serde(default, with = "Added::<590>")]
         reads: Option<Level>,
     },

@@ -14,7 +14,7 @@ use synod_paxos::{
     Config, Core, Coverage, Envelope, Message, Output, Role, StoreReport, Ticket, Time, WriteId,
 };
 use synod_types::{
-    Base, Batch, BatchBuilder, Durable, Incarnation, MemberId, Membership, Position, Recovered, Write,
+    Base, Batch, BatchBuilder, Durable, Incarnation, Level, MemberId, Membership, Position, Recovered, Write,
 };
 
 use crate::{Oracle, ideal_disk};
@@ -85,7 +85,8 @@ impl Cluster {
     /// A cluster of `size` founders that has just been created.
     pub fn new(size: u8, config: Config) -> Self {
         let members = (1..=size).map(MemberId::new);
-        let founders = Membership::founding(members.clone().map(|member| (member, Default::default())));
+        let founders = Membership::founding(members.clone().map(|member| (member, Default::default())))
+            .raised_to(Level::SERVED);
         let (oracle, base) = (Oracle::new(founders.clone()), Base::founding(founders));
         let (now, in_flight, machines) = Default::default();
         let mut cluster =

@@ -16,7 +16,7 @@ const CALLS: [Call; 8] = [
     Call::Peer { bulk: false },
     Call::Peer { bulk: true },
     Call::History,
-    Call::Attach { reads: None },
+    Call::Attach { reads: Some(Level::NEWEST) },
     Call::Append { attachment: 0 },
     Call::Subscribe { after: Position(0) },
     Call::Watch,
@@ -171,28 +171,29 @@ async fn only_an_administrator_gives_orders() {
     assert!(cluster.admin(2).remove_member(three).await.unwrap().membership.get(three).is_none());
 }
 
-/// A store of da5c29de does not say what it reads. It attaches here before the level rises, and then once more.
+/// The store attaches here before any leader has raised the level, and then once more.
 #[tokio::test]
 async fn a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log() {
     let cluster = Cluster::of(3).set("lease=10s").create();
     for config in cluster.members().into_iter().map(|member| cluster.config(member)) {
         std::fs::remove_dir_all(&config.log.dir).unwrap();
         synod_node::create_at(&config, Level(2)).unwrap();
-        cluster.restart(log(config.member.get())).await;
     }
+    cluster.restart(log(1)).await;
     let attach = async || {
-        let mut store = call(&cluster, &cluster.credentials(1), Call::Attach { reads: None }).await.unwrap();
+        let mut store =
+            call(&cluster, &cluster.credentials(1), Call::Attach { reads: Some(Level(2)) }).await.unwrap();
         (store.receiver.recv::<ToStore>().await.ok(), store)
     };
-    let engine = Engine::attach(&cluster, 2).await;
-    let (lease, mut chain) = engine.acquire().await;
     let (answer, store) = attach().await;
     assert!(matches!(answer, Some(ToStore::Attached { .. })));
     let mut subscription = cluster.client(1).subscribe(Position(0)).await.unwrap();
-    engine.commit(&lease, &mut chain, 1).await;
-    subscription.next().await.unwrap();
 
-    eventually("the level to rise", async || cluster.admin(2).raise_level(Level(3)).await.ok()).await;
+    for member in [2, 3] {
+        cluster.restart(log(member)).await;
+    }
+    let engine = Engine::attach(&cluster, 2).await;
+    let (lease, mut chain) = engine.acquire().await;
     engine.commit(&lease, &mut chain, 1).await;
     assert!(subscription.next().await.is_err(), "the store is still fed");
     drop(store);

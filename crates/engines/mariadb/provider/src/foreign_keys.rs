@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use synod_mariadb_record::without_foreign_key_checks;
 use synod_mariadb_server::{Definition, Indexes, tokens};
-use wsrep::{NewTable, Sql, Subject, Thread};
+use wsrep::{NewTable, Sql, Thread};
 
 use crate::children::Ways;
 use crate::expressions::is_listed;
@@ -19,7 +19,6 @@ use crate::failure::{self, Failure};
 use crate::links::LISTED_LENGTH;
 use crate::member::Member;
 use crate::outcome::Ending;
-use crate::schema::{is_provisional, statement_of};
 use crate::table_rules::{innodb_name, look};
 
 /// The errors with which a key's definition stops a change. A row without a parent gives 1452, which is a true difference.
@@ -28,8 +27,6 @@ const OBJECTIONS: [u32; 10] = [1005, 1025, 1215, 1217, 1451, 1553, 1701, 1832, 1
 const INDEX_IS_NEEDED: u32 = 1553;
 /// Its error for giving a table a name whose children it does not fit.
 const CANNOT_RENAME: u32 = 1025;
-/// Its error for dropping a table that has children.
-const IS_REFERENCED: u32 = 1451;
 
 // The bits of a key's `TYPE` that stand for `CASCADE` or `SET NULL`, and for the latter.
 pub const CASCADES: u8 = 15;
@@ -348,45 +345,6 @@ pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) ->
         }
     }
     Ok(())
-}
-
-/// Until an upgrade is finished, this refuses to drop a database if a key may stop that halfway. A member of an earlier build
-/// would lose the database's options. `names` begins with its name.
-pub fn check_drop_of_database(
-    member: &Member,
-    thread: &Thread,
-    events: &[u8],
-    names: &[Vec<&[u8]>],
-) -> Result<(), Failure> {
-    if thread.subject() != Some(Subject::Database) || thread.is_altering_database() || is_provisional(member)
-    {
-        return Ok(());
-    }
-    let (statement, is_creating) = (statement_of(events), thread.is_creating_database());
-    let words = Vec::from_iter(tokens(&statement));
-    let drops =
-        !is_creating || words.windows(2).any(|it| is_listed("or", it[0]) && is_listed("replace", it[1]));
-    let checks_keys = without_foreign_key_checks(events).is_none_or(|it| it != events);
-    let Some(name) = names.iter().flatten().next().filter(|_| drops && checks_keys) else { return Ok(()) };
-    let folder = wsrep::file_name([name, b""]);
-    // InnoDB passes over the database's own keys only for `DROP DATABASE`. Otherwise a child must go first, and the server
-    // goes by name. Names that are spelled out for a file may sort otherwise.
-    let may_stop = |key: &Key| {
-        let [child, parent] = &key.tables;
-        let Some(parents_name) = parent.strip_prefix(&folder) else { return false };
-        let goes_first =
-            |name: &str| name < parents_name && !name.contains('@') && !parents_name.contains('@');
-        let is_passed_over = child
-            .strip_prefix(&folder)
-            .is_some_and(|name| !is_creating || child == parent || goes_first(name));
-        let is_partitioned = || Path::new(&format!("{parent}.par")).exists();
-        !is_passed_over && stored(parent).is_some() && !is_partitioned()
-    };
-    read(member, "TRUE".into())?.into_iter().find(may_stop).map_or(Ok(()), |key| {
-        let (name, [child, parent]) = (&key.name, &key.tables);
-        let why = format!("the foreign key {name} of {child} refers to {parent}; drop that key first");
-        Err(Failure::new(IS_REFERENCED, why))
-    })
 }
 
 /// Has `run` run a change's `events`, and returns the errors. If a key stops what the primary has done, as an unfit one in an

@@ -48,10 +48,7 @@ async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId)
     }
     let batch = runtime.read_from(end).await?;
     let last = batch.txns().next().filter(|last| last.id.epoch == id.epoch)?;
-    Some(
-        last.id == id
-            && matches!(Record::decode(last.payload), Ok(Record::SchemaChange { is_provisional: true, .. })),
-    )
+    Some(last.id == id && matches!(Record::decode(last.payload), Ok(Record::SchemaChange { .. })))
 }
 
 /// The member is about to pass over the change with this ID, whose epoch has ended without its result.

@@ -19,7 +19,6 @@ use crate::configured;
 use crate::context::split_settings;
 use crate::expressions::is_listed;
 use crate::member::Member;
-use crate::schema;
 use crate::sequencer::Sequencer;
 use crate::table_rules::look;
 
@@ -57,15 +56,12 @@ impl Roster {
         self.is_in_doubt.store(logged.is_none_or(|it| it == [IN_DOUBT]), SeqCst);
     }
 
-    /// Call this now and then. It logs nothing while the level is too low, or a schema change runs.
+    /// Call this now and then. It logs nothing while a schema change runs.
     pub fn update(&self, member: &Member) {
         if self.is_in_doubt() {
             self.read_doubts(member);
         }
         let Some(sequencer) = self.term.lock().upgrade() else { return };
-        if !schema::knows_provisional(member) {
-            return;
-        }
         let Some(before) = sequencer.last_change() else { return };
         let Some(logged) = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
         else {

@@ -204,9 +204,6 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// A client that came over TCP has given a password, which `is_right` or not. It has no answer until this returns.
     fn check_login(&self, thread: &Thread, is_right: bool) -> Result<(), Refusal>;
 
-    /// The thread has got a fatal signal, and is in its handler. The process ends when this returns, or after a few seconds.
-    fn before_crash(&self, thread: &Thread);
-
     /// Something has happened to a session.
     fn observe(&self, thread: &Thread, event: Event);
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use synod_client::View;
 use synod_net::{Connection, Credentials, Identity, Listener};
 use synod_telemetry::Histogram;
-use synod_types::Build;
+use synod_types::{Build, Level};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -49,7 +49,7 @@ pub(crate) async fn serve<E: Engine>(
         let (state, credentials) = (state.clone(), credentials.clone());
         move || status(&state, &credentials, &commit_time)
     };
-    let knows_revocations = watch::Sender::new(false);
+    let may_give_rows = watch::Sender::new(false);
     let mut expiry = tokio::time::interval(EXPIRE_EVERY);
     loop {
         tokio::select! {
@@ -72,8 +72,8 @@ pub(crate) async fn serve<E: Engine>(
                     Call::Checkpoint | Call::Backup { .. } => &mut transfers,
                 };
                 if calls.len() < MAX_CALLS {
-                    let knows = knows_revocations.subscribe();
-                    calls.spawn(give_rows(connection, call, credentials.identity(), knows, state.clone(), donor.clone()));
+                    let may = may_give_rows.subscribe();
+                    calls.spawn(give_rows(connection, call, credentials.identity(), may, state.clone(), donor.clone()));
                 }
             }
             Ok(()) = views.changed() => {
@@ -81,7 +81,7 @@ pub(crate) async fn serve<E: Engine>(
                 let membership = views.borrow_and_update().as_ref().map(|view| view.membership.clone());
                 if let Some(membership) = membership.filter(|membership| !membership.members().is_empty()) {
                     credentials.revoke(membership.revoked());
-                    knows_revocations.send_replace(true);
+                    may_give_rows.send_replace(membership.level() >= Level::SERVED);
                 }
             }
             Some(_) = verifies.join_next() => {}
@@ -104,13 +104,13 @@ async fn give_rows<E: Engine>(
     connection: Connection,
     call: Call,
     me: Identity,
-    mut knows_revocations: watch::Receiver<bool>,
+    mut may_give_rows: watch::Receiver<bool>,
     state: Arc<State<E>>,
     donor: Arc<Donor>,
 ) {
     // Rows go out only once the revocations are known, for by then a removed member's connection has been
-    // cut.
-    let known = timeout(WAIT_FOR_REVOCATIONS, knows_revocations.wait_for(|known| *known));
+    // cut. Nor do they below the level at which stores serve.
+    let known = timeout(WAIT_FOR_REVOCATIONS, may_give_rows.wait_for(|known| *known));
     if !known.await.is_ok_and(|known| known.is_ok()) {
         return;
     }

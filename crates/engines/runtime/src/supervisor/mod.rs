@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
-use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
+use synod_types::{Addresses, DiskSpace, Level, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -176,6 +176,7 @@ impl<E: Engine> Supervisor<E> {
         let mut reports = JoinSet::new();
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
+        self.interruptible(self.until_level_is_served()).await?;
         let peers = self.peers(carryover);
         *self.state.has_stopped_copy.lock() = self.files.folder().is_stopped_copy();
         if self.files.folder().is_doubted() {
@@ -196,6 +197,14 @@ impl<E: Engine> Supervisor<E> {
         carryover.has_rejoined = false;
         // A term as primary never just finishes, so `serve` returns what interrupted it.
         Err(primary::serve(self, carryover, attachment, lease).await)
+    }
+
+    /// Below [`Level::SERVED`] a member of an older build may still run, and would misread what this one writes.
+    async fn until_level_is_served(&self) {
+        let mut views = self.state.view.clone();
+        let _ = views
+            .wait_for(|view| view.as_ref().is_some_and(|it| it.membership.level() >= Level::SERVED))
+            .await;
     }
 
     /// Runs `step`, unless the rows fail or are outvoted, or the process is told to stop first.

@@ -13,7 +13,6 @@ use std::rc::Rc;
 
 use synod_client::protocol::Call;
 use synod_net::{Caller, Connection, Error, Identity, Listener};
-use synod_types::Level;
 use tokio::task::spawn_local;
 use tracing::warn;
 
@@ -59,7 +58,7 @@ async fn serve(node: Shared, relay: Rc<orders::Relay>, caller: Caller, call: Cal
     match call {
         Call::Peer { bulk } => peer(&node, caller.into_connection(), bulk).await,
         Call::Attach { reads } => {
-            store::attach(&node, caller.into_connection(), reads.unwrap_or(Level(2))).await
+            store::attach(&node, caller.into_connection(), reads.unwrap_or_default()).await
         }
         Call::Append { attachment } => store::append(&node, caller.into_connection(), attachment).await,
         Call::Subscribe { after } => subscription::serve(&node, caller.into_connection(), after).await,

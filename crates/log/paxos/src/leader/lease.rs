@@ -7,7 +7,7 @@
 //! A leader whose lease has ended goes on leading. It still replicates what was appended, and its
 //! heartbeats say that the lease is over, until a higher epoch preempts it or it stands again itself.
 
-use synod_types::{Epoch, TurnedAway};
+use synod_types::{Epoch, Level, TurnedAway};
 
 use super::Leader;
 use crate::local::Local;
@@ -79,10 +79,12 @@ impl Core {
 }
 
 impl Leader {
-    /// Grants the lease once the epoch record is chosen, and ends it if it has not been renewed.
+    /// Grants the lease once the epoch record is chosen, at a level at which stores serve. Ends it if it has not
+    /// been renewed.
     pub(super) fn poll_lease(&mut self, local: &mut Local, now: Time) {
+        let is_served = local.log.base().membership.level() >= Level::SERVED;
         match self.lease {
-            Lease::Proposed if local.log.chosen() >= self.opened_at => {
+            Lease::Proposed if local.log.chosen() >= self.opened_at && is_served => {
                 assert_eq!(
                     local.log.tip(),
                     local.log.base().tip,

@@ -169,6 +169,13 @@ impl Leader {
         Ok(())
     }
 
+    /// Raises a cluster that an older build has left below [`Level::SERVED`].
+    pub(super) fn raise_old_level(&mut self, local: &mut Local, now: Time) {
+        if local.log.membership().level() < Level::SERVED && self.may_change(local) {
+            self.propose_change(local, now, local.log.membership().raised_to(Level::SERVED));
+        }
+    }
+
     /// Makes a change of voters that is due, or else lets the copies that it waits for catch up.
     pub(super) fn poll_voters(&mut self, local: &mut Local, now: Time) {
         self.removal

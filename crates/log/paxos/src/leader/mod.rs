@@ -144,6 +144,7 @@ impl Leader {
     fn poll(&mut self, local: &mut Local, now: Time) -> Result<(), Reason> {
         local.timeline.lead(now);
         self.advance_chosen(local, now);
+        self.raise_old_level(local, now);
         self.poll_voters(local, now);
         self.poll_lease(local, now);
         if now >= self.heartbeat_at {

@@ -2,7 +2,7 @@
 
 use synod_paxos::{Change, Coverage, Envelope, Message, Output, Role};
 use synod_types::{
-    Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, NodeId, Position, Recovered,
+    Base, BatchBuilder, Durable, Epoch, Incarnation, Level, MemberId, Membership, NodeId, Position, Recovered,
 };
 
 use super::Bounds;
@@ -59,7 +59,8 @@ fn connection((to, envelope): &(MemberId, Envelope)) -> (MemberId, MemberId, boo
 impl State {
     pub(super) fn new(bounds: Bounds) -> Self {
         let founders =
-            Membership::founding((1..=bounds.members).map(|n| (MemberId::new(n), Default::default())));
+            Membership::founding((1..=bounds.members).map(|n| (MemberId::new(n), Default::default())))
+                .raised_to(Level::SERVED);
         let disk = |n| match n <= bounds.members {
             true => Durable::new(MemberId::new(n), Incarnation::FOUNDING, Base::founding(founders.clone())),
             false => Durable::new(MemberId::new(n), Incarnation(2), Base::default()),

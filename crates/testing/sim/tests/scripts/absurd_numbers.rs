@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use synod_paxos::{Config, Envelope, Message};
+use synod_paxos::{Config, Envelope, Message, Role};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::Epoch;
+use synod_types::{Epoch, MemberId};
 
 use crate::every_message::{Arrival, arrivals, kind, numbers, primary};
 
@@ -60,6 +60,22 @@ fn assert_recovers(mut cluster: Cluster) {
     }
 }
 
+/// Any number can be an epoch's nonce. A wrong one is like a wrong checksum: the member that gets it concludes that its log
+/// differs from a peer's, and stops. The other two must still choose a payment.
+fn assert_others_go_on(mut cluster: Cluster, misled: MemberId) {
+    cluster.run_for(4 * LEASE, &[A, B, C]);
+    let others = Vec::from_iter([A, B, C].into_iter().filter(|&member| member != misled));
+    cluster.run_for(4 * LEASE, &others);
+    let leader = others
+        .iter()
+        .copied()
+        .find(|&member| cluster.role(member) == Role::Leader)
+        .expect("one of them leads");
+    let payment = cluster.append(leader);
+    cluster.settle(&others);
+    assert_eq!(cluster.core(leader).base().tip.position, payment);
+}
+
 #[test]
 fn no_number_in_any_message_stops_the_cluster() {
     let (mut kinds, mut harmful) = (BTreeSet::new(), Vec::new());
@@ -69,9 +85,12 @@ fn no_number_in_any_message_stops_the_cluster() {
         }
         for (change, forged) in inflated(envelope) {
             let mut cluster = cluster.clone();
+            let is_nonce_of_epoch = change.contains("/slice/")
+                && ["/nonce ", "/opened_with "].iter().any(|it| change.contains(it));
             let attempt = move || {
+                cluster.has_liar |= is_nonce_of_epoch;
                 cluster.receive(*to, [forged, envelope.clone()]);
-                assert_recovers(cluster);
+                if is_nonce_of_epoch { assert_others_go_on(cluster, *to) } else { assert_recovers(cluster) }
             };
             if catch_unwind(AssertUnwindSafe(attempt)).is_err() {
                 harmful.push(format!("{}: {change}", kind(envelope)));

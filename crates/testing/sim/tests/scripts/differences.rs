@@ -2,7 +2,7 @@
 
 use synod_paxos::{Change, Core, Halt, Message, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{Level, MemberId, Recovered};
+use synod_types::{Level, MemberId, Membership, Recovered};
 
 /// A and B have chosen one payment in the slot where C has accepted another, of the same epoch.
 fn forked() -> Cluster {
@@ -113,13 +113,40 @@ fn a_follower_that_is_further_in_an_epoch_that_was_opened_twice_stops() {
     assert_halts_and_chooses_nothing(&mut cluster, C);
 }
 
+/// A member of an older build may still run below that level, and would misread what a store of this one writes.
+#[test]
+fn a_leader_raises_an_old_level_before_it_grants_a_lease() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    for member in [A, B, C] {
+        let mut disk = cluster.machine(member).disk.clone();
+        disk.durable.base.membership = Membership::founding([A, B, C].map(|it| (it, Default::default())));
+        cluster.start_on(member, disk);
+    }
+    cluster.has_liar = true;
+    cluster.settle(&[A, B, C]);
+    cluster.step(A, Core::campaign);
+    let is_granted = |cluster: &mut Cluster| {
+        cluster.machine(A).outputs.iter().any(|it| matches!(it, Output::Granted { .. }))
+    };
+    while !is_granted(&mut cluster) {
+        let (to, envelope) = cluster.in_flight.remove(0);
+        cluster.receive(to, [envelope]);
+    }
+    assert_eq!(cluster.core(A).base().membership.level(), Level::SERVED);
+    cluster.run_for(LEASE, &[A, B, C]);
+    for member in [B, C] {
+        assert_eq!(cluster.core(member).base().membership.level(), Level::SERVED);
+    }
+}
+
 /// Each founder writes its own first state, at the newest level of the build that it then has.
 #[test]
 fn founders_that_were_created_at_different_levels_follow_each_other() {
     let mut cluster = Cluster::new(3, Cluster::config());
     for (member, level) in [(A, 3), (B, 2), (C, 2)] {
         let mut disk = cluster.machine(member).disk.clone();
-        disk.durable.base.membership = disk.durable.base.membership.raised_to(Level(level));
+        disk.durable.base.membership =
+            Membership::founding([A, B, C].map(|it| (it, Default::default()))).raised_to(Level(level));
         cluster.start_on(member, disk);
     }
     cluster.has_liar = true;

@@ -97,13 +97,3 @@ async fn text_compares_by_its_collation_as_in_mariadb() {
     let wrong = "SELECT a, b FROM usual.pairs WHERE a > b OR (a < b) <> differ";
     assert_eq!(answer(&mut synod, wrong).await, Ok(Vec::new()));
 }
-
-/// A known issue: an earlier build may still read the catalog, so that cannot keep the clause.
-#[tokio::test]
-#[should_panic(expected = "the clause was dropped")]
-async fn text_compares_by_its_collation_before_the_upgrade_is_finished() {
-    let cluster = crate::mariadb::configured_users::start_at_level_two(Cluster::of(1).create()).await;
-    cluster.write("CREATE TABLE t (id INT KEY, v TEXT) CHARSET=utf8mb4; INSERT INTO t VALUES (1, 'a')").await;
-    let found = answer(&mut cluster.connect_primary().await, "SELECT id FROM t WHERE v = 'A'").await;
-    assert_eq!(found.unwrap(), [["1"]], "the clause was dropped");
-}
