@@ -19,7 +19,7 @@ impl Level {
     pub const SERVED: Self = Self(3);
 
     /// The highest level that this build reads.
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
 }
 
 impl Default for Level {

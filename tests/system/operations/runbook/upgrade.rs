@@ -27,7 +27,7 @@ use crate::support::*;
 const UPGRADING: &str = "Upgrading, or restarting a member";
 /// What the next release puts in its new fields.
 const NOTE: &str = "from the next release";
-const TOO_OLD: &str = "needs format level 4, and this build reads up to level 3";
+const TOO_OLD: &str = "needs format level 5, and this build reads up to level 4";
 
 /// The folder that the next release is built in.
 static NEXT: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -121,7 +121,7 @@ async fn upgrade(scene: Scene) {
 
     // The router and this test's own commands are still of the older release.
     scene.make_primary(1).await;
-    cluster.wait_for("the new level", |report| report.format_level == Some(Level(4))).await;
+    cluster.wait_for("the new level", |report| report.format_level == Some(Level(5))).await;
     assert_too_late_to_go_back(&scene, 2).await;
     scene.switch(2, Release::Next, &upgrade).await;
 
