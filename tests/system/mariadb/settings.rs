@@ -40,6 +40,18 @@ async fn an_operators_settings_count_unless_they_would_break_a_promise() {
     assert_eq!(restored().await, 2.0);
 }
 
+/// That option is the usual way to satisfy an application that checks for MySQL.
+#[tokio::test]
+async fn the_router_finds_a_primary_whose_version_does_not_name_mariadb() {
+    let cluster = mariadb(1).start().await;
+    let file = cluster.folder.path().join("own.cnf");
+    std::fs::write(&file, "[mysqld]\nversion = 8.0.36\n").unwrap();
+    cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
+    cluster.restart(store(1)).await;
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(ask(&mut session, "SELECT CONCAT_WS(' ', @@version, synod_role())").await, "8.0.36 primary");
+}
+
 #[tokio::test]
 async fn a_member_serves_with_its_logs_in_tables() {
     let cluster = mariadb(1).start().await;

@@ -25,12 +25,23 @@ pub struct Greeting {
 }
 
 impl Greeting {
-    /// The suffix of the version if the session will be one on the primary. The router relays only such
-    /// sessions.
+    /// The suffix of the row store's version if the session will be one on the primary.
     pub const PRIMARY: &str = "-primary";
 
-    /// Whether a payload's status says that the session will only read. A MariaDB member cannot change its version, so it says
-    /// this unless it is the primary.
+    /// Whether a payload says that the session will be one on the primary. The router relays only such sessions.
+    ///
+    /// MariaDB's version is whatever its operator likes, so it says nothing here. But MariaDB alone leaves the first
+    /// capability bit unset, and no option changes that.
+    pub fn is_of_primary(payload: &[u8]) -> bool {
+        Self::decode(payload).is_ok_and(|greeting| {
+            match greeting.capabilities & capability::LONG_PASSWORD == 0 {
+                true => !Self::is_read_only(payload),
+                false => greeting.version.ends_with(Self::PRIMARY),
+            }
+        })
+    }
+
+    /// Whether a payload's status says that the session will only read. A MariaDB member says so unless it is the primary.
     pub fn is_read_only(payload: &[u8]) -> bool {
         let mut reader = Reader(payload);
         reader.terminated();

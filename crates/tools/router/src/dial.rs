@@ -1,32 +1,30 @@
-//! Connects to a store whose greeting says that it is the primary. The client has been sent nothing yet, so
+//! Connects to a store that shows itself to be the primary. The client has been sent nothing yet, so
 //! any number of attempts may fail without its noticing.
 
 use std::future::pending;
 use std::time::Duration;
 
-use synod_mysql_protocol::{Greeting, Inbox, Stream};
 use synod_types::{Epoch, MemberId};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::Router;
+use crate::protocol::Protocol;
 use crate::route::Route;
 
 /// How often a primary that is not ready yet is tried. This adds little to the pause of a switchover.
 const RETRY: Duration = Duration::from_millis(2);
 
-/// The largest greeting that is accepted. A real one has about a hundred bytes.
-const MAX_GREETING_BYTES: usize = 1024;
-
-/// A connection to the primary, on which only the greeting has been read.
+/// A connection to the primary, on which nothing has been sent.
 pub struct Upstream {
     pub socket: TcpStream,
+    /// What has been read from it, and is due to the client.
     pub greeting: Vec<u8>,
     pub member: MemberId,
     pub epoch: Epoch,
 }
 
-impl Router {
+impl<P: Protocol> Router<P> {
     /// Connects to the primary, waiting for as long as that takes. An attempt on a frozen store is
     /// abandoned as soon as the route changes.
     pub(crate) async fn dial(&self) -> Upstream {
@@ -46,7 +44,7 @@ impl Router {
         let Some((member, address)) = &route.primary else { return pending().await };
         let mut probing = None;
         loop {
-            if let Some((socket, greeting)) = greeted_by_primary(address).await {
+            if let Some((socket, greeting)) = self.connect_if_primary(*member, address).await {
                 return Upstream { socket, greeting, member: *member, epoch: route.epoch };
             }
             sleep(RETRY).await;
@@ -56,23 +54,10 @@ impl Router {
             }
         }
     }
-}
 
-async fn greeted_by_primary(address: &str) -> Option<(TcpStream, Vec<u8>)> {
-    let socket = TcpStream::connect(address).await.ok()?;
-    synod_mysql_protocol::tune(&socket).ok()?;
-    let (mut stream, mut inbox) = (Stream::Plain(socket), Inbox::new(MAX_GREETING_BYTES));
-    let greeting = loop {
-        match inbox.next_packet().ok()? {
-            Some(packet) => break packet.payload,
-            None => stream.receive(&mut inbox).await.ok()?,
-        }
-    };
-    let Stream::Plain(socket) = stream else { return None };
-    let version = Greeting::decode(&greeting).ok()?.version;
-    let is_primary = match version.contains("MariaDB") {
-        true => !Greeting::is_read_only(&greeting),
-        false => version.ends_with(Greeting::PRIMARY),
-    };
-    is_primary.then(|| (socket, greeting.into()))
+    async fn connect_if_primary(&self, member: MemberId, address: &str) -> Option<(TcpStream, Vec<u8>)> {
+        let socket = TcpStream::connect(address).await.ok()?;
+        synod_mysql_protocol::tune(&socket).ok()?;
+        self.protocol.probe(member, socket).await
+    }
 }

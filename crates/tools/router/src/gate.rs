@@ -50,9 +50,8 @@ impl Gate {
         self.queue(client).turns.clone().acquire_owned().await.expect("the queues are never closed")
     }
 
-    /// Ends a turn in which the store has sent `answer`, or nothing.
-    pub fn end_turn(&self, client: IpAddr, turn: OwnedSemaphorePermit, answer: &[u8]) {
-        let is_tls = answer.starts_with(b"\x16\x03");
+    /// Ends a turn. If the login goes on within TLS and the client is suspect, the turn lasts as long as any may.
+    pub fn end_turn(&self, client: IpAddr, turn: OwnedSemaphorePermit, is_tls: bool) {
         if is_tls && self.suspects(client) {
             tokio::spawn(async move {
                 tokio::time::sleep(LONGEST_TURN).await;
@@ -69,14 +68,4 @@ impl Gate {
     pub fn note_refusal(&self, client: IpAddr) {
         *self.queue(client).last_refusal.lock().expect("nothing panics under it") = Some(Instant::now());
     }
-}
-
-/// Whether `bytes` begin with a whole packet. Until then the store has nothing to queue.
-pub fn has_packet(bytes: &[u8]) -> bool {
-    matches!(bytes, &[a, b, c, _, ref rest @ ..] if rest.len() >= u32::from_le_bytes([a, b, c, 0]) as usize)
-}
-
-/// Whether the store's first answer asks for the password again, by another method.
-pub fn asks_again(answer: &[u8]) -> bool {
-    matches!(answer, [_, _, _, 2, 0xfe, ..])
 }

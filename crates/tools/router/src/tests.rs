@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
+use crate::protocol::{LoginAnswer, MySql, Refusal};
 use crate::route::{Directory, agreed_revocations};
 
 const A: MemberId = MemberId::new(1);
@@ -23,9 +24,13 @@ struct Scene {
 
 impl Scene {
     fn with_lease(lease: Duration) -> Self {
+        Self::speaking(MySql, lease)
+    }
+
+    fn speaking(protocol: impl Protocol, lease: Duration) -> Self {
         let listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, (route, routes)) = (listener.address().unwrap(), watch::channel(Route::default()));
-        tokio::spawn(Router::new(routes, lease, 10, &Metrics::new()).serve(listener));
+        tokio::spawn(Router::new(protocol, routes, lease, 10, &Metrics::new()).serve(listener));
         Self { address, route }
     }
 
@@ -90,7 +95,7 @@ async fn bytes_pass_unchanged_and_a_client_that_leaves_is_seen_to() {
 async fn a_client_that_leaves_without_a_word_is_not_taken_for_a_refused_one() {
     let mut listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let (address, (route, routes)) = (listener.address().unwrap(), watch::channel(Route::default()));
-    let router = Router::new(routes, Duration::from_secs(60), 10, &Metrics::new());
+    let router = Router::new(MySql, routes, Duration::from_secs(60), 10, &Metrics::new());
     let relay = async {
         let (client, _, login) = listener.accept().await;
         router.clone().relay(client, login).await;
@@ -119,23 +124,75 @@ async fn a_client_is_held_past_a_frozen_store_and_a_replica() {
     expect(&mut client, &greeting).await;
 }
 
-#[tokio::test]
-async fn a_client_is_held_past_a_mariadb_replica() {
-    let scene = Scene::with_lease(Duration::from_secs(60));
-    let store = scene.elect(A, 11).await;
-    let mut client = TcpStream::connect(scene.address).await.unwrap();
-    let payload = [&b"\x0a10.11-MariaDB\0"[..], &[1; 16], &[2, 1 << 5], &[1; 40]].concat();
-    let mut read_only = Outbox::default();
-    read_only.packet(|out| out.extend(&payload));
-    let (mut replica, _) = store.accept().await.unwrap();
-    replica.write_all(read_only.bytes()).await.unwrap();
+/// Greets as MariaDB does, whose operator can set any `version`.
+async fn greet_as_mariadb(store: &TcpListener, version: &str, is_read_only: bool) -> (TcpStream, Vec<u8>) {
+    let (capabilities, status) = ([0xfe, 0xf7], [2, u8::from(is_read_only) << 5]);
+    let payload = [b"\x0a", version.as_bytes(), b"\0", &[1; 13], &capabilities, &[1], &status, &[1; 40]];
+    let mut outbox = Outbox::default();
+    outbox.packet(|out| out.extend(payload.concat()));
+    let (mut server, _) = store.accept().await.unwrap();
+    server.write_all(outbox.bytes()).await.unwrap();
+    (server, outbox.bytes().to_vec())
+}
 
-    tokio::select! {
-        _ = client.read_u8() => panic!("the replica's greeting was relayed"),
-        _ = rest(replica) => {}
+#[tokio::test]
+async fn a_client_is_held_past_a_mariadb_replica_whatever_its_version_says() {
+    for version in ["10.11-MariaDB", "8.0.36-primary", "8.0.36"] {
+        let scene = Scene::with_lease(Duration::from_secs(60));
+        let store = scene.elect(A, 11).await;
+        let mut client = TcpStream::connect(scene.address).await.unwrap();
+        let (replica, _) = greet_as_mariadb(&store, version, true).await;
+
+        tokio::select! {
+            _ = client.read_u8() => panic!("the replica's greeting was relayed: {version}"),
+            _ = rest(replica) => {}
+        }
+        let (_server, greeting) = greet_as_mariadb(&store, version, false).await;
+        expect(&mut client, &greeting).await;
     }
-    let (_server, greeting) = greet(&store, "-MariaDB").await;
-    expect(&mut client, &greeting).await;
+}
+
+/// A protocol of lines, in which the client speaks first, and only member B is ever primary.
+struct ClientFirst;
+
+impl Protocol for ClientFirst {
+    async fn probe(&self, member: MemberId, store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
+        (member == B).then_some((store, Vec::new()))
+    }
+
+    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> std::io::Result<()> {
+        while client.read_u8().await? != b'\n' {}
+        client.write_all(why.message().as_bytes()).await
+    }
+
+    fn is_whole_request(&self, _: usize, bytes: &[u8]) -> bool {
+        bytes.contains(&b'\n')
+    }
+
+    fn read_answer(&self, _: usize, answer: &[u8]) -> LoginAnswer {
+        if answer == b"more" { LoginAnswer::AsksAgain } else { LoginAnswer::Final }
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_speaks_first_is_held_until_there_is_a_primary_or_else_refused() {
+    let scene = Scene::speaking(ClientFirst, Duration::from_secs(60));
+    let replica = scene.elect(A, 11).await;
+    let mut client = TcpStream::connect(scene.address).await.unwrap();
+    client.write_all(b"hello\n").await.unwrap();
+    assert_eq!(rest(replica.accept().await.unwrap().0).await, b"");
+
+    let (mut server, _) = scene.elect(B, 22).await.accept().await.unwrap();
+    expect(&mut server, b"hello\n").await;
+    for answer in [&b"more"[..], b"more", b"welcome"] {
+        say(&mut server, &mut client, answer).await;
+        say(&mut client, &mut server, b"next\n").await;
+    }
+
+    let scene = Scene::speaking(ClientFirst, Duration::from_millis(100));
+    let mut client = TcpStream::connect(scene.address).await.unwrap();
+    client.write_all(b"hello\n").await.unwrap();
+    assert_eq!(rest(client).await, Refusal::NoPrimary.message().as_bytes());
 }
 
 #[tokio::test]
