@@ -2119,3 +2119,17 @@ No store serves below level 3, so these tests could no longer set their clusters
 `a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log` now attaches its store before the first election, since that raises the level. Its three assertions are the same.
 
 *Check: pending*
+
+### A call's second try reads `unclear`
+
+An ID now [speaks for exactly one transaction](bugs/id-before-a-call-says-committed.md), so the promise of `committed` for a second try is withdrawn.
+
+- In `tests/outside`, B15, D22 and D25 demand `unclear` of a call that has committed and whose first transaction failed, and D23 demands the ID's sequel in the log. The record shows that failure by the SQL that was sent:
+  with `'call retries'` the procedure always signals in its first transaction. Every other write is held to what it was, and an `unclear` for a call that committed nothing still breaks them. `doctor.py` has seven cases for this, in place of one.
+- In `mariadb::id_owners`, five second tries expect `unclear` in place of `committed`, and `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is no longer expected to fail.
+  `an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear` is now `a_try_after_an_abort_at_a_read_leaves_the_id_unclear`, and demands one payment.
+- `a_lookup_right_after_a_refused_call_leaves_its_session_open` used a refusal below level 3, which is gone. Its procedure now signals 1235 itself. The 3,000 rounds and the assertions are the same.
+- `a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` is now `mariadb::answers::the_id_of_a_procedure_that_may_try_again_speaks_for_its_first_try`. Its handler sets a variable, and the ID must read `unclear` just if
+  that is set and the call has paid. The 300 timings are the same.
+
+*Check: pending*

@@ -121,6 +121,19 @@ def parse(lists):
     return {int(key): [int(op) for op in text.split(",")[:-1]] for key, text in lists.items()}
 
 
+def failed_first(w):
+    """Whether the record shows that a call's first transaction failed: `pay` always signals in it when it is called so."""
+    return w["shape"] == "call retries" and w["sql"] == workload.transaction(w["shape"], w["op"], w["keys"], True, 0)
+
+
+def logged_id(w):
+    """The ID that its commit must have in the log. After a failed first transaction, that has bit 62 of its number set."""
+    if not (w["txn"] and failed_first(w)):
+        return w["txn"]
+    epoch, number = w["txn"].split("-")
+    return f"{epoch}-{int(number) | 1 << 62}"
+
+
 class Check(ServiceCheck):
     """Adds the checks that need the members' final rows."""
 
@@ -212,7 +225,7 @@ class Check(ServiceCheck):
                 self.hold("B4 B7", op in self.places, "in the log but not in the rows", entry)
                 self.hold(
                     "D23",
-                    self.writes.get(op, entry)["txn"] == entry["txn"],
+                    (logged_id(self.writes[op]) if op in self.writes else entry["txn"]) == entry["txn"],
                     "committed under another ID",
                     entry,
                     self.writes.get(op),
@@ -252,7 +265,7 @@ class Check(ServiceCheck):
                     w,
                 )
             elif w and (status != "pending" or lookup.get("final")):
-                truth = "committed" if w["op"] in self.places else "aborted"
+                truth = "aborted" if w["op"] not in self.places else "unclear" if failed_first(w) else "committed"
                 self.hold(
                     "B15 D22" + " D24" * ("races" in lookup) + " D25" * w["shape"].startswith("call"),
                     status == truth,
@@ -260,7 +273,7 @@ class Check(ServiceCheck):
                     lookup,
                     w,
                 )
-                if status == truth == "committed":
+                if status == truth != "aborted":
                     self.known_at[w["op"]] = min(self.known_at.get(w["op"], lookup["t1"]), lookup["t1"])
 
     def reads(self):

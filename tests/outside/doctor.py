@@ -67,6 +67,26 @@ def lookup(h, w, status, **more):
     h["lookup"].append(dict(txn=w["txn"], status=status, t0=w["t1"], t1=w["t1"], **more))
 
 
+def hide_the_failed_try(h):
+    w = commit(h, "call retries")
+    w["sql"] = [sql.replace("call retries", "call pays") for sql in w["sql"]]
+    lookup(h, w, "unclear")
+
+
+def unclear_for_nothing(h):
+    w = commit(h, "call retries")
+    sql = [it.replace(f"({w['op']},", "(-1,") for it in w["sql"]]
+    h["write"].append({**w, "op": -1, "txn": w["txn"] + "0000", "sql": sql, "result": "no answer", "pos": None})
+    lookup(h, h["write"][-1], "unclear")
+
+
+def log_under(h, shape, change):
+    ops = {w["op"] for w in h["write"] if w["shape"] == shape and w["txn"]}
+    entry = next(it for it in h["log"] if ops & set(it["ops"]))
+    first, number = entry["txn"].split("-")
+    entry["txn"] = f"{first}-{change(int(number))}"
+
+
 def stall(h, what, seconds):
     """Moves the first commits after a failover to later, on an idle machine."""
     hurt = [it for it in h["hurt"] if it["primary"] and what in it["what"]][-1]
@@ -239,7 +259,13 @@ CASES = [
         "an acknowledged change called void",
         lambda h: middle(h["schema"], lambda it: it["took"]).update(status="void"),
     ),
-    ("D22", "a call's ID that cannot speak", lambda h: lookup(h, commit(h, "call pays"), "unclear")),
+    ("B15 D22 D25", "unclear, though the first try paid", lambda h: lookup(h, commit(h, "call pays"), "unclear")),
+    ("B15 D22 D25", "unclear, though nothing shows a failed try", hide_the_failed_try),
+    ("B15 D22 D25", "unclear, though the call committed nothing", unclear_for_nothing),
+    ("B15 D22 D25", "committed, for a second try", lambda h: lookup(h, commit(h, "call retries"), "committed")),
+    ("B15 D22 D25", "aborted, for a second try", lambda h: lookup(h, commit(h, "call retries"), "aborted")),
+    ("D23", "a second try under the first one's ID", lambda h: log_under(h, "call retries", lambda n: n & ~(1 << 62))),
+    ("D23", "a first try under a sequel", lambda h: log_under(h, "call pays", lambda n: n | 1 << 62)),
     ("D22", "a plain payment's ID that cannot speak", lambda h: lookup(h, commit(h, "one request"), "unclear")),
     ("B4 D20", "a write applied after 1969", lambda h: commit(h).update(shape="retry", result="error", code=1969)),
     ("D28", "1235 for a call", lambda h: commit(h).update(shape="call retries", result="error", code=1235)),

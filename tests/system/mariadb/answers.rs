@@ -196,25 +196,30 @@ async fn a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id() {
 
 /// Some of the commits arrive while a schema change waits for their table, and are turned away before they are sequenced.
 #[tokio::test]
-async fn a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id() {
+async fn the_id_of_a_procedure_that_may_try_again_speaks_for_its_first_try() {
     let cluster = mariadb(3).start().await;
     let schema = "CREATE TABLE payment (id INT AUTO_INCREMENT PRIMARY KEY);
         CREATE PROCEDURE pay() attempts: LOOP BEGIN
-            DECLARE EXIT HANDLER FOR 1213 ROLLBACK;
+            DECLARE EXIT HANDLER FOR 1213 BEGIN SET @has_failed = 1; ROLLBACK; END;
             START TRANSACTION; INSERT payment VALUES (); DO SLEEP(0.002); COMMIT; LEAVE attempts;
         END; END LOOP";
     cluster.write(schema).await;
     let mut payer = cluster.connect_primary().await;
     let mut changer = cluster.connect_primary().await;
     for microseconds in (0..300).map(|step| step * 10) {
-        let id = ask(&mut payer, "SELECT synod_txn_id()").await;
+        let id = ask(&mut payer, "SET @has_failed = 0; SELECT synod_txn_id()").await;
         let change = format!("DO SLEEP({microseconds} / 1e6); ALTER TABLE payment COMMENT 'changed'");
         let (paid, changed) = tokio::join!(payer.query("CALL pay()"), changer.query(change));
         changed.unwrap();
         let status = ask(&mut changer, &format!("SELECT synod_txn_status('{id}')")).await;
         // No handler hears of an abort that comes before the procedure has begun.
         let is_paid = !paid.is_err_and(|error| error.code() == Some(1213));
-        assert_eq!(status, if is_paid { "committed" } else { "aborted" }, "{microseconds}");
+        let expected = match (is_paid, &*ask(&mut payer, "SELECT @has_failed").await) {
+            (false, _) => "aborted",
+            (true, "0") => "committed",
+            (true, _) => "unclear",
+        };
+        assert_eq!(status, expected, "{microseconds}");
     }
 }
 

@@ -5,7 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 use synod_mysql_protocol::{AuthSwitch, Done, Login, NATIVE_PASSWORD, capability, command};
 
 use super::write_sets::play;
-use super::{ask, error_of, mariadb};
+use super::{ask, mariadb};
 use crate::rowstore::protocol::Raw;
 use crate::support::{Cluster, DATABASE, PASSWORD, USER, store, wait_until};
 
@@ -208,7 +208,7 @@ async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_trans
 
 /// `committed` would stand for a note that the payment has failed, and `aborted` would deny a second try.
 #[tokio::test]
-async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() {
+async fn no_later_transaction_commits_under_the_id_of_a_calls_failed_one() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE note (id SERIAL PRIMARY KEY);
         INSERT t VALUES (1, 0); CREATE SEQUENCE s NOCACHE; CREATE TABLE logged (id INT PRIMARY KEY);
@@ -247,10 +247,9 @@ async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() 
         ("CALL p()", "START TRANSACTION; ID; PAY; ROLLBACK; NOTE", "0 aborted 1"),
         ("ID | CALL p()", "START TRANSACTION; FAIL; DECLINE; PAY; COMMIT; NOTE", "0 committed 2"),
         ("ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
-        // A second try runs every write of the first again, with the same values, and keeps them all.
-        // If the program itself gave the first up, it also goes further, and both only update one table.
-        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; PAY", "0 committed 2"),
-        ("MANUAL | ID | CALL p()", "CALL add_up(2); ROLLBACK; CALL add_up(2); PAY; COMMIT", "0 committed 3"),
+        // The server cannot tell a second try from a note that happens to repeat the same writes.
+        ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; PAY", "0 unclear 2"),
+        ("MANUAL | ID | CALL p()", "CALL add_up(2); ROLLBACK; CALL add_up(2); PAY; COMMIT", "0 unclear 3"),
         ("MANUAL | ID | CALL p()", "CALL add_up(2); ROLLBACK; CALL add_up(1); PAY; COMMIT", "0 unclear 2"),
         ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK; PAY", "0 unclear 1"),
         ("MANUAL | ID | CALL p() | COMMIT", "PAY; ROLLBACK; PAY; NOTE", "0 unclear 2"),
@@ -316,6 +315,22 @@ async fn only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction() 
         }
     }
     assert_eq!(wrong, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_lookup_right_after_a_refused_call_leaves_its_session_open() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY);
+        CREATE PROCEDURE p() BEGIN
+            START TRANSACTION; INSERT t VALUES (1); ROLLBACK; SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = 1235;
+        END";
+    cluster.write(schema).await;
+    let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    for _ in 0..3000 {
+        let id = ask(&mut session, "SELECT synod_txn_id()").await;
+        assert_eq!(session.query("CALL p()").await.unwrap_err().code(), Some(1235));
+        assert_eq!(ask(&mut other, &format!("SELECT synod_txn_status('{id}')")).await, "aborted");
+    }
 }
 
 /// Logs in as a client that may send batches, which is one of MariaDB's own capabilities.
@@ -392,7 +407,7 @@ async fn after_a_change_of_user_only_the_new_one_can_abort_a_transaction() {
 }
 
 #[tokio::test]
-async fn a_procedure_may_try_again_under_its_callers_id() {
+async fn a_procedure_may_try_again_after_its_callers_id_is_spent() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE t (id INT PRIMARY KEY);
         CREATE PROCEDURE p() BEGIN START TRANSACTION; INSERT t VALUES (1); ROLLBACK; INSERT t VALUES (1); END";
@@ -566,7 +581,7 @@ async fn a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_han
 
 /// An abort between two statements does the same, but no test can aim at that moment.
 #[tokio::test]
-async fn an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear() {
+async fn a_try_after_an_abort_at_a_read_leaves_the_id_unclear() {
     let cluster = mariadb(1).start().await;
     let schema = "CREATE TABLE payment (id INT PRIMARY KEY);
         CREATE PROCEDURE pay() BEGIN
@@ -586,10 +601,10 @@ async fn an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear() {
         wait_until("the call to pause", async || ask(&mut changer, sleepers).await == "1").await;
         play(&mut changer, "ALTER TABLE payment COMMENT 'changed'").await;
     };
-    let (error, ()) = tokio::join!(error_of(&mut payer, "CALL pay()"), change);
+    tokio::join!(play(&mut payer, "CALL pay()"), change);
     let status = ask(&mut changer, &format!("SELECT synod_txn_status('{id}')")).await;
     let paid = ask(&mut changer, "SELECT COUNT(*) FROM payment").await;
-    assert_eq!((error, &*status, &*paid), (Some(1213), "aborted", "0"));
+    assert_eq!((&*status, &*paid), ("unclear", "1"));
 }
 
 /// What the ID of each call reads, whose transaction runs `first`, and whose handler rolls back and commits `second`.
@@ -654,18 +669,16 @@ async fn a_handler_that_writes_its_audit_row_again_has_not_paid() {
     let credit = format!("{log}; UPDATE account SET n = n + 1 WHERE id = 2");
     let retries: [[&str; 2]; _] =
         [[&credit, &format!("UNLOCK; {credit}")], ["CALL pay()", "UNLOCK; CALL pay()"]];
-    let expected = [&declines.map(|_| "unclear")[..], &retries.map(|_| "committed")].concat();
-    assert_eq!(outcomes_of(&[&declines[..], &retries].concat()).await, expected);
+    assert_eq!(outcomes_of(&[&declines[..], &retries].concat()).await, ["unclear"; 13]);
 }
 
-/// A known issue: this is just what a second try does, apart from the meaning of its rows.
+/// This is just what a second try does, apart from the meaning of its rows.
 #[tokio::test]
-#[should_panic(expected = "a declined payment reads committed")]
 async fn a_handler_that_repeats_its_update_and_then_declines_has_not_paid() {
     let count = "UPDATE orders SET tries = tries + 1";
     let first = format!("{count}; SIGNAL SQLSTATE '45000'");
     let second = format!("{count}; UPDATE orders SET state = 'declined'");
-    assert_ne!(outcomes_of(&[[&first, &second]]).await, ["committed"], "a declined payment reads committed");
+    assert_eq!(outcomes_of(&[[&first, &second]]).await, ["unclear"]);
 }
 
 /// Plays each script with autocommit on, after an ID is taken and before the session writes something else.
@@ -781,7 +794,7 @@ async fn a_try_after_a_deadlock_and_a_note_keep_their_outcomes_on_every_member_a
         let is_right = async || {
             let answer = cluster.connect(member).await.query(&statuses).await;
             let Some(found) = answer.ok().map(|it| it.text()[0][0].clone()) else { return false };
-            assert!(found == "committed unclear" || found.contains("pending"), "member {member}: {found}");
+            assert!(found == "unclear unclear" || found.contains("pending"), "member {member}: {found}");
             !found.contains("pending")
         };
         wait_until("the outcomes", is_right).await;

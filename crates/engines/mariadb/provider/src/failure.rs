@@ -123,17 +123,6 @@ impl Failure {
         )
     }
 
-    /// A stored program wants to commit, after the transaction of its caller's ID has ended without a commit.
-    pub fn outlived(id: TxnId, may_pass_next_time: bool) -> Self {
-        let (code, advice) = match may_pass_next_time {
-            true => (ABORTED, "Try again, with a new ID"),
-            false => (NOT_SUPPORTED, "Until `synod finish-upgrade`, make this call without an ID"),
-        };
-        let why =
-            format!("transaction {id} has ended without a commit, and its ID cannot speak for a later one");
-        Self::new(code, format!("{why}; nothing was committed. {advice}"))
-    }
-
     pub fn not_admitted(why: NotAdmitted) -> Self {
         Self::new(UNAVAILABLE, format!("{why}, so nothing was committed"))
     }
