@@ -10,6 +10,7 @@ pub mod filling_disks;
 mod forgotten_epochs;
 mod given_up_rows;
 mod large_transactions;
+mod late_cancels;
 mod log;
 mod log_disk;
 mod old_disks;

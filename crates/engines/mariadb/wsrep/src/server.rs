@@ -61,9 +61,15 @@ impl Server {
         symbols().global_query_id.load(SeqCst)
     }
 
-    /// The same for [connections](crate::Thread::connection), until their numbers start over after four billion.
+    /// The same for [connections](crate::Thread::connection), until their numbers start over at 2^32.
     pub fn next_connection(&self) -> u64 {
         symbols().global_thread_id.load(SeqCst) + 1
+    }
+
+    /// Has connections and statements numbered from there on. Call it while the library loads, when no other thread takes numbers.
+    pub fn number_from(&self, connection: u32, statement: u64) {
+        symbols().global_thread_id.store(connection.into(), SeqCst);
+        symbols().global_query_id.store(statement, SeqCst);
     }
 
     /// Has each `UUID_SHORT()` begin with `series` in place of the `server_id`. Call it before any client is served.

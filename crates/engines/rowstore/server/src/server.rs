@@ -12,6 +12,7 @@ use synod_net::SynFilter;
 use synod_rowstore::RowRuntime;
 use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
+use synod_types::{Numbering, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -23,10 +24,6 @@ const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// At least this many sockets may wait to be closed, even where few sessions are allowed.
 const MANY_CLOSING: usize = 1024;
-
-/// Each member numbers its connections in a range of its own, so that a `KILL` which a failover sends
-/// to another member finds no one.
-const IDS_PER_MEMBER: u32 = 100_000_000;
 
 /// Why the server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -113,8 +110,9 @@ impl Server {
 
         let filter = SynFilter::new("sql", metrics);
         let accept = async {
-            let first = u32::from(config.member.get()) * IDS_PER_MEMBER;
-            for id in (first..first + IDS_PER_MEMBER).cycle() {
+            let Numbering { connections, first_connection, .. } =
+                Numbering::begin(config.member, Timestamp::now());
+            for id in (first_connection..connections.end).chain(connections.cycle()) {
                 let (socket, peer, pending_login) = listener.accept().await;
                 tokio::spawn(connection::run(
                     shared.clone(),
