@@ -27,6 +27,7 @@ mod freshness;
 mod fulltext;
 mod generated;
 mod hidden_aborts;
+mod history;
 mod holdups;
 mod hostile;
 mod id_owners;

@@ -410,12 +410,9 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.thread.raise(NOT_SUPPORTED, why);
         return FAILED;
     }
-    if let Change::Insert(new) = change
-        // SAFETY: as above.
-        && unsafe { crate::history::starts_at_zero(table, new) }
-    {
-        let why = "this cannot be replicated: replicas would date a row anew whose row_start is zero; give it a real time";
-        session.thread.raise(NOT_SUPPORTED, why);
+    // SAFETY: as above.
+    if let Some((code, why)) = unsafe { crate::history::refusal(&session.thread, table, change) } {
+        session.thread.raise(code, &why);
         return FAILED;
     }
     // SAFETY: as above.

@@ -10,12 +10,13 @@ use crate::Thread;
 use crate::symbols::symbols;
 
 const SESSION_WORDS: usize = 2048;
-const MILLION: u64 = 1_000_000;
+pub(crate) const MILLION: u64 = 1_000_000;
 
 /// The place of `THD::start_time` in words. Its microseconds follow, and then the time that `SET timestamp` has fixed, or 0.
 static PLACE: OnceLock<usize> = OnceLock::new();
 
-fn now_of(thread: &Thread) -> u64 {
+/// The time of the thread's statement, in microseconds since 1970.
+pub(crate) fn now_of(thread: &Thread) -> u64 {
     // SAFETY: a `Thread` is alive for as long as it is lent.
     unsafe { (symbols().thd_start_utime)(thread.0) }
 }
@@ -43,15 +44,18 @@ pub(crate) fn is_found() -> bool {
     PLACE.get().is_some()
 }
 
-/// A statement has ended, and the next of its request is about to run.
+pub(crate) fn time_of_day() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+/// Gives the thread's statement the present time, unless the session has fixed one.
 pub(crate) fn advance(thread: &Thread) {
     let Some(&place) = PLACE.get() else { return };
     // SAFETY: the search has shown where the words are, and only the session's own thread changes them.
     unsafe {
         let words = thread.0.cast::<u64>().add(place);
         if *words.add(2) == 0 {
-            let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-            let now = clock.max(now_of(thread) + 1);
+            let now = time_of_day().max(now_of(thread) + 1);
             words.cast::<[u64; 2]>().write([now / MILLION, now % MILLION]);
         }
     }

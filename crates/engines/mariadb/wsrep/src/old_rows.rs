@@ -46,11 +46,12 @@ pub(crate) unsafe fn read(handler: Opaque, record: Opaque, own: impl FnOnce() ->
     // SAFETY: the caller vouches for the handler.
     unsafe {
         let table = Fields::table_of(handler);
-        if error != 0 || field::<[Opaque; 2]>(table, TABLE_RECORDS)[1] != record {
+        if error != 0 {
             return error;
         }
         let thread = Thread::current();
-        if thread.is_replicated() {
+        crate::history::note_read(&thread, table, record);
+        if field::<[Opaque; 2]>(table, TABLE_RECORDS)[1] == record && thread.is_replicated() {
             let name = || Fields::get().and_then(|fields| fields.name(table));
             if thread.assigns_simultaneously() && !allows(Step::Upserting(name())) {
                 return FAILED;

@@ -1,0 +1,25 @@
+# History was dropped after a primary whose clock was ahead
+
+**How it showed.** A review of other databases' bug reports suggested it. At 0f3f3aec a primary's clock was two minutes ahead, and another member took over. An `UPDATE` and a `DELETE` of system-versioned rows said OK, and kept no past row.
+
+**Cause.** MariaDB ends a version at the time of the statement. If that is before the version's start, it leaves the past row out, or deletes the row outright. Only [commit times](../commit-clock.md) are corrected for a wrong clock.
+
+The same happens with right clocks, and on a stock server. A statement takes its time as it begins. If it then waits for a row that a later statement changes, it drops that statement's version.
+
+**Fix.** A change that would end a current version before its start gets 1205, with the number of seconds to wait. `DELETE HISTORY` and updates of columns without versioning end no version, and go on.
+
+That alone would fail ordinary statements on a busy row. So an `UPDATE`, a `DELETE` or an upsert that reads a version which is newer than itself, and older than the clock, goes on with the present time.
+A `REPLACE` has dated its new row before it reads the old one, so it gets the 1205. So does an update whose own trigger has moved the time, since its two versions would overlap.
+Both checks lie in hooks that existed, in `history.rs`.
+
+| option | why not |
+|---|---|
+| Never let `NOW()` go below the last commit's time, or below a row's start | One clock that is a year ahead would then date every later row a year ahead |
+| Give statements the members' median time | The server reads its clock anew for each statement of a stored program, and for `SYSDATE()` and events, so it takes several new hooks. Clocks within the median's error would still need the check |
+| Correct the row as it is handed to InnoDB | By then the server has turned a `DELETE` into a real deletion |
+
+**Tests.** `mariadb::history` plays eight kinds of change against a row that is dated ahead, and against one that is changed while they wait. Without the fix they say OK, and a version is missing.
+
+**Cost.** A row that a wrong clock has dated cannot be changed until that time, except by a session that sets `timestamp` beyond it. A session that sets `timestamp` back gets the same error.
+The rows of one statement can have two times. `NOW()` is still the primary's own clock, so it can go backward at a failover, as it does when a stock server's clock is set back.
+An `UPDATE` or a `DELETE` looks through the table's columns once for each row that it reads. That was not measured.
