@@ -4,7 +4,7 @@
 After a rolling restart `synod status` says that all is healthy, but the router refuses every client with error 1040. The opposite case was
 worse: with a version that ends in `-primary`, the router took a replica's greeting for a primary's.
 
-**How it was known.** A review of the router found it, and a script showed the first case on 0f3f3aec. The second case was found by reading.
+**How it was known.** A script showed the first case on 0f3f3aec. The second case was found by reading.
 
 **Cause.** The engines tell their role in different ways. The row store adds `-primary` to its version, and MariaDB sets a status flag unless it
 is the primary. The router chose between the two by looking for the word `MariaDB` in the version. A comment said that a member cannot change its version. It can.

@@ -13,6 +13,9 @@ pub enum Engine {
 }
 
 impl Engine {
+    /// Every engine.
+    pub const ALL: [Engine; 2] = [Engine::Rowstore, Engine::MariaDb];
+
     /// As `--engine` takes it.
     pub fn name(self) -> &'static str {
         match self {
@@ -26,7 +29,9 @@ impl FromStr for Engine {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let mut engines = [Engine::Rowstore, Engine::MariaDb].into_iter();
-        engines.find(|engine| engine.name() == name).ok_or("the engines are rowstore and mariadb")
+        Engine::ALL
+            .into_iter()
+            .find(|engine| engine.name() == name)
+            .ok_or("the engines are rowstore and mariadb")
     }
 }

@@ -8,9 +8,11 @@
 //! - [`check`] judges the history against each [`promise`], and [`report`] writes the verdicts and a plot;
 //! - a [`trial`] does all that once, and a [`soak`] for many seeds;
 //! - [`stories`] are faults with one known right answer, and need no checker;
-//! - [`fuzz`] sends random SQL, and has checks of its own.
+//! - [`fuzz`] sends random SQL, and has checks of its own;
+//! - [`dialect`] has all that differs between the engines.
 
 pub mod check;
+pub mod dialect;
 pub mod fuzz;
 pub mod history;
 pub mod promise;

@@ -253,7 +253,7 @@ fn the_grammars_are_sound_and_a_seed_decides_what_they_draw() {
         let steps = rules.flat_map(|rule| steps(&grammar.draw(rule, &mut rng)));
         steps.map(|step| step.prepared()).collect::<Vec<_>>()
     };
-    for engine in [Engine::Rowstore, Engine::MariaDb] {
+    for engine in Engine::ALL {
         for seed in 0..100 {
             assert_eq!(draw(engine, seed), draw(engine, seed));
         }

@@ -1,19 +1,18 @@
 //! A short-lived connection that sends one script, and notes what it was told.
 
-use std::io::Write;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use mysql::LocalInfileHandler;
 use rand::Rng;
 use rand::rngs::StdRng;
+use synod_cluster::Member;
 use synod_cluster::target::Target;
-use synod_cluster::{Engine, Member};
 
 use super::model::{Claim, Model};
 use super::script::{Role, Step};
-use crate::workload::session::{Failure, Results, SESSION_CLOSED, Session, send_query};
+use crate::dialect::{self, Dialect};
+use crate::workload::session::{Extras, Failure, Results, SESSION_CLOSED, Session};
 
 /// No fault and no lock wait lasts a tenth as long, so a request that takes this long hangs.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -81,7 +80,7 @@ impl Transcript {
 /// An open connection.
 pub struct Client<'a> {
     session: Session,
-    engine: Engine,
+    dialect: &'static dyn Dialect,
     /// The server's number for a recent connection, which `$victim` stands for.
     victim: &'a AtomicU32,
     model: Model,
@@ -91,13 +90,16 @@ pub struct Client<'a> {
 impl<'a> Client<'a> {
     /// Connects to a member, or else to the router.
     pub fn connect(target: &Target, member: Option<Member>, victim: &'a AtomicU32) -> Result<Self, Failure> {
-        // The name of a file for `LOAD DATA LOCAL` is also its contents.
-        let files = LocalInfileHandler::new(|name, file| file.write_all(name));
-        let session = Session::open_with(target, member, PATIENCE, |options| {
-            options.db_name(Some(&target.database)).local_infile_handler(Some(files))
-        })?;
+        let extras = Extras { is_in_database: true, sends_files: true, ..Extras::default() };
+        let session = Session::open_with(target, member, PATIENCE, extras)?;
         victim.store(session.id(), Ordering::Relaxed);
-        Ok(Client { session, engine: target.engine, victim, model: Model::default(), exchanges: Vec::new() })
+        Ok(Client {
+            session,
+            dialect: dialect::of(target.engine),
+            victim,
+            model: Model::default(),
+            exchanges: Vec::new(),
+        })
     }
 
     /// Sends the script, through whatever errors leave the connection usable. One that `hangs_up` does not wait for
@@ -139,7 +141,7 @@ impl<'a> Client<'a> {
         let Err(failure) = self.send(request, delivery, &mut results) else {
             request.iter().for_each(|step| self.model.succeeded(step));
             if request[0].role == Role::Id {
-                self.model.was_given(mysql::from_value(results[0][0][0].clone()));
+                self.model.was_given(results[0][0][0].parse().expect("an ID is text"));
             }
             return Continue(request.len());
         };
@@ -170,9 +172,13 @@ impl<'a> Client<'a> {
             return Break(());
         }
         let may_be_over = DENIALS.contains(&code) || POSSIBLE_ROLLBACKS.contains(&code);
-        if self.engine == Engine::MariaDb && was_in_transaction && !was_ending && may_be_over {
-            let answer = self.aside("SELECT @@in_transaction")?;
-            let is_open = mysql::from_value::<u8>(answer[0][0][0].clone()) == 1;
+        if let Some(question) = self.dialect.ask_if_in_transaction()
+            && was_in_transaction
+            && !was_ending
+            && may_be_over
+        {
+            let answer = self.aside(question)?;
+            let is_open = answer[0][0][0].parse::<u8>().expect("it is a number") == 1;
             if is_open && !ROLLBACKS.contains(&code) {
                 return Continue(());
             }
@@ -214,7 +220,7 @@ impl<'a> Client<'a> {
             failure,
         });
         // The outcome is unknown whether or not this arrives.
-        let _ = self.session.into_socket().and_then(|mut socket| send_query(&mut socket, &sql));
+        let _ = self.session.into_pipe().and_then(|mut pipe| pipe.send(&sql));
         self.model.unanswered(request);
         Transcript { name, route, session, exchanges: self.exchanges, claims: self.model.claims }
     }

@@ -2,27 +2,19 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
-use std::time::Duration;
 
-use synod_cluster::command::finish;
 use synod_cluster::{Cluster, Process};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-const QUESTIONS: &str = "SET wsrep_sync_wait = 0; SHOW FULL PROCESSLIST; SHOW ENGINE INNODB STATUS";
+use crate::dialect;
 
-/// Writes what the sessions of each MariaDB server wait for to `waits-N.txt`. This disturbs nothing. It asks as the
-/// machine's owner, since the clients' user sees neither the appliers nor InnoDB's locks.
+/// Writes what the sessions of each store wait for to `waits-N.txt`. This disturbs nothing.
 pub fn save_waits(cluster: &Cluster, dir: &Path) {
     for member in cluster.target.member_list() {
-        let mut client = Command::new("mariadb");
-        client.current_dir(cluster.disk(member).0.join("store"));
-        client.args(["--no-defaults", "--socket=mariadb.sock", "--raw", "--execute", QUESTIONS]);
-        let text = match finish(&mut client, PATIENCE) {
-            Ok(output) => output.stdout + &output.stderr,
-            Err(error) => format!("{error:#}"),
-        };
-        let _ = fs::write(dir.join(format!("waits-{member}.txt")), text);
+        if let Some(text) =
+            dialect::of(cluster.target.engine).describe_waits(&cluster.disk(member).0.join("store"))
+        {
+            let _ = fs::write(dir.join(format!("waits-{member}.txt")), text);
+        }
     }
 }
 

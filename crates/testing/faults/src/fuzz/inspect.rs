@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use synod_cluster::target::Target;
-use synod_cluster::{Engine, Member, wait_until};
+use synod_cluster::{Member, wait_until};
 
 use super::check::{self, Finding};
 use super::client::PATIENCE;
 use super::contents::{Contents, rows};
 use super::model::Claim;
+use crate::dialect;
 use crate::workload::HEALTH_PATIENCE;
-use crate::workload::dialect::Dialect;
 use crate::workload::session::{Failure, Session};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -92,15 +92,15 @@ pub fn prepare(target: &Target) -> anyhow::Result<()> {
     session.query(&format!("CREATE DATABASE {0}; USE {0}", target.database))?;
     session.query("CREATE TABLE pulse (id INT PRIMARY KEY, beats INT); INSERT INTO pulse VALUES (1, 0)")?;
     session.query("CREATE TABLE marks (id BIGINT PRIMARY KEY, ticket BIGINT)")?;
-    if target.engine == Engine::MariaDb {
-        session.query("CREATE TABLE shelf (id INT PRIMARY KEY); INSERT INTO shelf VALUES (1)")?;
+    if let Some(tables) = dialect::of(target.engine).fixed_tables() {
+        session.query(tables)?;
     }
     Ok(())
 }
 
 fn sessions(target: &Target, member: Member) -> Result<Vec<Vec<String>>, Failure> {
     let mut session = Session::open(target, Some(member), PATIENCE)?;
-    session.query(target.engine.read_local())?;
+    session.query(dialect::of(target.engine).read_local())?;
     let own = session.id().to_string();
     let mut others = rows(&mut session, "SHOW FULL PROCESSLIST")?;
     others.retain(|row| row[0] != own && row[1] == target.user);

@@ -30,7 +30,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait_until};
+use synod_cluster::{Cluster, Member, Process, Rig, Setup, Verdicts, wait_until};
 
 use self::alarms::{BAD_DEFINITION, Causes};
 use self::check::Finding;
@@ -38,6 +38,7 @@ use self::client::{Client, Delivery, Exchange, HUNG_UP, PATIENCE, Transcript};
 use self::grammar::Grammar;
 use self::harm::{Cuts, Harm};
 use self::model::Claim;
+use crate::dialect;
 use crate::trial::prepare_folder;
 use crate::workload::session::Failure;
 
@@ -74,14 +75,7 @@ impl Fuzz {
         if self.seed.is_multiple_of(5) {
             setup = TRIMMING.iter().fold(setup, |setup, setting| setup.set(setting));
         }
-        if setup.engine == Engine::MariaDb {
-            let file = dir.join("options.cnf");
-            fs::write(
-                &file,
-                format!("[mariadbd] {} ", grammar.draw("options", &mut rng)).replace(' ', "\n"),
-            )?;
-            setup = setup.set(&format!("mariadb.options_file={}", file.display()));
-        }
+        let setup = dialect::of(setup.engine).draw_options(setup, &dir, &grammar, &mut rng)?;
         let exits = Arc::new(Mutex::new(Vec::new()));
         let rig = Rig { setup, packets: false, images: self.images, reboots: false };
         let cluster = Cluster::create(&rig, &dir, noted_in(exits.clone()))?;

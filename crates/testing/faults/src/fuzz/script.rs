@@ -106,21 +106,9 @@ impl Step {
     }
 }
 
-/// The SQL that an engine speaks, with one seed's weights. On MariaDB the seed's remainder by three adds none, one or both
-/// of the wider grammars.
+/// The SQL that an engine speaks, with one seed's weights.
 pub fn grammar(engine: Engine, seed: u64, rng: &mut StdRng) -> Grammar {
-    let source = match engine {
-        Engine::Rowstore => include_str!("grammars/rowstore.txt").to_string(),
-        Engine::MariaDb => [
-            include_str!("grammars/sessions.txt"),
-            include_str!("grammars/rows.txt"),
-            include_str!("grammars/schema.txt"),
-            include_str!("grammars/wider.txt"),
-            include_str!("grammars/denser.txt"),
-        ][..3 + (seed % 3) as usize]
-            .concat(),
-    };
-    Grammar::new(&source, rng)
+    Grammar::new(&crate::dialect::of(engine).grammar(seed), rng)
 }
 
 /// Splits what a grammar drew into its statements, and gives each its marks.

@@ -4,9 +4,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use synod_cluster::{Engine, Knob, Process};
+use synod_cluster::{Knob, Process};
 
 use super::Stage;
+use crate::dialect::{self, LongSchemaChange};
 use crate::promise::Promise;
 use crate::report::Summary;
 use crate::workload::session::Session;
@@ -16,7 +17,7 @@ const OUTAGE: Duration = Duration::from_secs(8);
 /// The table is doubled until it takes as long as [`OUTAGE`] to alter, but not beyond this many rows.
 const MOST_ROWS: u64 = 16_000_000;
 
-/// Stalls the disks of all log nodes, and on MariaDB also runs a long schema change.
+/// Stalls the disks of all log nodes, and also runs a long schema change if the engine has one.
 pub fn held_up(stage: &Stage) -> Result<Summary> {
     let mut summary = stage.trial("held-up-disks", Mix::Probes, |cluster, context| {
         let logs: Vec<Process> = context.target.member_list().into_iter().map(Process::Log).collect();
@@ -26,30 +27,29 @@ pub fn held_up(stage: &Stage) -> Result<Summary> {
             Ok(())
         })
     })?;
-    if stage.rig.setup.engine == Engine::MariaDb {
-        summary.absorb(&stage.trial("held-up-schema", Mix::Probes, |_, context| alter_for_long(context))?);
+    if let Some(sql) = dialect::of(stage.rig.setup.engine).long_schema_change() {
+        summary
+            .absorb(&stage.trial("held-up-schema", Mix::Probes, |_, context| alter_for_long(context, &sql))?);
     }
     ensure!(summary.verdicts.0.contains_key(&Promise::Status), "status was never asked during an outage");
     Ok(summary)
 }
 
-fn alter_for_long(context: &Context) -> Result<()> {
+fn alter_for_long(context: &Context, sql: &LongSchemaChange) -> Result<()> {
     let Context { target, recorder, .. } = context;
     let mut session = Session::open(target, None, Duration::from_secs(600))?;
-    session.query(&format!("USE {}; SET max_statement_time = 600", target.database))?;
-    session.query("CREATE TABLE big (id BIGINT PRIMARY KEY, memo VARCHAR(64), KEY (memo))")?;
+    for statement in (sql.prepare)(&target.database) {
+        session.query(&statement)?;
+    }
     let (mut rows, step) = (0, 100_000);
     loop {
         for first in (rows..2 * rows.max(step)).step_by(step as usize) {
             rows = first + step;
-            session
-                .query(&format!("INSERT INTO big SELECT seq, MD5(seq) FROM seq_{first}_to_{}", rows - 1))?;
+            session.query(&(sql.fill)(first, rows - 1))?;
         }
         context.demand_health();
         let began = recorder.now();
-        recorder.injecting("Alter", format!("{rows} rows"), || {
-            session.query("ALTER TABLE big FORCE, ALGORITHM = COPY")
-        })?;
+        recorder.injecting("Alter", format!("{rows} rows"), || session.query(sql.change))?;
         if Duration::from_micros(recorder.now() - began) >= OUTAGE {
             return Ok(());
         }

@@ -1,26 +1,22 @@
 //! A session that sends transactions without waiting for their answers, so that thousands can be in flight.
-//!
-//! The client library logs in. What follows is too simple to need it: queries out, and OK or error packets back.
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::Result;
 
 use crate::history::{Answer, Effect, Key, Member, Table, Transaction};
-use crate::workload::session::{Failure, Session, read_packet, send_query};
+use crate::workload::session::{Pipe, Session};
 use crate::workload::{Context, schema};
 
 const PATIENCE: Duration = Duration::from_secs(30);
-const MORE_RESULTS: u16 = 8;
 
 /// One such session.
 pub struct Pipeline<'a> {
     context: &'a Context,
     member: Member,
-    socket: TcpStream,
+    pipe: Box<dyn Pipe>,
     /// Those that have no answer yet, oldest first.
     in_flight: VecDeque<Transaction>,
 }
@@ -33,7 +29,7 @@ impl<'a> Pipeline<'a> {
         let first = Transaction { id: Some(id), ..new_transaction(context, member) };
         let insert = schema::statement(&context.target.database, first.mark, first.writes[0], 0);
         session.query(&format!("BEGIN; {insert}"))?;
-        Ok(Pipeline { context, member, socket: session.into_socket()?, in_flight: [first].into() })
+        Ok(Pipeline { context, member, pipe: session.into_pipe()?, in_flight: [first].into() })
     }
 
     /// The prepared transaction.
@@ -43,7 +39,7 @@ impl<'a> Pipeline<'a> {
 
     /// Commits the prepared transaction.
     pub fn send_commit(&mut self) -> io::Result<()> {
-        send_query(&mut self.socket, "COMMIT")
+        self.pipe.send("COMMIT")
     }
 
     /// Sends a further whole payment.
@@ -54,7 +50,7 @@ impl<'a> Pipeline<'a> {
             .extend([(1, -1), (2, 1)].map(|(id, sum)| (Key(Table::Accounts, id), Effect::Add(sum))));
         let sql = schema::one_request(&self.context.target.database, payment.mark, &payment.writes, 0);
         self.in_flight.push_back(payment);
-        send_query(&mut self.socket, &sql)
+        self.pipe.send(&sql)
     }
 
     /// Waits for the answers, records each transaction, and returns the answers. Those that get none count as `unanswered`.
@@ -71,21 +67,11 @@ impl<'a> Pipeline<'a> {
         answers
     }
 
-    /// Reads the packets of one request, and returns what the last of them says.
     fn receive(&mut self) -> io::Result<Answer> {
-        loop {
-            let packet = read_packet(&mut self.socket)?;
-            match packet[..] {
-                [0xff, low, high, ..] => {
-                    let failure = Failure::Error(u16::from_le_bytes([low, high]), String::new());
-                    return Ok(failure.refusal().map_or(Answer::Unknown, Answer::Refused));
-                }
-                // At most one row is affected and no ID generated, so both numbers take one byte.
-                [0, 0 | 1, 0, low, high, ..] if u16::from_le_bytes([low, high]) & MORE_RESULTS != 0 => {}
-                [0, 0 | 1, 0, ..] => return Ok(Answer::Committed(None)),
-                _ => return Err(io::Error::other(format!("unexpected packet {packet:?}"))),
-            }
-        }
+        Ok(match self.pipe.receive()? {
+            Ok(()) => Answer::Committed(None),
+            Err(failure) => failure.refusal().map_or(Answer::Unknown, Answer::Refused),
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use synod_cluster::network::{Condition, Rule};
-use synod_cluster::{Cluster, Engine, Knob, Process, Undo, wait_until};
+use synod_cluster::{Cluster, Knob, Process, Undo, wait_until};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
@@ -87,10 +87,8 @@ fn crash_and_return(
         recorder.require(Promise::Recovers, served, || format!("member {old} never served again"));
     }
 
-    let discarded = match context.target.engine {
-        Engine::Rowstore => discarded_counts(&cluster.supervisor.output(store)[said_before..]),
-        Engine::MariaDb => vec![count_aborted(context, &ids)],
-    };
+    let said = context.dialect().discarded_counts(&cluster.supervisor.output(store)[said_before..]);
+    let discarded = said.unwrap_or_else(|| vec![count_aborted(context, &ids)]);
     recorder.say(&format!("its store reports discarding {discarded:?}"));
     let enough = discarded.iter().any(|&count| count >= LEAST_UNAGREED);
     recorder.require(Promise::Refused, enough, || format!("it reports discarding only {discarded:?}"));
@@ -150,7 +148,7 @@ fn read_if_serving(context: &Context, member: Member, doomed: &[Key]) -> bool {
         strong: false,
         minimum: 0,
         position,
-        is_lower_bound: context.target.engine == Engine::MariaDb,
+        is_lower_bound: !context.behaviour().has_exact_positions,
         rows,
     });
     true
@@ -167,13 +165,4 @@ fn count_aborted(context: &Context, ids: &[String]) -> u64 {
     let aborted = history.lookups.iter().filter(|lookup| lookup.outcome == Outcome::Aborted);
     let aborted: HashSet<&String> = aborted.map(|lookup| &lookup.id).collect();
     ids.iter().filter(|id| unanswered.contains(id) && aborted.contains(id)).count() as u64
-}
-
-/// The number after the word in each line that tells of discarding.
-fn discarded_counts(output: &str) -> Vec<u64> {
-    let count = |line: &str| {
-        let (_, rest) = line.split_once("discard")?;
-        rest.split(|c: char| !c.is_ascii_digit()).find_map(|word| word.parse().ok())
-    };
-    output.lines().filter_map(count).collect()
 }

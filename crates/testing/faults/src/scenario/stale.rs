@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use synod_cluster::{Cluster, Engine, Process};
+use synod_cluster::{Cluster, Process};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
@@ -64,7 +64,8 @@ fn freeze(
         send_for_the_pause(&mut pipelines)
     })?;
 
-    let unanswered = if context.target.engine == Engine::MariaDb { Answer::Doomed } else { Answer::Unknown };
+    let unanswered =
+        if context.behaviour().leaves_requests_unread { Answer::Doomed } else { Answer::Unknown };
     let answers: Vec<Answer> = pipelines.into_iter().flat_map(|it| it.collect(unanswered)).collect();
     let count = |wanted| answers.iter().filter(|&&answer| answer == wanted).count();
     let (refused, unread) = (count(Answer::Refused(NOT_PRIMARY)), count(Answer::Doomed));

@@ -3,13 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use mysql::Value;
 use serde::Serialize;
 use serde_json::json;
 use synod_cluster::Member;
 
 use super::record::Record;
-use crate::workload::session::{Failure, Session};
+use crate::workload::session::{Failure, Session, Value};
 
 /// Stands for the router where a member is expected.
 pub const ROUTER: Option<Member> = None;
@@ -94,8 +93,5 @@ impl<'a> Client<'a> {
 }
 
 fn text(value: &Value) -> String {
-    match value {
-        Value::Bytes(bytes) => String::from_utf8_lossy(bytes).into_owned(),
-        other => other.as_sql(true),
-    }
+    String::from_utf8_lossy(value.0.as_deref().unwrap_or(b"NULL")).into_owned()
 }

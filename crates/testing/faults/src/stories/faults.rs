@@ -5,7 +5,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use mysql::consts::CapabilityFlags;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,8 +12,7 @@ use synod_cluster::{Member, Position};
 
 use super::client::{Answer, CLOSED, Client, ROUTER};
 use super::stage::{LEASE, Stage};
-use crate::workload::dialect::Dialect;
-use crate::workload::session::{BUSY, NOT_PRIMARY, SESSION_CLOSED, UNKNOWN_OUTCOME};
+use crate::workload::session::{BUSY, Extras, NOT_PRIMARY, SESSION_CLOSED, UNKNOWN_OUTCOME};
 
 /// How long sessions ask to wait for the log.
 const WAIT: Duration = Duration::from_millis(1500);
@@ -25,14 +23,14 @@ const LARGEST_TRANSACTION_ROWS: u64 = 100_000;
 const NO_SUCH_TABLE: u16 = 1146;
 
 pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
-    let (record, engine) = (&stage.record, stage.target.engine);
+    let (record, dialect) = (&stage.record, stage.dialect());
     let (primary, replicas) = stage.heal()?;
     let away = draw_majority(stage, &replicas, rng);
     let left = stage.all_but(&away);
     let mut payment = OpenPayment::begin(stage, Some(primary), rng)?;
     let mut readers = left.iter().map(|&member| stage.client(member)).collect::<Result<Vec<_>, _>>()?;
     for reader in &mut readers {
-        reader.value(&format!("{}; {}", engine.limit_waits(WAIT), engine.read_latest()))?;
+        reader.value(&format!("{}; {}", dialect.limit_waits(WAIT), dialect.read_latest()))?;
     }
 
     let frozen = stage.freeze(&away)?;
@@ -48,7 +46,7 @@ pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     record.require_effect("1180 has the ID", is_refused || names_id, &commit);
     record.require_effect("no strong read without a majority", !reads.iter().any(Answer::is_ok), &reads);
     let on_time =
-        reads.iter().chain([&commit]).all(|answer| answer.took <= engine.limited_wait(WAIT) + SLACK);
+        reads.iter().chain([&commit]).all(|answer| answer.took <= dialect.limited_wait(WAIT) + SLACK);
     record.require("waits end on time", on_time, (&commit, &reads));
     check_status(stage, away.len())?;
     let healthy = [healthy_as(stage, &left, "primary")?, healthy_as(stage, &left, "replica")?].concat();
@@ -73,7 +71,7 @@ pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
 pub fn primary_frozen(stage: &Stage, _: &mut StdRng) -> Result<()> {
     let record = &stage.record;
     let (old, _) = stage.heal()?;
-    let routed = stage.session(ROUTER, CapabilityFlags::empty())?.into_socket()?;
+    let routed = stage.session(ROUTER, Extras::default())?.into_pipe()?.into_socket();
     let mut direct = stage.client(old)?;
 
     let frozen = stage.freeze(&[old])?;
@@ -210,7 +208,7 @@ struct OpenPayment<'a> {
 impl<'a> OpenPayment<'a> {
     fn begin(stage: &'a Stage, member: Option<Member>, rng: &mut StdRng) -> Result<Self> {
         let (mut client, key, wait) =
-            (stage.client(member)?, new_key(rng), stage.target.engine.limit_waits(WAIT));
+            (stage.client(member)?, new_key(rng), stage.dialect().limit_waits(WAIT));
         let sql = format!("{wait}; BEGIN; INSERT INTO marks VALUES ({key}); SELECT synod_txn_id()");
         Ok(OpenPayment { id: client.value(&sql)?, client, key })
     }

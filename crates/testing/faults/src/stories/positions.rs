@@ -1,19 +1,18 @@
 //! A reader that holds the position which the protocol reports against the one in the row, whatever else is going on.
 //!
-//! It reads the packets itself, so that the check does not depend on what a client library makes of them. MariaDB
-//! reports no position in the protocol, so there only the one in the row is checked.
+//! It reads the packets itself, so that the check does not depend on what a client library makes of them. If the engine
+//! reports no position in the protocol, only the one in the row is checked.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
-use mysql::consts::CapabilityFlags;
-use synod_cluster::{Engine, Member, Position};
+use synod_cluster::{Member, Position};
 
 use super::stage::Stage;
-use crate::workload::dialect::Dialect;
-use crate::workload::session::{Failure, read_packet, send_query};
+use crate::dialect::mysql::{read_packet, send_query};
+use crate::workload::session::{Extras, Failure};
 
 const CLAIM: &str = "each read reports its position, never a lower";
 const OK: u8 = 0;
@@ -26,11 +25,9 @@ pub fn watch(stage: &Stage, member: Member, stopped: &AtomicBool) {
     let mut highest = 0;
     while !stopped.load(Relaxed) {
         sleep(Duration::from_millis(50));
-        let _ = match stage.target.engine {
-            Engine::Rowstore => watch_one_session(stage, member, &mut highest, stopped),
-            Engine::MariaDb => {
-                watch_without_tracking(stage, member, &mut highest, stopped).map_err(io::Error::other)
-            }
+        let _ = match stage.dialect().behaviour().tracks_positions {
+            true => watch_one_session(stage, member, &mut highest, stopped),
+            false => watch_without_tracking(stage, member, &mut highest, stopped).map_err(io::Error::other),
         };
     }
 }
@@ -41,8 +38,8 @@ fn watch_without_tracking(
     highest: &mut Position,
     stopped: &AtomicBool,
 ) -> Result<(), Failure> {
-    let mut session = stage.session(Some(member), CapabilityFlags::empty())?;
-    session.query(stage.target.engine.read_local())?;
+    let mut session = stage.session(Some(member), Extras::default())?;
+    session.query(stage.dialect().read_local())?;
     while !stopped.load(Relaxed) {
         sleep(Duration::from_millis(20));
         let shown = session.number("SELECT synod_position()")?;
@@ -58,8 +55,9 @@ fn watch_one_session(
     highest: &mut Position,
     stopped: &AtomicBool,
 ) -> io::Result<()> {
-    let capabilities = CapabilityFlags::CLIENT_SESSION_TRACK | CapabilityFlags::CLIENT_DEPRECATE_EOF;
-    let mut socket = stage.session(Some(member), capabilities).map_err(io::Error::other)?.into_socket()?;
+    let extras = Extras { tracks_positions: true, ..Extras::default() };
+    let mut socket =
+        stage.session(Some(member), extras).map_err(io::Error::other)?.into_pipe()?.into_socket();
     while !stopped.load(Relaxed) {
         sleep(Duration::from_millis(20));
         send_query(&mut socket, "SELECT synod_position(), COUNT(*) FROM marks")?;

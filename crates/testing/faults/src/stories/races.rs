@@ -12,19 +12,16 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use synod_cluster::command::{TOOL_PATIENCE, finish};
-use synod_cluster::{Engine, disk};
+use synod_cluster::disk;
 
 use super::SetOnDrop;
 use super::client::{Answer, CLOSED, Client, ROUTER};
 use super::stage::{LEASE, Stage};
-use crate::workload::dialect::Dialect;
 use crate::workload::session::UNKNOWN_OUTCOME;
 
 const CLIENTS: usize = 12;
 /// The errors that are documented to mean that nothing was committed.
 const NOT_COMMITTED: [u16; 10] = [1290, 1040, 1041, 1213, 1020, 1205, 1317, 3024, 1927, 1412];
-/// What MariaDB says in place of 3024, when a deadline passes.
-const MARIADB_DEADLINE: u16 = 1969;
 const INTERRUPTED: u16 = 1317;
 const ROLLED_BACK: u16 = 1213;
 const HOLDS: u64 = 5000;
@@ -36,8 +33,8 @@ pub fn commit_then_read(stage: &Stage, rng: &mut StdRng) -> Result<()> {
         ["BEGIN; {}; COMMIT", "{}", "BEGIN; {}; BEGIN", "SET autocommit = 0; {}; SET autocommit = 1"];
     let select = format!("SELECT id FROM {} WHERE id = 0", inserts.table);
     let locking = format!("{select} FOR UPDATE");
-    let (engine, wait) = (stage.target.engine, Duration::from_millis(20));
-    let hopeless = format!("{}; {}; {select}", engine.limit_waits(wait), engine.read_from(1 << 60, wait));
+    let (dialect, wait) = (stage.dialect(), Duration::from_millis(20));
+    let hopeless = format!("{}; {}; {select}", dialect.limit_waits(wait), dialect.read_from(1 << 60, wait));
     let mut reads = ["SELECT synod_txn_id()", &select, &locking].repeat(5);
     reads.push(&hopeless);
     let shapes =
@@ -61,7 +58,7 @@ pub fn commits_interrupted(stage: &Stage, rng: &mut StdRng) -> Result<()> {
         let lock = format!("SELECT id FROM {table} WHERE id = -1 FOR UPDATE; ").repeat(key as usize % 2);
         let read = format!("; SELECT COUNT(*) FROM {table}").repeat(reads_after_commit(key).into());
         let deadline =
-            stage.target.engine.limit_statements(Duration::from_millis(if key % 5 < 2 { 20 } else { 0 }));
+            stage.dialect().limit_statements(Duration::from_millis(if key % 5 < 2 { 20 } else { 0 }));
         format!("{deadline}; BEGIN; {insert}; {lock}COMMIT{read}")
     };
     let attempt = |client: &mut Client| {
@@ -116,8 +113,7 @@ fn interrupt_before_commit(stage: &Stage, inserts: &Inserts) -> Result<()> {
         }
         holder.value("ROLLBACK").map(|_| waiting.join().expect("a client does not panic"))
     })?;
-    // MariaDB aborts the victim's transaction, which mostly reaches a lock wait before the kill itself does.
-    let is_aborted = stage.target.engine == Engine::MariaDb && answer.error == Some(ROLLED_BACK);
+    let is_aborted = stage.dialect().behaviour().kill_may_roll_back && answer.error == Some(ROLLED_BACK);
     let is_stopped = is_aborted || answer.error == Some(INTERRUPTED);
     stage.record.require_effect("KILL QUERY stops a request that waits for a lock", is_stopped, answer);
     Ok(())
@@ -134,7 +130,7 @@ pub fn range_refunds(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     let attempt = |client: &mut Client| {
         let number = attempts.fetch_add(1, Relaxed);
         let first =
-            client.value(&format!("{}; SELECT MIN(id) FROM {holds}", stage.target.engine.begin_snapshot()));
+            client.value(&format!("{}; SELECT MIN(id) FROM {holds}", stage.dialect().begin_snapshot()));
         let Some(key) = first.ok().and_then(|key| key.parse::<u64>().ok()) else { return false };
         let condition = match number % 3 {
             0 => format!("id = {key}"),
@@ -289,7 +285,7 @@ impl Inserts {
             let (is_present, evidence) = (present.contains(key), (key, answer));
             match answer.error {
                 None => record.require("OK is final", is_present, evidence),
-                Some(error) if means_not_committed(stage.target.engine, error) => record.require(
+                Some(error) if means_not_committed(stage, error) => record.require(
                     "an error that means no is true of the whole request",
                     !is_present,
                     evidence,
@@ -311,8 +307,8 @@ impl Inserts {
     }
 }
 
-fn means_not_committed(engine: Engine, error: u16) -> bool {
-    NOT_COMMITTED.contains(&error) || (engine == Engine::MariaDb && error == MARIADB_DEADLINE)
+fn means_not_committed(stage: &Stage, error: u16) -> bool {
+    NOT_COMMITTED.contains(&error) || error == stage.dialect().behaviour().deadline_error
 }
 
 fn new_table(stage: &Stage, rng: &mut StdRng, columns: &str) -> Result<String> {

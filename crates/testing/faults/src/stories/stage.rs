@@ -10,7 +10,6 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use mysql::consts::CapabilityFlags;
 use serde_json::json;
 use synod_cluster::command::{Output, TOOL_PATIENCE, finish};
 use synod_cluster::target::Target;
@@ -18,9 +17,9 @@ use synod_cluster::{Member, PortBlock, Process, Processes, Setup, Undo};
 
 use super::client::{ANSWER_PATIENCE, Answer, Client};
 use super::record::Record;
+use crate::dialect::{self, Dialect};
 use crate::workload::HEALTH_PATIENCE;
-use crate::workload::dialect::Dialect;
-use crate::workload::session::{Failure, Session};
+use crate::workload::session::{Extras, Failure, Session};
 
 /// The default lease period, which the stories keep.
 pub const LEASE: Duration = Duration::from_secs(1);
@@ -160,21 +159,24 @@ impl Stage {
         Ok(())
     }
 
-    /// Logs in to a member or to the router, with capabilities beyond the library's own.
-    pub fn session(&self, member: Option<Member>, capabilities: CapabilityFlags) -> Result<Session, Failure> {
-        Session::open_with(&self.target, member, ANSWER_PATIENCE, |options| {
-            options.db_name(Some(&self.target.database)).additional_capabilities(capabilities)
-        })
+    /// How to talk to the cluster's engine.
+    pub fn dialect(&self) -> &'static dyn Dialect {
+        dialect::of(self.target.engine)
+    }
+
+    /// Logs in to a member or to the router, and records nothing.
+    pub fn session(&self, member: Option<Member>, extras: Extras) -> Result<Session, Failure> {
+        Session::open_with(&self.target, member, ANSWER_PATIENCE, Extras { is_in_database: true, ..extras })
     }
 
     /// Logs in to a member or to the router.
     pub fn client(&self, member: impl Into<Option<Member>>) -> Result<Client<'_>, Failure> {
-        Ok(Client::new(&self.record, self.session(member.into(), CapabilityFlags::empty())?))
+        Ok(Client::new(&self.record, self.session(member.into(), Extras::default())?))
     }
 
     /// Each member's answer, as of every acknowledged commit.
     pub fn on_each(&self, sql: &str) -> Result<Vec<Answer>> {
-        let sql = format!("{}; {sql}", self.target.engine.read_latest());
+        let sql = format!("{}; {sql}", self.dialect().read_latest());
         self.members().into_iter().map(|member| Ok(self.client(member)?.ask(&sql))).collect()
     }
 

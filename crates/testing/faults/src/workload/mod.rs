@@ -2,7 +2,6 @@
 
 mod binlog;
 mod bystander;
-pub mod dialect;
 mod reader;
 mod resolver;
 pub mod schema;
@@ -27,6 +26,7 @@ use synod_cluster::{MEMBER_NUMBERS, wait_until};
 
 use self::session::{Failure, Session};
 use self::writer::{Manner, Route};
+use crate::dialect::{self, Behaviour, Dialect};
 use crate::history::{Answer, Member, Opinion, Position, Transaction};
 use crate::promise::Promise;
 use crate::recorder::Recorder;
@@ -75,6 +75,16 @@ impl Context {
             stopped: AtomicBool::new(false),
             last_position,
         }
+    }
+
+    /// How to talk to the cluster's engine.
+    pub fn dialect(&self) -> &'static dyn Dialect {
+        dialect::of(self.target.engine)
+    }
+
+    /// What to expect of that engine.
+    pub fn behaviour(&self) -> Behaviour {
+        self.dialect().behaviour()
     }
 
     /// Records a transaction, and has its outcome looked up.

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use mysql::Value;
 use rand::Rng;
 use rand::rngs::StdRng;
-use synod_cluster::Engine;
 
 use super::Context;
-use super::dialect::Dialect;
 use super::schema::{ACCOUNTS, payment_key};
-use super::session::{Failure, Session, integers, malformed};
+use super::session::{Failure, Session, Value, integers, malformed};
 use crate::history::{Key, Mark, Member, Position, Read, Row, Table};
 
 /// Longer than any freeze, so that a woken primary's answer is heard.
@@ -34,18 +31,18 @@ fn read_in_one_session(
     rng: &mut StdRng,
 ) -> Result<(), Failure> {
     let mut session = Session::open(&context.target, member, PATIENCE)?;
-    let (engine, wait) =
-        (context.target.engine, Duration::from_millis(rng.random_range(20..1000_u32).into()));
-    let is_lower_bound = engine == Engine::MariaDb;
-    session.query(&engine.limit_waits(wait))?;
+    let (dialect, wait) = (context.dialect(), Duration::from_millis(rng.random_range(20..1000_u32).into()));
+    let (is_lower_bound, is_strong_by_default) =
+        (!context.behaviour().has_exact_positions, context.behaviour().replicas_read_latest);
+    session.query(&dialect.limit_waits(wait))?;
     let strong = match rng.random_range(0..5) {
-        0 => session.query(engine.read_latest()).map(|_| true)?,
-        1 => session.query(engine.read_local()).map(|_| false)?,
-        // The stand-in's replicas read locally by default, and MariaDB's do not.
-        2 | 3 if engine == Engine::MariaDb && member.is_some() && !session.is_primary()? => {
-            session.query(engine.read_local()).map(|_| false)?
+        0 => session.query(dialect.read_latest()).map(|_| true)?,
+        1 => session.query(dialect.read_local()).map(|_| false)?,
+        // This gives every engine as many local reads as one whose replicas read so by default.
+        2 | 3 if is_strong_by_default && member.is_some() && !session.is_primary()? => {
+            session.query(dialect.read_local()).map(|_| false)?
         }
-        _ if engine == Engine::MariaDb => true,
+        _ if is_strong_by_default => true,
         // The default on a primary, and a session that was opened on one never turns into a replica's.
         _ => member.is_none() || session.is_primary()?,
     };
@@ -65,7 +62,7 @@ fn read_in_one_session(
         // Asking in every session would hide a position that goes backward.
         if !strong && rng.random_ratio(1, 100) || minimum > 0 && rng.random() {
             minimum = context.recorder.highest_acknowledged() + rng.random_range(0..20);
-            session.query(&engine.read_from(minimum, wait))?;
+            session.query(&dialect.read_from(minimum, wait))?;
         }
         let began = context.recorder.now();
         match read(context, &mut session, rng) {
@@ -92,7 +89,7 @@ type Rows = Vec<(Key, Option<Row>)>;
 
 /// Returns the position of the snapshot too, or 0 if the engine cannot tell it.
 fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(Position, Rows), Failure> {
-    let position = if context.target.engine == Engine::Rowstore { "synod_position()" } else { "0" };
+    let position = if context.behaviour().has_exact_positions { "synod_position()" } else { "0" };
     let select = |table: Table, filter: &str| {
         format!(
             "SELECT {position}, id, amount, writer FROM {}.{} {filter}",

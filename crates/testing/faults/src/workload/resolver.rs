@@ -7,7 +7,6 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::Context;
-use super::dialect::Dialect;
 use super::session::{Failure, Session, malformed};
 use crate::history::{Lookup, Member, Outcome};
 
@@ -30,7 +29,7 @@ pub fn run(context: &Context, member: Member, mut rng: StdRng) {
     while context.running() {
         let mut ask_in_one_session = || {
             let mut session = Session::open(&context.target, Some(member), PATIENCE)?;
-            session.query(&context.target.engine.limit_waits(Duration::from_millis(300)))?;
+            session.query(&context.dialect().limit_waits(Duration::from_millis(300)))?;
             while context.pause(Duration::from_millis(40), &mut rng) {
                 if let Some(id) = next_question(&context.questions.lock(), &mut unknown_asked, &mut rng) {
                     look_up(context, &mut session, member, id)?;

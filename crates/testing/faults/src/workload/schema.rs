@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use synod_cluster::Engine;
 
 use super::Context as RunContext;
-use super::dialect::Dialect;
 use super::session::{Failure, Session, integers};
 use crate::history::{Answer, Dump, Effect, Key, Mark, Member, Position, Row, Table, Transaction};
 
@@ -85,7 +83,7 @@ pub fn create(context: &RunContext) -> Result<()> {
 /// All of a member's own rows, from one snapshot at `minimum` or later.
 pub fn dump(context: &RunContext, member: Member, minimum: Position) -> Result<Dump, Failure> {
     let mut session = Session::open(&context.target, Some(member), PATIENCE)?;
-    session.query(&context.target.engine.read_from(minimum, CATCH_UP))?;
+    session.query(&context.dialect().read_from(minimum, CATCH_UP))?;
     let position = begin_local_snapshot(context, &mut session)?;
     let mut rows = Vec::new();
     for table in Table::ALL {
@@ -94,15 +92,11 @@ pub fn dump(context: &RunContext, member: Member, minimum: Position) -> Result<D
     Ok(Dump { member, position, rows })
 }
 
-/// Starts a transaction that reads the member's own rows, and returns its position. On MariaDB that is a lower bound,
-/// which is exact once the clients have stopped.
+/// Starts a transaction that reads the member's own rows, and returns its position. On some engines that is a lower
+/// bound, which is exact once the clients have stopped.
 pub fn begin_local_snapshot(context: &RunContext, session: &mut Session) -> Result<Position, Failure> {
-    let (engine, database) = (context.target.engine, &context.target.database);
-    let begin = match engine {
-        Engine::Rowstore => format!("BEGIN; SELECT synod_position() FROM {database}.accounts WHERE id = 1"),
-        Engine::MariaDb => "SELECT synod_position(); START TRANSACTION WITH CONSISTENT SNAPSHOT".into(),
-    };
-    session.number(&format!("{}; {begin}", engine.read_local()))
+    let (dialect, database) = (context.dialect(), &context.target.database);
+    session.number(&format!("{}; {}", dialect.read_local(), dialect.begin_at_position(database)))
 }
 
 /// The rows of a table that pass `filter`.

@@ -1,14 +1,16 @@
-//! One SQL connection, through a MySQL client library that shares no code with the server.
+//! One SQL connection, whatever the engine's protocol.
+//!
+//! Errors go by MySQL's numbers. A [`Connection`] of another protocol gives each error the number that means the same.
 
-use std::io::{self, Read, Write};
+use std::fmt;
+use std::io;
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::str::FromStr;
 use std::time::Duration;
 
-use mysql::prelude::Queryable;
-use mysql::{Conn, OptsBuilder, Value};
 use synod_cluster::target::Target;
 
+use crate::dialect;
 use crate::history::Member;
 
 /// Not the primary: not committed.
@@ -60,17 +62,8 @@ impl Failure {
     }
 }
 
-impl From<mysql::Error> for Failure {
-    fn from(error: mysql::Error) -> Self {
-        match error {
-            mysql::Error::MySqlError(error) => Failure::Error(error.code, error.message),
-            other => Failure::Lost(other.to_string()),
-        }
-    }
-}
-
-impl std::fmt::Display for Failure {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Failure::Error(code, message) => write!(f, "error {code}: {message}"),
             Failure::Lost(reason) => write!(f, "connection lost: {reason}"),
@@ -80,12 +73,85 @@ impl std::fmt::Display for Failure {
 
 impl std::error::Error for Failure {}
 
+/// One value in a row: its text, or none for NULL.
+#[derive(Clone, PartialEq)]
+pub struct Value(pub Option<Vec<u8>>);
+
+impl Value {
+    /// What its text stands for, unless it is NULL or of another type.
+    pub fn parse<T: FromStr>(&self) -> Option<T> {
+        str::from_utf8(self.0.as_ref()?).ok()?.parse().ok()
+    }
+}
+
+/// This loses no byte.
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0.as_deref().unwrap_or(b"NULL").escape_ascii())
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
 /// The rows of each statement of a request.
 pub type Results = Vec<Vec<Vec<Value>>>;
 
+/// Where to log in, and how.
+pub struct Login<'a> {
+    /// The cluster, which has the user, the password and the workload's database.
+    pub target: &'a Target,
+    /// The member or the router.
+    pub address: SocketAddr,
+    /// The longest wait for any answer.
+    pub patience: Duration,
+    /// What else the session needs.
+    pub extras: Extras,
+}
+
+/// What only some sessions need.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Extras {
+    /// It starts in the workload's database.
+    pub is_in_database: bool,
+    /// When the server asks for a local file, it sends the file's name as its contents.
+    pub sends_files: bool,
+    /// It asks for [positions in the protocol](dialect::Behaviour::tracks_positions).
+    pub tracks_positions: bool,
+}
+
+/// What a client library does for a [`Session`], whose methods of the same names say more.
+pub trait Connection: Send {
+    /// What the server calls it.
+    fn id(&self) -> u32;
+    /// Sends one request, and adds the rows of each statement that succeeds.
+    fn query_into(&mut self, sql: &str, results: &mut Results) -> Result<(), Failure>;
+    /// Runs a prepared statement, in which each `?` stands for a parameter.
+    fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure>;
+    /// Resets it as a pool does.
+    fn reset(&mut self) -> Result<(), Failure>;
+    /// How many rows the last statement changed.
+    fn affected_rows(&self) -> u64;
+    /// Takes it from the library, without a word to the server.
+    fn into_pipe(self: Box<Self>) -> io::Result<Box<dyn Pipe>>;
+}
+
+/// A connection on which any number of requests can be in flight. Client libraries do not allow that.
+pub trait Pipe: Send {
+    /// Sends a request of one or more statements.
+    fn send(&mut self, sql: &str) -> io::Result<()>;
+    /// Reads the answer to the oldest request. Each of its statements must return no rows, and change one at most.
+    fn receive(&mut self) -> io::Result<Result<(), Failure>>;
+    /// The bare socket.
+    fn into_socket(self: Box<Self>) -> TcpStream;
+}
+
 /// A logged-in connection.
 pub struct Session {
-    connection: Conn,
+    connection: Box<dyn Connection>,
     /// The member at the other end, or none for the router.
     pub member: Option<Member>,
 }
@@ -93,34 +159,25 @@ pub struct Session {
 impl Session {
     /// Connects to a member, or to the router, and gives up on any answer that takes longer than `patience`.
     pub fn open(target: &Target, member: Option<Member>, patience: Duration) -> Result<Session, Failure> {
-        Session::open_with(target, member, patience, |options| options)
+        Session::open_with(target, member, patience, Extras::default())
     }
 
-    /// Like [`Session::open`], after `adjust` has changed the client library's options.
+    /// Like [`Session::open`], for a session that needs more.
     pub fn open_with(
         target: &Target,
         member: Option<Member>,
         patience: Duration,
-        adjust: impl FnOnce(OptsBuilder) -> OptsBuilder,
+        extras: Extras,
     ) -> Result<Session, Failure> {
         let address = member.map_or(target.router, |member| target.members.read().get(&member).copied());
         let address: SocketAddr = address.ok_or_else(|| Failure::Lost("no such member".into()))?;
-        let options = OptsBuilder::new()
-            .ip_or_hostname(Some(address.ip().to_string()))
-            .tcp_port(address.port())
-            .user(Some(&target.user))
-            .pass(Some(&target.password))
-            .prefer_socket(false)
-            .max_allowed_packet(Some(64 << 20))
-            .tcp_connect_timeout(Some(patience))
-            .read_timeout(Some(patience))
-            .write_timeout(Some(patience));
-        Ok(Session { connection: Conn::new(adjust(options))?, member })
+        let connection = dialect::of(target.engine).connect(&Login { target, address, patience, extras })?;
+        Ok(Session { connection, member })
     }
 
     /// What the server calls it.
     pub fn id(&self) -> u32 {
-        self.connection.connection_id()
+        self.connection.id()
     }
 
     /// Sends one request of one or more statements.
@@ -132,22 +189,17 @@ impl Session {
 
     /// Like [`Session::query`], but keeps the results of the statements before one that fails.
     pub fn query_into(&mut self, sql: &str, results: &mut Results) -> Result<(), Failure> {
-        let mut response = self.connection.query_iter(sql)?;
-        while let Some(rows) = response.iter() {
-            results.push(rows.map(|row| row.map(mysql::Row::unwrap)).collect::<Result<_, _>>()?);
-        }
-        Ok(())
+        self.connection.query_into(sql, results)
     }
 
     /// Resets the connection, as a pool does before it lends it out again.
     pub fn reset(&mut self) -> Result<(), Failure> {
-        Ok(self.connection.reset()?)
+        self.connection.reset()
     }
 
     /// Runs a prepared statement.
     pub fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure> {
-        let rows: Vec<mysql::Row> = self.connection.exec(sql, parameters.to_vec())?;
-        Ok(rows.into_iter().map(mysql::Row::unwrap).collect())
+        self.connection.execute(sql, parameters)
     }
 
     /// How many rows the last statement changed.
@@ -159,7 +211,7 @@ impl Session {
     pub fn text(&mut self, sql: &str) -> Result<String, Failure> {
         let results = self.query(sql)?;
         let value = results.iter().flatten().flatten().next();
-        let text = value.and_then(|value| mysql::from_value_opt(value.clone()).ok());
+        let text = value.and_then(Value::parse);
         text.ok_or_else(|| malformed(sql, &results))
     }
 
@@ -174,43 +226,19 @@ impl Session {
         Ok(self.text("SELECT synod_role()")? == "primary")
     }
 
-    /// The bare socket, for pipelining, which the library cannot do.
-    pub fn into_socket(self) -> io::Result<TcpStream> {
-        // SAFETY: the connection owns the descriptor and outlives the borrow.
-        let socket = unsafe { BorrowedFd::borrow_raw(self.connection.as_raw_fd()) }.try_clone_to_owned()?;
-        // Dropping the connection would send COM_QUIT, so first point its descriptor at nothing.
-        let nowhere = std::fs::File::options().write(true).open("/dev/null")?;
-        // SAFETY: both descriptors are open, and the replaced one stays owned by the connection.
-        unsafe { libc::dup2(nowhere.as_raw_fd(), self.connection.as_raw_fd()) };
-        Ok(socket.into())
+    /// Gives the connection up to a client that does not wait for answers.
+    pub fn into_pipe(self) -> io::Result<Box<dyn Pipe>> {
+        self.connection.into_pipe()
     }
 }
 
-/// Sends a query on a [bare socket](Session::into_socket).
-pub fn send_query(socket: &mut TcpStream, sql: &str) -> io::Result<()> {
-    const COM_QUERY: u8 = 3;
-    // Three bytes of length and a sequence number of 0.
-    let header = (sql.len() as u32 + 1).to_le_bytes();
-    socket.write_all(&[&header, &[COM_QUERY][..], sql.as_bytes()].concat())
-}
-
-/// Reads one packet from a [bare socket](Session::into_socket).
-pub fn read_packet(socket: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let mut header = [0; 4];
-    socket.read_exact(&mut header)?;
-    let mut packet = vec![0; u32::from_le_bytes([header[0], header[1], header[2], 0]) as usize];
-    socket.read_exact(&mut packet)?;
-    Ok(packet)
-}
-
 /// An answer of the wrong shape. It has error number 0, so it counts as an undocumented error.
-pub fn malformed(request: &str, answer: &impl std::fmt::Debug) -> Failure {
+pub fn malformed(request: &str, answer: &impl fmt::Debug) -> Failure {
     Failure::Error(0, format!("{request} returned {answer:?}"))
 }
 
 /// A row of integer columns.
 pub fn integers<const N: usize>(row: &[Value]) -> Result<[i64; N], Failure> {
-    let values: Option<Vec<i64>> =
-        row.iter().map(|value| mysql::from_value_opt(value.clone()).ok()).collect();
+    let values: Option<Vec<i64>> = row.iter().map(Value::parse).collect();
     values.and_then(|values| values.try_into().ok()).ok_or_else(|| malformed("a read", &row))
 }

@@ -16,7 +16,7 @@ use synod_cluster::command::drain;
 use synod_cluster::wait_until;
 
 use super::Context;
-use crate::history::{Change, Entry, Key, Member, Position, Row, Table, Tail};
+use crate::history::{Entry, Member, Position, Tail};
 use crate::promise::Promise;
 
 /// Copies a member's log from `next` on, across its restarts, until `done` is content with the next position due.
@@ -63,7 +63,7 @@ fn copy_once(
             let (mut entries, mut line) = (Vec::new(), String::new());
             // The last line of a killed process may be cut short.
             while lines.read_line(&mut line)? > 0 && line.ends_with('\n') {
-                let entry = parse(&line, &context.target.database).with_context(|| format!("in {line}"))?;
+                let entry = parse(&line, context).with_context(|| format!("in {line}"))?;
                 next.store(entry.position + 1, Relaxed);
                 entries.push(entry);
                 line.clear();
@@ -90,38 +90,13 @@ fn first_kept(complaint: &str) -> Option<Position> {
 struct Line {
     position: Position,
     id: String,
-    #[serde(default)]
-    changes: Vec<Value>,
 }
 
-fn parse(text: &str, database: &str) -> Result<Entry> {
+fn parse(text: &str, context: &Context) -> Result<Entry> {
     let mut hasher = DefaultHasher::new();
     text.hash(&mut hasher);
-    let Line { position, id, changes } = serde_json::from_str(text)?;
-    let changes = changes.iter().filter_map(|change| parse_change(change, database).transpose());
-    Ok(Entry { position, id, digest: hasher.finish(), changes: changes.collect::<Result<_>>()? })
-}
-
-/// None for a schema change, or a table that is not the workload's.
-fn parse_change(change: &Value, database: &str) -> Result<Option<Change>> {
-    let name = change["table"].as_str().and_then(|name| name.strip_prefix(database)?.strip_prefix('.'));
-    let Some(table) = Table::ALL.into_iter().find(|table| Some(table.name()) == name) else {
-        return Ok(None);
-    };
-    let (before, after) = (parse_image(&change["before"])?, parse_image(&change["after"])?);
-    let Some((id, _)) = before.or(after) else { return Ok(None) };
-    Ok(Some(Change {
-        key: Key(table, id),
-        before: before.map(|image| image.1),
-        after: after.map(|image| image.1),
-    }))
-}
-
-fn parse_image(image: &Value) -> Result<Option<(i64, Row)>> {
-    if image.is_null() {
-        return Ok(None);
-    }
-    let column =
-        |name: &str| image.get(name).and_then(Value::as_i64).with_context(|| format!("no column {name}"));
-    Ok(Some((column("id")?, Row { amount: column("amount")?, writer: column("writer")? as u64 })))
+    let line: Value = serde_json::from_str(text)?;
+    let Line { position, id } = Line::deserialize(&line)?;
+    let changes = context.dialect().changes_in(&line, &context.target.database)?;
+    Ok(Entry { position, id, digest: hasher.finish(), changes })
 }

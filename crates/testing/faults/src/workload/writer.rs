@@ -5,10 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use synod_cluster::Engine;
 
 use super::Context;
-use super::dialect::Dialect;
 use super::schema::{self, ACCOUNTS, OPENING_BALANCE, PAYMENT_IDS};
 use super::session::{DUPLICATE_KEY, Failure, ROLLED_BACK, Session, integers, malformed};
 use crate::history::{Answer, Effect, Fact, Finding, Key, Mark, Member, Micros, Row, Table, Transaction};
@@ -78,7 +76,7 @@ fn connect(context: &Context, manner: Manner, rng: &mut StdRng) -> Result<Option
             // On a primary it must not ask: one that is deposed and does not know has to be safe by default.
             let mut session = open(Some(member))?;
             if !session.is_primary()? {
-                session.query(context.target.engine.read_latest())?;
+                session.query(context.dialect().read_latest())?;
             }
             Ok(Some(session))
         }
@@ -156,10 +154,10 @@ impl Attempt<'_> {
         self.commit_whole(writes)
     }
 
-    /// Carries on after a rollback, as a client that pipelines would. What follows must fail too. MariaDB makes no such
-    /// promise: it would commit each further statement alone, so there the client stops.
+    /// Carries on after a rollback, as a client that pipelines would. What follows must fail too. On an engine that makes
+    /// no such promise, the client stops.
     fn statement_by_statement(&mut self) -> Result<(), Failure> {
-        let carries_on = self.context.target.engine == Engine::Rowstore;
+        let carries_on = self.context.behaviour().fails_rest_of_transaction;
         self.session.query("BEGIN")?;
         for write in self.transfer() {
             match self.write(write) {
@@ -175,7 +173,7 @@ impl Attempt<'_> {
     fn read_then_write(&mut self, locking: &str) -> Result<(), Failure> {
         let (payer, payee, sum) = self.parties();
         self.session.query(if locking.is_empty() {
-            self.context.target.engine.begin_snapshot()
+            self.context.dialect().begin_snapshot()
         } else {
             "BEGIN"
         })?;
@@ -277,9 +275,7 @@ impl Attempt<'_> {
     }
 
     fn learned(&mut self, began: Micros, key: Key, fact: Fact) {
-        // MariaDB confirms that it has every commit once for each transaction, when that begins.
-        let began =
-            if self.context.target.engine == Engine::MariaDb { self.record.span.began } else { began };
+        let began = if self.context.behaviour().confirms_at_begin { self.record.span.began } else { began };
         self.record.findings.push(Finding { span: self.context.recorder.since(began), key, fact });
     }
 
