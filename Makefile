@@ -72,9 +72,10 @@ fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SE
 	@scripts/fuzz $(or $(FUZZ_SECONDS),600)
 
 .PHONY: lint
-lint: ## Check the format, and run clippy, ruff and shellcheck with warnings denied
+lint: ## Check the format and the links, and run clippy, ruff, mypy and shellcheck with warnings denied
 	@scripts/packages build lint
 	scripts/lint-scripts
+	scripts/check-links *.md $$(find docs -name '*.md')
 	python3 -m doctest bench/search.py
 	bench/run --check
 	cargo fmt --all --check
