@@ -1,7 +1,7 @@
 # Journal
 
 Why Synod is as it is: each file has a problem, the options with their numbers, the choice, and what went wrong.
-[The tour](../docs/internals/architecture.md) says what is where.
+[The architecture](../docs/internals/architecture.md) says what is where.
 
 ## Consensus
 
@@ -95,6 +95,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## Speed and scale
 
 - [baseline](baseline.md): the first version that did the main job, measured
+- [measurements](measurements.md): every earlier run of the benchmarks and the fault harness
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
 - [speed-store](speed-store.md): the bottleneck as it moved
 - [sql-cpu](sql-cpu.md): the plan cache, a shorter path for small writes, and the designs for threads that lost
@@ -130,6 +131,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## Bugs, and how each was found
 
 - [bugs/](bugs): a file for each bug that has been fixed or tried since da5c29de, with its test and what the fix cost
+- [early-changes](early-changes.md): every change that a user could notice, up to 0f3f3aec
 - [bugs-storage](bugs-storage.md): segments, storage and history
 - [bugs-log-node](bugs-log-node.md): the log node's process
 - [bugs-store](bugs-store.md): the store

@@ -46,8 +46,8 @@ async fn start_connect_and_stop(command: &str) {
 #[tokio::test]
 async fn the_readme_starts_a_cluster_on_either_engine() {
     let readme = Section::of_the_readme();
-    let [up, test, up_on_mariadb] = &readme.blocks::<1>()[0][..] else { panic!("the commands have changed") };
-    start_connect_and_stop(up).await;
+    let [up_on_mariadb, test] = &readme.blocks::<1>()[0][..] else { panic!("the commands have changed") };
+    start_connect_and_stop(&readme.inline("make up")[0]).await;
     start_connect_and_stop(up_on_mariadb).await;
 
     // The first of these runs this test, and the package has a test of its own.
