@@ -5,7 +5,7 @@
 **The problem.** Until 401ae64 `make bench` did not measure the main number. It ran sysbench in a closed loop for 6 s on the
 lighter payment, which gave 98,500/s where the main number was about 30,000. Each peer ran once and Synod three times, only
 Synod's thread counts had been refined, the log alone was set against single puts to etcd, and the generated table had been
-edited by hand. That table is in `docs/reference/benchmarks.md` at that commit. [The method now](../docs/reference/benchmarks.md#how-it-is-measured)
+edited by hand. That table is in `docs/benchmarks.md` at that commit. [The method now](../docs/reference/benchmarks.md#the-main-number)
 came from these choices, none of which was settled by a measurement:
 
 - **One generator.** pgbench has an open loop, but its own Zipf, its own arrivals and no check, and a difference between clients

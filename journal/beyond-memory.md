@@ -1,6 +1,6 @@
 # Data beyond memory
 
-The figures are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md), from virtual machines whose traffic runs through tunnels.
+The figures are in [measurements.md](measurements.md), from virtual machines whose traffic runs through tunnels.
 
 ## What it changed
 

@@ -44,7 +44,7 @@ run, so that member counts as hurt until it is wiped, and later victims are swap
 Two controls on real processes, beside the checker's own tests. With every fsync made a no-op (`--lying-disks`, cd3c042),
 3 of the first 10 short seeds broke. I expected lost commits. Instead the nodes noticed the damage and gave up their
 votes, so the verdict that broke was `Recovers`. To see a real loss, I erased two disks of three behind a lagging third
-and ran `synod member force` under `record` (f29b1ba, which [cannot build the harness](../docs/guarantees.md#commits-that-cannot-build-the-harness)):
+and ran `synod member force` under `record` (f29b1ba, which [cannot build the harness](measurements.md#commits-that-cannot-build-the-harness)):
 4,270 `Durable` checks failed, and six other promises with them.
 
 ## One way to start and harm a cluster

@@ -438,7 +438,7 @@ number of episodes.
 
 *Check:* The checks are all stricter. **But that setting is 10, where the harness's own default had given 20,** and the
 message does not say so. It halved `make faults` shortly before CI began to run it (0aa847c), and it stayed 10 until after da5c29de. A
-seed's first ten episodes are the same either way, and [the last check](../docs/guarantees.md#the-last-check) ran 20.
+seed's first ten episodes are the same either way, and [the last check](measurements.md#the-last-check) ran 20.
 
 ### Schema changes and heavy seeds (f29b1ba)
 

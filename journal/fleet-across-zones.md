@@ -1,6 +1,6 @@
 # Two hundred clusters across zones
 
-The figures are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md), section 4. This is what they taught.
+The figures are in [measurements.md](measurements.md), section 4. This is what they taught.
 
 **There is no fleet controller.** A fleet is a folder of cluster folders; `fleet init` decides placement once, and
 each machine starts its own share. So losing a zone is 61 or 70 independent elections, and they took no longer

@@ -33,7 +33,7 @@ busy neighbour, and a flush that starves stops writes and in the end costs the l
 | with | 7.9, 23 | 7.8, 20 | 13.3, 28 |
 
 Minutes later the same build on the same machine gave 3.0 and 2.5 ms in 20 s runs. So the host's other load matters more than anything that we changed, and
-only alternating runs say anything. [The benchmarks](../docs/reference/benchmarks.md) list the good passes and the bad.
+only alternating runs say anything. [The benchmarks](measurements.md) list the good passes and the bad.
 
 **What is next.** A member that catches up applies as fast as it can, and on a shared machine takes that from the primary: it is
 the only scenario near its limit. We did not throttle it, since on its own machine that would only keep the cluster degraded for

@@ -5,7 +5,7 @@
 ## The problem
 
 With the keeper's leak mended, members still grew by 2.4 to 3.9 KiB a second. I guessed at the buffer pool, whose pages count only once they are touched.
-But with a pool of 32 MiB, full within minutes, `bench/memory` still gave [1.6 to 2.6](../docs/reference/benchmarks.md#an-hour-of-memory). Most of that came in steps of
+But with a pool of 32 MiB, full within minutes, `bench/memory` still gave [1.6 to 2.6](measurements.md#an-hour-of-memory). Most of that came in steps of
 about 2 MB, on all three members at the same moment.
 
 Walking glibc's arenas through `/proc/PID/mem` showed the rest. A replica had some 90 of them, with 6 MB in use and 57 MB free. Eight held about 2 MB each, nearly all

@@ -59,7 +59,7 @@ The scripts of both scenarios also ran once on the first build, beside builds on
 
 ## `slow-follower`, `sick-primary` and `no-better-primary`
 
-Three members, on 2027-01-05. Each run had six cores to itself, where [about eight](../docs/internals/testing.md#scenarios-at-full-size) are asked for. The machine's other 26 were overloaded, and its disk was shared.
+Three members, on 2027-01-05. Each run had six cores to itself, where [about eight](../docs/internals/testing.md#scenarios) are asked for. The machine's other 26 were overloaded, and its disk was shared.
 The load average is the whole machine's, at the start and the end. Limits, timing and workloads are unchanged.
 
 The rates are those of [earlier runs](sick-primaries.md#on-mariadb): 15,000 payments a second on the row store, and 1,000 on MariaDB. None ran at the default of 30,000.

@@ -1,7 +1,7 @@
 # Separate machines: the tail, and why memory drifted
 
 The aim was 30,000 double-entry Zipf payments a second for 30 minutes at p99 ≤ 10 ms, from a remote client, with level memory.
-**The rate holds and the latency does not.** The results are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md). Everything here ran on virtual
+**The rate holds and the latency does not.** The results are in [measurements.md](measurements.md). Everything here ran on virtual
 machines of 8 cores whose traffic goes through tunnels in user space, and whose speeds differ by up to a factor of two.
 
 ## The tail is mostly the network's

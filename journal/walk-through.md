@@ -15,7 +15,7 @@ got lost at the seams, where the next step is not a call but a wake-up, a socket
 | `base` | Glossed as a snapshot's metadata, though it moves with every commit | Also glossed as the commit index |
 | `Event::Closed` | It looks like what settles a deposed primary. The runtime drops its position, and [asks every log node](rejoin-and-binlog.md) | Said at both ends |
 | A leader without a lease | It goes on leading, and may stand again. Nothing said so | `leader/lease.rs` does |
-| The failover | Two paragraphs, without the grant or the router's source of news | Nine steps in [the tour](../docs/internals/architecture.md#one-failover), which now names functions |
+| The failover | Two paragraphs, without the grant or the router's source of news | Nine steps in [the tour](../docs/internals/architecture.md#a-failover), which now names functions |
 
 **What was false.** The session does not send the OK; it buffers it. A deposed primary's clients do not all get "OK or
 1290": some get 1180, and the router hangs up on those of a frozen one. The lease does not decide elections "and nothing

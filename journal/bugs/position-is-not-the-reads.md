@@ -17,4 +17,4 @@ Within a transaction that has read, the function no longer follows the member: `
 
 Three lay below their rows, where [an earlier statement had taken the snapshot](position-is-below-an-earlier-snapshot.md).
 
-With all fixes together, [short reading transactions beside updates](../../docs/reference/benchmarks.md) are 27% slower than at da5c29de, and those updates 35%. This fix is the likely cause, but was not measured alone.
+With all fixes together, [short reading transactions beside updates](../measurements.md) are 27% slower than at da5c29de, and those updates 35%. This fix is the likely cause, but was not measured alone.

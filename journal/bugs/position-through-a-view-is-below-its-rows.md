@@ -11,7 +11,7 @@ Without a snapshot, the call waits for the commit that is under way. If that is 
 **Test.** `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`.
 
 **Cost.** Every lone read now waits for the commit that is under way, for a second at most, and the next commit waits for that read's snapshot. With all fixes together, 32 sessions beside 8 that updated
-made [70,387 lone reads in 8 s](../../docs/reference/benchmarks.md#the-cost-of-the-fixes-since-da5c29de), against 214,969 at da5c29de: 67% fewer. The updates fell from 37,307 to 15,024, by 60%. These are medians of three runs.
+made [70,387 lone reads in 8 s](../measurements.md#the-cost-of-the-fixes-since-da5c29de), against 214,969 at da5c29de: 67% fewer. The updates fell from 37,307 to 15,024, by 60%. These are medians of three runs.
 This fix is the likely cause, but was not measured alone.
 
 **Attack.** Beside a commit of 60,000 rows with a `FULLTEXT` index, the slowest lone read took 1.0 s on each member, and none failed. Without a majority and with a write pending, local reads did not wait,
