@@ -109,6 +109,20 @@ async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_a
     payments.finish().await.check(&cluster).await;
 }
 
+/// Each of these characters takes five bytes on disk, so the table's files have the longest names that there can be.
+#[tokio::test]
+async fn a_table_with_the_longest_name_is_rebuilt() {
+    let (cluster, name) = (mariadb(2).trimming().start().await, "表".repeat(50) + "a");
+    cluster.write(&format!("CREATE TABLE `{name}` (id INT PRIMARY KEY); INSERT `{name}` VALUES (7)")).await;
+    outgrow_the_log(&cluster).await;
+    let member = replica(&cluster).await;
+    cluster.kill(store(member));
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+    cluster.spawn(store(member));
+    wait_for_rebuilds(&cluster, member, 1).await;
+    assert_eq!(ask(&mut cluster.connect(member).await, &format!("SELECT id FROM `{name}`")).await, "7");
+}
+
 #[tokio::test]
 async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
     let cluster = mariadb(3).trimming().not_comparing().start().await;

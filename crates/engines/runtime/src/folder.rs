@@ -295,10 +295,10 @@ pub(crate) const SIDE_BY_SIDE: usize = 64;
 
 /// Does `work` on many files at a time. Their fsyncs then share the disk's flushes, where a database of hundreds of small
 /// files would otherwise wait for one flush after another.
-pub fn side_by_side(paths: &[PathBuf], work: impl Fn(&Path) -> io::Result<()> + Sync) -> io::Result<()> {
-    paths.chunks(SIDE_BY_SIDE).try_for_each(|paths| {
+pub fn side_by_side<T: Sync>(files: &[T], work: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
+    files.chunks(SIDE_BY_SIDE).try_for_each(|files| {
         std::thread::scope(|scope| {
-            let workers = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| work(path))));
+            let workers = Vec::from_iter(files.iter().map(|file| scope.spawn(|| work(file))));
             workers.into_iter().try_for_each(|worker| worker.join().expect("file operations do not panic"))
         })
     })

@@ -1,5 +1,6 @@
 //! The receiving end of a checkpoint transfer. A file takes its real name only once it is whole, checked and
-//! durable.
+//! durable. Until then it lies in `parts/` under its number in the manifest, since its own name may be as long
+//! as the file system allows.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -37,8 +38,12 @@ const SYNC_EVERY_BYTES: u64 = 8 << 20;
 /// How often a disk that has no room for the checkpoint is measured again.
 const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// Names the member that the checkpoint in `incoming/` comes from.
-const DONOR_FILE: &str = "lender";
+/// Names the member that the checkpoint in `incoming/` comes from. A transfer without this file starts anew, so
+/// its name changes whenever the layout of `incoming/` does.
+const DONOR_FILE: &str = "source";
+
+/// The folder in `incoming/` for files that are not whole yet.
+const PARTS: &str = "parts";
 
 /// One attempt to get a checkpoint.
 pub(crate) struct Recipient<'a, E: Engine> {
@@ -182,7 +187,7 @@ impl<E: Engine> Recipient<'_, E> {
             if !path.exists() {
                 self.wait_for_room().await;
                 self.fetch_file(&mut connection, index, &path, *size).await?;
-                fetched.push(path);
+                fetched.push((self.part(index), path));
                 unsynced += size;
             }
             if unsynced >= SYNC_EVERY_BYTES || fetched.len() == folder::SIDE_BY_SIDE {
@@ -257,7 +262,7 @@ impl<E: Engine> Recipient<'_, E> {
         path: &Path,
         size: u64,
     ) -> Result<(), Failure> {
-        let part = part_of(path);
+        let part = self.part(index);
         let file = Arc::new(File::options().create(true).read(true).append(true).open(&part)?);
         let (mut offset, reading) = (file.metadata()?.len(), file.clone());
         // The request goes first, so that both ends hash what was sent before at the same time.
@@ -293,6 +298,7 @@ impl<E: Engine> Recipient<'_, E> {
         blocking(move || {
             dir.clear()?;
             fs::create_dir_all(dir.files())?;
+            fs::create_dir(dir.0.join(PARTS))?;
             for name in &manifest.folders {
                 folder::create(&dir.files().join(name))?;
             }
@@ -312,9 +318,15 @@ impl<E: Engine> Recipient<'_, E> {
     fn bytes_held(&self, manifest: &Manifest) -> u64 {
         let paths = manifest.files.iter().map(|(name, _)| self.dir().files().join(name));
         paths
-            .filter_map(|path| path.metadata().or_else(|_| part_of(&path).metadata()).ok())
+            .enumerate()
+            .filter_map(|(index, path)| path.metadata().or_else(|_| self.part(index).metadata()).ok())
             .map(|file| file.len())
             .sum()
+    }
+
+    /// Where the manifest's file number `index` lies until it is whole.
+    fn part(&self, index: usize) -> PathBuf {
+        self.incoming.join(PARTS).join(format!("{index}.part"))
     }
 
     fn dir(&self) -> CheckpointDir {
@@ -322,17 +334,13 @@ impl<E: Engine> Recipient<'_, E> {
     }
 }
 
-/// Makes the parts of these files durable, and gives them their real names.
-async fn complete(paths: Vec<PathBuf>) -> io::Result<()> {
+/// Makes each part durable, and moves it to its real path.
+async fn complete(parts_and_paths: Vec<(PathBuf, PathBuf)>) -> io::Result<()> {
     blocking(move || {
-        folder::side_by_side(&paths, |path| {
-            File::open(part_of(path))?.sync_all()?;
-            folder::rename(&part_of(path), path)
+        folder::side_by_side(&parts_and_paths, |(part, path)| {
+            File::open(part)?.sync_all()?;
+            folder::rename(part, path)
         })
     })
     .await
-}
-
-fn part_of(path: &Path) -> PathBuf {
-    path.with_added_extension("part")
 }
