@@ -2133,3 +2133,14 @@ An ID now [speaks for exactly one transaction](bugs/id-before-a-call-says-commit
   that is set and the call has paid. The 300 timings are the same.
 
 *Check: pending*
+
+### Damage keeps a file's time, and a torn copy waits for an operator
+
+A MariaDB store now takes a file whose time of modification has changed since its stop for a restored one. So `flip_a_bit`, `truncate`, the harness's `Disk::damage`, `overwrite` in `mariadb::copies` and
+`spoiled-dictionary-is-not-mended.py` now keep that time, as a failing disk does. The bytes that they change are the same, and the store must still find the damage itself.
+
+`mariadb::copied_files::the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one` demanded that a running store's copy is used beside a trimmed log. Its first half is now `the_only_copy_gives_way_to_a_whole_log`.
+A new test demands that such a copy is neither served nor sent, also after a restart, and then has the same balance once an operator has vouched for it. `a_copy_that_is_written_over_the_old_files_is_replaced` is no longer expected to fail,
+and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
+
+*Check: pending*

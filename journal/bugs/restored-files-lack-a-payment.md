@@ -1,32 +1,44 @@
 # A member restored from a file backup lacked a payment
 
-A tester of the core found it. A MariaDB member was restored from a `tar` of its running machine. It gave strong reads without an acknowledged payment, became primary, and acknowledged an overdraft.
+**How it showed.** A MariaDB member was restored from a `tar` of its running machine. It gave strong reads without an acknowledged payment, became primary, and acknowledged an overdraft.
 
-The backup had read a table's file before an InnoDB checkpoint, and the redo log after it. Such rows recover to the later position, and every page has a right checksum.
+**Cause.** The backup had read a table's file before an InnoDB checkpoint, and the redo log after it. Such rows recover to the later position, and every page has a right checksum.
 
-Each start now notes the inode and birth time of `ibdata1`. If they have changed, the rows are marked as doubted. They stay in place, and the store serves nothing until a peer's checkpoint has replaced them.
-Only when every peer has answered that it lacks a donor too are they used as they are, so that a move of all members costs no copy. A peer that is down or still starting is waited for.
-Setting them aside as a spare would not do, since a spare comes back as soon as one round of asking has failed. Doubted rows that are ahead of the log are kept for the operator, as before.
-Checkpoints, restored and adopted rows, and the folders of earlier builds have no note, and get one at their first start. `--adopt` refuses a copy, and says how to insist.
+**What a member does now.** A start that finds its files to be a copy marks them as doubted. They stay in place, and the store serves nothing until a peer's checkpoint has replaced them.
+Only when every peer has answered that it has no rows either does the copy count:
 
-The tests are in `mariadb::copied_files`.
+| the copy | the log is whole | the log is trimmed |
+|---|---|---|
+| looks as an orderly stop leaves it | it is used, so a move of all members costs no rebuild | the same |
+| may be torn | the rows are made anew from the log | it is neither served nor sent until an operator removes `synod-origin-doubted` |
 
-It costs a rebuild after a harmless copy too, such as a move to another disk, and a wait for every peer if none that is up has rows. A peer of an earlier build never gives that answer.
-Removing `synod-origin*` and `ibtmp1` avoids both, and `synod member remove` ends the wait for a peer that is gone. There are two new files in the data directory, and two new reasons for which a donor declines.
+A peer that is down is waited for, unless a force has given it up. Setting the copy aside as a spare would not do, since a spare comes back as soon as one round of asking has failed. `--adopt` refuses a copy, and says how to insist.
 
-Still open: a copy that is written over the old files keeps their inodes. We built a note that also had the change time of a file that nothing writes. It caught `cp -a` over the old files.
-But it missed `rsync --inplace`, which passes over that file, and it rebuilt a sound member after `chown -R` or `cp -al`. Done to all members, either would make their next start wait for every peer. So it was undone.
+## How a copy is noticed
 
-A tester of this fix found that it could spread the loss. With all three members on copies, the first to hear from both others used its own, and replaced theirs. A torn copy so deleted two sound ones, and status said healthy.
-Now a copy that has `ibtmp1`, as a running store's has, waits for a peer whose copy lacks it. And a store that has told a peer that it has no rows keeps its copy in `diverged-*` when that is replaced.
-Among copies that look alike, the first still wins. The cost is a folder to delete on the other members after a move of all.
+1. **The origin.** Each start notes the inode and birth time of `ibdata1`. That catches every copy into new files.
+2. **`ibtmp1`.** The server makes it at each start, so one that was written before it was born has been restored with its times. That catches some copies from before there were notes.
+3. **The pulse.** A restore over the old files keeps their inodes. So the server replaces a second note every second, by a rename, and its text is that new file's own inode and birth time. A restore puts an old text into another inode.
+   The birth time matters, since ext4 hands out the same two inodes in turn.
+4. **The times of a stop.** When the server exits in good order, it lists each file's time of modification, and the next start demands the same. That catches single files. If only some differ, the copy is torn. If all do, it has merely not kept its times.
 
-A tester of this fix also found that a restored member stayed down after `synod member force`, since it waited for those that the force had given up. Now it does not.
+## What was tried, and what went wrong
 
-That tester also took up three cases that had been left:
+- **A note with the change time of a file that nothing writes** caught `cp -a` over the old files. But it missed `rsync --inplace`, which passes over that file, and it rebuilt a sound member after `chown -R` or `cp -al`. It was undone.
+- **The first fix could spread the loss.** With all three members on copies, the first to hear from both others used its own and replaced theirs, so a torn copy deleted two sound ones. Now a torn copy waits for a stopped one, and a store that has told a peer
+  that it has no rows keeps its copy in `diverged-*`.
+- **The only copy beside a trimmed log** was at first used with a warning, since most of it is right. That serves wrong balances unasked, so it now waits.
+- **A pulse only when the position moves** would spare an idle disk. But InnoDB can flush and checkpoint long after the last commit, so a backup of an idle member can be torn too.
+- **The list of times among the rows** would outlive a rollback to the previous release, which knows nothing of it, and the next upgrade would take the member for a copy. So it lies in the store's `tmp/`, which every release empties as it starts.
+  The pulse and the list also name the origin that they were written for, and count for no other.
+- **Sizes in that list** add nothing, since no restore changes a size without the time. They would only have made a truncated file a copy instead of damage.
 
-- **A copy from before the upgrade** has no note. But the server makes `ibtmp1` at each start, so one that was written before it was born has been restored with its times, as by `tar`, `cp -a` or `rsync -a`. That now counts as a copy.
-  A clock that is set back just before a crash can so cost a rebuild. An old copy without that file or its time, or on a file system without times of birth, differs in nothing that we could find from the folder of an upgraded member.
-- **The only copy that is left**, if it is a running store's, is now kept as a spare while the rows are made anew from the log, if that is whole. If the log is trimmed, the missing commits are in no member's log or rows, so no member can supply them or
-  tell that they are missing. The copy is then used with a warning, since most of it is right and it may be all that there is.
-- **`--adopt` of a copy during which the store started or stopped** is now refused, like every copy. The cost is that the operator must remove the note from a harmless one.
+**Tests.** `mariadb::copied_files`, and `origin::tests` in the server's crate for the usual tools.
+
+**Cost.** One small write, sync and rename a second on each member, and a sync of each file at a stop; neither was measured. A harmless copy costs a rebuild, and a wait for every peer if none that is up has rows.
+A file that is edited by hand while its store is stopped makes the rows a torn copy. Removing `synod-origin*` and `ibtmp1` before the start avoids all that.
+
+## What no note can see
+
+After a crash there is no list of times. So a single file that is put back then goes unnoticed, and so does a backup that has read the pulse in the last second before the crash. Every note is then the true one, and every page has a right checksum.
+The comparison of the members finds such rows and replaces them: `a_single_file_that_is_put_back_after_a_crash_is_outvoted`. A snapshot of a whole disk is no copy in this sense, since InnoDB recovers it as after a power cut.

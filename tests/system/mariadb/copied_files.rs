@@ -2,6 +2,7 @@
 
 use super::copies::outgrow_the_log;
 use super::{ask, mariadb};
+use crate::operations::runbook::disputes::kept;
 use crate::support::*;
 
 const TABLE: &str = "CREATE TABLE account (id INT PRIMARY KEY, balance INT); INSERT account VALUES (1, 100)";
@@ -15,8 +16,15 @@ async fn in_store(cluster: &Cluster, member: u8, script: &str) {
     run("sh", &["-ec", &format!("cd {}; {script}", folder.display())]).await.ok();
 }
 
-/// Leaves a stopped replica, or the only member, with a table from before a payment, and a redo log from after it. A stop stands for InnoDB's checkpoint.
+/// Leaves a stopped replica, or the only member, with a table from before a payment, and a redo log from after it.
 async fn tear_a_replica(cluster: &Cluster, restore: &str) -> u8 {
+    let member = outdate_a_table(cluster).await;
+    in_store(cluster, member, &format!("cp account.ibd engine/synod; {restore}")).await;
+    member
+}
+
+/// Leaves that member stopped, with `account.ibd` from before the payment beside its rows. A stop stands for InnoDB's checkpoint.
+async fn outdate_a_table(cluster: &Cluster) -> u8 {
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     let member = cluster.others(cluster.primary().await).first().copied().unwrap_or(1);
@@ -28,7 +36,6 @@ async fn tear_a_replica(cluster: &Cluster, restore: &str) -> u8 {
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
     cluster.stop(store(member)).await;
-    in_store(cluster, member, &format!("cp account.ibd engine/synod; {restore}")).await;
     member
 }
 
@@ -64,19 +71,41 @@ async fn a_copy_from_before_the_upgrade_is_replaced() {
 }
 
 #[tokio::test]
-async fn the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one() {
+async fn the_only_copy_gives_way_to_a_whole_log() {
     let cluster = mariadb(1).trimming().start().await;
     tear_a_replica(&cluster, FROM_A_BACKUP).await;
-    for is_trimmed in [false, true] {
-        if is_trimmed {
-            outgrow_the_log(&cluster).await;
-            cluster.stop(store(1)).await;
-            in_store(&cluster, 1, FROM_A_BACKUP).await;
-        }
-        cluster.restart(store(1)).await;
-        cluster.wait_until_settled().await;
-        assert_eq!(ask(&mut cluster.connect(1).await, BALANCE).await, "70");
-        assert_eq!(cluster.output(store(1)).contains("used as they are"), is_trimmed);
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(1).await, BALANCE).await, "70");
+    assert!(!cluster.output(store(1)).contains("used as they are"));
+}
+
+#[tokio::test]
+async fn the_only_copy_beside_a_trimmed_log_is_neither_served_nor_sent_until_an_operator_vouches() {
+    let cluster = mariadb(2).trimming().start().await;
+    cluster.write(&format!("{TABLE}; UPDATE account SET balance = 70")).await;
+    outgrow_the_log(&cluster).await;
+    cluster.wait_until_settled().await;
+    for (member, script) in [(1, FROM_A_BACKUP), (2, "rm -r engine")] {
+        cluster.stop(store(member)).await;
+        in_store(&cluster, member, script).await;
+    }
+    let said = |member, words| cluster.output(store(member)).matches(words).count();
+    let services = || said(1, "serving as a replica") + said(2, "the checkpoint has arrived");
+    let before = services();
+    cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
+    let refusals = || said(1, "To vouch for these rows");
+    wait_until("a verdict", async || refusals() > 1 || services() > before).await;
+    assert_eq!(services(), before, "the copy is used");
+    let refused = refusals();
+    cluster.kill(store(1));
+    cluster.spawn(store(1));
+    wait_until("the doubt to outlast a restart", async || refusals() > refused + 1).await;
+
+    in_store(&cluster, 1, "rm engine/synod-origin-doubted").await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
     }
 }
 
@@ -112,15 +141,69 @@ async fn a_copy_does_not_wait_for_a_member_that_a_force_has_given_up() {
     assert_eq!(cluster.write(&format!("{BALANCE} FOR UPDATE")).await.text(), [["70"]]);
 }
 
-/// A known issue: every inode stays as it was.
+/// Every inode stays as it was.
 #[tokio::test]
-#[should_panic(expected = "a payment is missing")]
 async fn a_copy_that_is_written_over_the_old_files_is_replaced() {
     let cluster = mariadb(2).not_comparing().start().await;
     let member = tear_a_replica(&cluster, "true").await;
     cluster.restart(store(member)).await;
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70", "a payment is missing");
+}
+
+/// Backs up a running replica's files to `backup`, with a table that was read early, and has the replica crash a little later.
+async fn crash_after_a_backup(cluster: &Cluster) -> u8 {
+    let member = outdate_a_table(cluster).await;
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    in_store(cluster, member, "cp -r engine backup || true; cp account.ibd backup/synod").await;
+    let pulse =
+        |folder| std::fs::read(cluster.data(store(member)).join(folder).join("synod-origin-pulse")).ok();
+    wait_until("the next pulse", async || pulse("engine") != pulse("backup")).await;
+    cluster.kill(store(member));
+    member
+}
+
+#[tokio::test]
+async fn a_backup_that_is_written_over_the_files_of_a_crashed_store_is_replaced() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let member = crash_after_a_backup(&cluster).await;
+    in_store(&cluster, member, "cp -r backup/. engine").await;
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70", "a payment is missing");
+}
+
+/// A limit: after a crash every note is true, and every page has a right checksum. Only the other members can tell.
+#[tokio::test]
+async fn a_single_file_that_is_put_back_after_a_crash_is_outvoted() {
+    let cluster = mariadb(3).expecting_differences().set("store.compare_interval=1s").start().await;
+    let member = crash_after_a_backup(&cluster).await;
+    in_store(&cluster, member, "cp account.ibd engine/synod").await;
+    cluster.restart(store(member)).await;
+    wait_until("the member to be outvoted", async || !kept(&cluster, member).is_empty()).await;
+    assert!(!cluster.output(store(member)).contains("files are a copy"), "the limit is gone");
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
+}
+
+#[tokio::test]
+async fn no_stop_or_crash_under_load_makes_a_copy() {
+    let cluster = mariadb(3).start().await;
+    let payments = cluster.pay().await;
+    for is_orderly in [true, false, true] {
+        let member = cluster.primary().await;
+        match is_orderly {
+            true => assert!(cluster.stop(store(member)).await.success()),
+            false => cluster.kill(store(member)),
+        }
+        assert_eq!(cluster.data(store(member)).join("tmp/synod-stopped").exists(), is_orderly);
+        in_store(&cluster, member, "chown -R $(id -u) engine; chmod -R o-r engine").await;
+        cluster.restart(store(member)).await;
+        payments.wait_for_more(20).await;
+        assert!(!cluster.output(store(member)).contains("files are a copy"));
+    }
+    payments.finish().await.check(&cluster).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use synod_cluster::files::{delete, truncate};
+use synod_cluster::files::{delete, keeping_its_time, truncate};
 use synod_types::Position;
 
 use super::schema::DISGUISE;
@@ -48,7 +48,8 @@ async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
 
 fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
-    std::fs::File::options().write(true).open(file).unwrap().write_all_at(bytes, at as u64).unwrap();
+    let open = std::fs::File::options().write(true).open(file).unwrap();
+    keeping_its_time(file, || open.write_all_at(bytes, at as u64).unwrap());
 }
 
 fn damage_page(file: &Path, page: usize) {
@@ -426,9 +427,7 @@ async fn assert_each_harm_is_repaired(harms: &[(&str, Harm)]) {
 }
 
 fn flip_a_bit(path: &Path, at: usize) {
-    let mut bytes = std::fs::read(path).unwrap();
-    bytes[at] ^= 1;
-    std::fs::write(path, bytes).unwrap();
+    overwrite(path, at, &[std::fs::read(path).unwrap()[at] ^ 1]);
 }
 
 #[tokio::test]

@@ -35,7 +35,7 @@ const SPARE: &str = "retired/spare";
 const VERDICT: &str = "outvoted";
 
 /// An engine puts this file among rows that somebody else has copied, and that may lack commits below their position.
-/// It is empty if they look as a stop in good order leaves them.
+/// It is empty if they look as a stop in good order leaves them. An operator vouches for the rows by removing it.
 pub const DOUBTED: &str = "synod-origin-doubted";
 
 /// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
@@ -178,16 +178,20 @@ impl Folder {
 
     /// Whether the rows are [doubted](DOUBTED).
     pub(crate) fn is_doubted(&self) -> bool {
-        self.engine().join(DOUBTED).exists()
+        self.mark_of_doubt().exists()
+    }
+
+    pub(crate) fn mark_of_doubt(&self) -> PathBuf {
+        self.engine().join(DOUBTED)
     }
 
     /// Whether they are doubted, but look stopped. Few such copies lack anything.
     pub(crate) fn is_stopped_copy(&self) -> bool {
-        self.engine().join(DOUBTED).metadata().is_ok_and(|mark| mark.len() == 0)
+        self.mark_of_doubt().metadata().is_ok_and(|mark| mark.len() == 0)
     }
 
     pub(crate) fn end_doubt(&self) -> io::Result<()> {
-        fs::remove_file(self.engine().join(DOUBTED))?;
+        fs::remove_file(self.mark_of_doubt())?;
         fs::File::open(self.engine())?.sync_all()
     }
 

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 
 use crate::Process;
 use crate::command::{TOOL_PATIENCE, finish, tool};
-use crate::files::{bytes_in, files_in};
+use crate::files::{bytes_in, files_in, keeping_its_time};
 
 /// Sparse, and several times what a run writes.
 const IMAGE_BYTES: u64 = 2 << 30;
@@ -127,13 +127,13 @@ impl Disk {
         let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         let offset = rng.random_range(0..=used);
         let file = File::options().write(true).open(path)?;
-        match damage {
+        keeping_its_time(path, || match damage {
             Damage::FlippedBit => {
-                file.write_all_at(&[bytes[offset] ^ (1 << rng.random_range(0..8))], offset as u64)?
+                file.write_all_at(&[bytes[offset] ^ (1 << rng.random_range(0..8))], offset as u64)
             }
-            Damage::Truncated => file.set_len(offset as u64)?,
-            Damage::Missing => fs::remove_file(path)?,
-        }
+            Damage::Truncated => file.set_len(offset as u64),
+            Damage::Missing => fs::remove_file(path),
+        })?;
         Ok(format!("{damage:?} {} at byte {offset} of {used}", path.strip_prefix(&self.0)?.display()))
     }
 

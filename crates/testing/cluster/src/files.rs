@@ -44,17 +44,28 @@ fn middle(path: &Path) -> u64 {
     written as u64 / 2
 }
 
+/// Does `harm` to a file as a failing disk would, which leaves its time of modification alone. With another time, a MariaDB
+/// store would take the file for a restored one, and would not have to find the damage.
+pub fn keeping_its_time<T>(path: &Path, harm: impl FnOnce() -> T) -> T {
+    let file = fs::File::open(path).unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    let result = harm();
+    file.set_modified(time).unwrap();
+    result
+}
+
 /// Flips one bit in the middle of a file, in place.
 pub fn flip_a_bit(path: &Path) {
     let file = fs::File::options().read(true).write(true).open(path).unwrap();
     let (middle, mut byte) = (middle(path), [0]);
     file.read_exact_at(&mut byte, middle).unwrap();
-    file.write_all_at(&[byte[0] ^ 4], middle).unwrap();
+    keeping_its_time(path, || file.write_all_at(&[byte[0] ^ 4], middle).unwrap());
 }
 
 /// Cuts a file off in the middle.
 pub fn truncate(path: &Path) {
-    fs::File::options().write(true).open(path).unwrap().set_len(middle(path)).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    keeping_its_time(path, || file.set_len(middle(path)).unwrap());
 }
 
 /// Removes a file.

@@ -77,7 +77,8 @@ impl Obstacle {
             ),
             Self::NoDonor => format!(
                 "Member {id}'s store needs a checkpoint, and no member has sent it one. Another store must be \
-                 serving, and reachable from it; its messages say what each answered."
+                 serving, and reachable from it; its messages say what each answered, and what to do if its \
+                 own rows are a copy and no better ones are left."
             ),
             Self::NoRoom => format!(
                 "Member {id}'s store has no room for a checkpoint beside its old rows. Make room on its disk; \

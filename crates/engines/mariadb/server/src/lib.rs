@@ -10,7 +10,7 @@
 //! synod-options.cnf   the operator's options as they were at the start, for backups
 //! mariadb.sock   where the system user who runs the store logs in, with all privileges
 //! files/         the only folder in which SQL may read and write files
-//! tmp/           the server's temporary files
+//! tmp/           the server's temporary files, and after an orderly stop the times of its other files
 //! ```
 
 #![forbid(unsafe_code)]
@@ -54,7 +54,7 @@ pub use indexes::Indexes;
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
 pub use marker::Marker;
 pub use options::Options;
-pub use origin::check_origin;
+pub use origin::{check_origin, note_stop, start_pulse};
 pub use preload::stop_preloading;
 pub use programs::Programs;
 pub use replay::Feed;

@@ -177,6 +177,12 @@ pub fn exit(status: i32) -> ! {
     unsafe { libc::_exit(status) }
 }
 
+/// Has `last` called when the server exits by itself, after it has closed its files. [`exit`] does not call it.
+pub fn at_exit(last: extern "C" fn()) {
+    // SAFETY: the library is preloaded, so the function lasts as long as the process.
+    assert_eq!(unsafe { libc::atexit(last) }, 0, "there is room for one more handler");
+}
+
 /// Has the current thread, whenever it wakes, wait for a core instead of taking one from a running thread. Its share of
 /// the processor stays the same. If the kernel refuses, that only costs time.
 pub fn never_preempt() {

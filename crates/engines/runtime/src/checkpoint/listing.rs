@@ -6,15 +6,17 @@ use std::{fs, io};
 
 /// Paths are relative to the root of the tree.
 #[derive(Default, PartialEq)]
-pub(super) struct Listing {
+pub struct Listing {
     /// Each comes after its parent.
     pub folders: Vec<String>,
+    /// Each with its size.
     pub files: Vec<(String, u64)>,
     /// When a file was last written.
     modified: Option<SystemTime>,
 }
 
 impl Listing {
+    /// Lists all that is below `root`.
     pub fn of(root: &Path) -> io::Result<Self> {
         let mut listing = Self::default();
         listing.add(root, "")?;

@@ -27,6 +27,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) use self::donor::{Donor, Taker};
 pub use self::download::Download;
+pub use self::listing::Listing;
 pub(crate) use self::recipient::{Fetched, Recipient};
 use crate::folder;
 

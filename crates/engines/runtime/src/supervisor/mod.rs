@@ -333,12 +333,22 @@ impl<E: Engine> Supervisor<E> {
         Ok(())
     }
 
-    /// Ends the doubt about copied rows that no peer can replace. A log that is still whole is a better source than a running store's files.
+    /// Decides about copied rows that no peer can replace. A stopped store's are used. Those that may be torn give way to a log
+    /// that is still whole, and otherwise wait for a peer or for the operator.
     async fn do_without_donor(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
         let (folder, engine) = (self.files.folder(), self.state.engine());
         let is_log_whole = self.interruptible(self.log.status()).await??.history.trimmed == Position(0);
+        let may_be_torn = !folder.is_stopped_copy() && engine.position() > Position(0);
+        if may_be_torn && !is_log_whole {
+            tracing::warn!(
+                "no peer has rows to send, and these may be a torn copy that lacks acknowledged commits; serving nothing. \
+                 Restore from an archive if there is one. To vouch for these rows and use them as they are, remove {}",
+                folder.mark_of_doubt().display()
+            );
+            return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
+        }
         *self.state.no_donor_at.lock() = None;
-        if is_log_whole && !folder.is_stopped_copy() && engine.position() > Position(0) {
+        if may_be_torn {
             tracing::warn!("no peer has rows to send, so they are made anew from the log");
             carryover.forget_engine();
             self.state.replace_engine(self.files.keep_as_spare(engine).await.map_err(Interruption::Fatal)?);

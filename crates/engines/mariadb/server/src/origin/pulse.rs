@@ -1,0 +1,59 @@
+//! A note that a running server replaces every second, and whose text says which file it is.
+//!
+//! A backup has the text of an earlier moment. However it is restored, that text lands in another file than it names. No
+//! clock is compared, and a change of owner, a hard link or a move within the file system leaves the note true.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{Mode, OFlags};
+
+use super::{identity, noted, read_if_present, remove_if_present};
+
+const FILE: &str = "synod-origin-pulse";
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// Renews the note for as long as this process lives, which is a server in its data directory. That stays its working
+/// directory if the runtime sets the rows aside, so the note never lands among those that replace them.
+pub fn start_pulse() -> io::Result<()> {
+    let dir = Path::new(".");
+    let Some(origin) = noted(dir)? else { return Ok(()) };
+    let beat = move || {
+        loop {
+            std::thread::sleep(PERIOD);
+            // A failure leaves the last note, which is still true. The server has its own answers to a failing disk.
+            let _ = renew(dir, &origin);
+        }
+    };
+    std::thread::Builder::new().name("synod-pulse".into()).spawn(beat).map(drop)
+}
+
+/// This goes straight to the kernel, since in the server a failed `rename` of the C library can end the process. The folder
+/// is not synced: a power cut may bring back an earlier note, but only in its own file.
+pub(super) fn renew(dir: &Path, origin: &str) -> io::Result<()> {
+    let (path, draft) = (dir.join(FILE), dir.join(FILE).with_extension("draft"));
+    // A backup may hold a draft that a crash has left, and with it the same text.
+    let _ = rustix::fs::unlink(&draft);
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(&draft, flags, Mode::from_raw_mode(0o666))?);
+    let text = format!("{origin}{}", identity(&file.metadata()?));
+    if rustix::io::write(&file, text.as_bytes())? < text.len() {
+        return Err(io::ErrorKind::WriteZero.into());
+    }
+    rustix::fs::fsync(&file)?;
+    Ok(rustix::fs::rename(draft, path)?)
+}
+
+pub(super) fn remove(dir: &Path) -> io::Result<()> {
+    remove_if_present(&dir.join(FILE)).map(drop)
+}
+
+/// Whether the note was written for this `origin`, but into another file.
+pub(super) fn is_restored(dir: &Path, origin: &str) -> io::Result<bool> {
+    let path = dir.join(FILE);
+    let Some(text) = read_if_present(&path)? else { return Ok(false) };
+    let own = identity(&path.metadata()?);
+    Ok(text.strip_prefix(origin).is_some_and(|named| named != own))
+}

@@ -1,0 +1,68 @@
+//! When each of the server's files was last written, as an orderly stop has left them.
+//!
+//! The list holds only until the server runs again. So it lies in the store's `tmp/`, which every release empties at each start.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use synod_runtime::{Listing, side_by_side};
+
+use super::{ROWS, SCRATCH, noted, read_if_present, remove_if_present};
+use crate::founding::replace_file;
+
+const FOLDER: &str = "tmp";
+/// The origin, and then a line for each file: seconds, nanoseconds and path.
+const FILE: &str = "synod-stopped";
+
+/// Which of the listed files have been written since the stop. One that is gone is damage, and is for the recovery to find.
+pub(super) enum Changed {
+    None,
+    Some,
+    /// As in a copy that has not kept the times. That says nothing about when each file was read.
+    All,
+}
+
+/// Lists the files in the folder of a `store` whose server is exiting, unless InnoDB has not shut down in good order.
+pub fn note_stop(store: &Path) -> io::Result<()> {
+    let dir = &store.join(ROWS);
+    let Some(mut list) = noted(dir)?.filter(|_| !dir.join(SCRATCH).exists()) else { return Ok(()) };
+    let mut names = Vec::from_iter(Listing::of(dir)?.files.into_iter().map(|(name, _)| name));
+    // Synod's own notes have their own checks, and the list of pages to cache is only a hint.
+    names.retain(|name| !name.starts_with("synod-") && name != "ib_buffer_pool" && dir.join(name).is_file());
+    // The server syncs only the data of a file, so a power cut could set its time back.
+    let paths: Vec<PathBuf> = names.iter().map(|name| dir.join(name)).collect();
+    side_by_side(&paths, |path| File::open(path)?.sync_all())?;
+    for (name, path) in names.iter().zip(paths) {
+        let file = path.metadata()?;
+        list += &format!("{} {} {name}\n", file.mtime(), file.mtime_nsec());
+    }
+    replace_file(&store.join(FOLDER), FILE, &list)
+}
+
+/// Compares the files with the list, if there is one for this `origin`.
+pub(super) fn compare(store: &Path, origin: &str) -> io::Result<Changed> {
+    let list = read_if_present(&store.join(FOLDER).join(FILE))?.unwrap_or_default();
+    let is_changed = |line: &str| {
+        let (seconds, rest) = line.split_once(' ')?;
+        let (nanoseconds, name) = rest.split_once(' ')?;
+        let file = fs::metadata(store.join(ROWS).join(name)).ok()?;
+        // `tar` keeps only whole seconds.
+        let fits = [nanoseconds.parse().ok()?, 0].contains(&file.mtime_nsec());
+        Some(file.mtime() != seconds.parse::<i64>().ok()? || !fits)
+    };
+    let changes =
+        Vec::from_iter(list.strip_prefix(origin).unwrap_or_default().lines().filter_map(is_changed));
+    Ok(match (changes.contains(&true), changes.contains(&false)) {
+        (false, _) => Changed::None,
+        (true, true) => Changed::Some,
+        (true, false) => Changed::All,
+    })
+}
+
+/// Removes the list durably, before the server writes to any file.
+pub(super) fn remove(store: &Path) -> io::Result<()> {
+    let folder = store.join(FOLDER);
+    if remove_if_present(&folder.join(FILE))? { File::open(folder)?.sync_all() } else { Ok(()) }
+}
