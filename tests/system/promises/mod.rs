@@ -13,6 +13,7 @@ mod large_transactions;
 mod late_cancels;
 mod log;
 mod log_disk;
+mod lost_outcomes;
 mod old_disks;
 mod old_voters;
 mod older_folders;

@@ -22,7 +22,7 @@ pub(crate) type Copies = BTreeMap<MemberId, u64>;
 
 /// The lineages of some members. One that is missing, as that of an earlier build, may be a copy of anybody's rows.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Lineages(pub BTreeMap<MemberId, Lineage>);
+pub struct Lineages(pub BTreeMap<MemberId, Lineage>);
 
 impl Lineage {
     /// For rows that may be a copy of any member's.
@@ -49,7 +49,7 @@ impl Lineages {
 
     /// The copies for which it means something that they agree with all the others here. That takes a member of another
     /// origin, unless the cluster has nobody else who could contradict them.
-    pub fn testable_copies(&self, is_whole_cluster: bool) -> Copies {
+    pub(crate) fn testable_copies(&self, is_whole_cluster: bool) -> Copies {
         let has_witness = |copy| self.0.keys().any(|&other| self.witnesses([copy, other]) == 2);
         let copies = self.0.iter().filter(|(_, lineage)| !lineage.donors.is_empty());
         let testable = copies.filter(|(copy, _)| is_whole_cluster || has_witness(**copy));
@@ -65,7 +65,7 @@ impl Lineages {
 #[cfg(test)]
 impl Lineages {
     /// Members 1, 2 and so on, each with these donors.
-    pub fn of(donors: &[&[u8]]) -> Self {
+    pub(crate) fn of(donors: &[&[u8]]) -> Self {
         let lineage =
             |ids: &&[u8]| Lineage { id: 7, donors: ids.iter().copied().map(MemberId::new).collect() };
         Self((1..).map(MemberId::new).zip(donors.iter().map(lineage)).collect())

@@ -56,6 +56,10 @@ pub struct Backup {
     /// Whether other members have had the same rows.
     #[serde(default)]
     pub standing: Standing,
+    /// Whether a restore refuses it unless it is confirmed, borne out by a replay, or named. It is false for one from a release
+    /// that did not confirm its backups as it took them.
+    #[serde(default)]
+    pub needs_witness: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) source: Option<Source>,
     #[serde(flatten)]

@@ -160,6 +160,7 @@ impl Job<'_> {
             witness: status.tip,
             skipped: seen.store.as_ref().map(|before| before.skipped.clone()).unwrap_or_default(),
             standing: Standing::Unconfirmed,
+            needs_witness: true,
             source: seen.store.as_ref().ok().and_then(|before| Source::of(before, &status)),
             taken_at,
             bytes: manifest.bytes(),

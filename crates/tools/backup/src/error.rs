@@ -67,6 +67,12 @@ pub enum Error {
     )]
     StoppedEarly(Position),
 
+    #[error(
+        "backup {backup} is whole, but the members have not confirmed it: {why}. Take another. A restore uses this one only \
+         if a replay of the log bears it out, or if `--backup` names it"
+    )]
+    Unconfirmed { backup: String, why: String },
+
     #[error("position {position} cannot be restored: {held}")]
     NotRestorable { position: Position, held: String },
     #[error(

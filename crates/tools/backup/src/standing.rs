@@ -1,7 +1,7 @@
 //! A backup is a copy of one member's rows, and so needs a second witness.
 //!
-//! The members' comparison is one. `create` and `follow` note in the catalog what it has made of those rows since. An older
-//! backup is another, once the log has been replayed on it. That takes the engine, and so is for this crate's caller to do.
+//! The members' comparison is one. `confirm` runs it at once, and `create` and `follow` note in the catalog what the continuous
+//! one has made of those rows since. An older backup is another, once the log has been replayed on it. That takes the engine, and so is for this crate's caller to do.
 
 use serde::{Deserialize, Serialize};
 use synod_remote::ClusterPoll;
@@ -19,7 +19,8 @@ pub enum Standing {
     /// Nothing yet.
     #[default]
     Unconfirmed,
-    /// A whole pass, begun after the backup, has found them to be the same on all voters.
+    /// A whole comparison after the backup has found them on other voters too, and no table was rewritten in between. Or
+    /// they are those of the only voter.
     Confirmed,
 }
 
@@ -49,6 +50,11 @@ pub(crate) async fn note(poll: &ClusterPoll, archive: &Archive, catalog: Catalog
     for (name, _) in news.iter().filter(|(_, standing)| *standing == Standing::Suspect) {
         tracing::warn!("backup {name} is suspect: {}; run `synod backup create`", Backup::SUSPECT);
     }
+    enter(archive, &news).await
+}
+
+/// Gives backups, by their names, another standing. One that is suspect stays so.
+pub(crate) async fn enter(archive: &Archive, news: &[(String, Standing)]) -> Result<Catalog> {
     let enter = |catalog: &mut Catalog| {
         for backup in catalog.backups.iter_mut().filter(|it| it.standing != Standing::Suspect) {
             if let Some((_, standing)) = news.iter().find(|(name, _)| *name == backup.name()) {
@@ -80,7 +86,22 @@ fn judge(backup: &Backup, poll: &ClusterPoll) -> Option<Standing> {
     // The first of the two may have begun before the checkpoint.
     let comparison = store.comparison.as_ref()?;
     let is_cleared = comparison.passes >= source.passes + 2 && comparison.findings.is_empty();
-    (is_cleared && member.vote.is_some()).then_some(Standing::Confirmed)
+    (is_cleared && member.vote.is_some() && is_free_of_rewrites(backup, store, poll))
+        .then_some(Standing::Confirmed)
+}
+
+/// The store that `backup` was taken from, if it says that it still has those rows.
+pub(crate) fn source_store<'a>(backup: &Backup, poll: &'a ClusterPoll) -> Option<&'a StoreStatus> {
+    let store = poll.member(backup.member).ok()?.store.as_ref().ok()?;
+    (store.lineage.as_ref()?.id == backup.source?.rows).then_some(store)
+}
+
+/// Whether no table has been rewritten between `backup` and where its `source` is now. All stores apply the same log, so any
+/// that has got as far can tell. One that has restarted meanwhile may not know.
+pub(crate) fn is_free_of_rewrites(backup: &Backup, source: &StoreStatus, poll: &ClusterPoll) -> bool {
+    let mut stores = poll.members().filter_map(|(_, seen)| seen.store.as_ref().ok());
+    stores
+        .any(|it| it.applied >= source.applied && it.last_rewrite.is_some_and(|last| last <= backup.position))
 }
 
 impl Backup {

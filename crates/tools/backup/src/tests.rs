@@ -76,6 +76,7 @@ impl Fixture {
             is_whole: true,
             skipped: Vec::new(),
             standing: Standing::Unconfirmed,
+            needs_witness: true,
             source: None,
             unknown: Default::default(),
         };

@@ -1,5 +1,6 @@
 //! `synod backup` and `synod restore`, on real clusters. The archive's own logic is tested in its crate.
 
+mod confirming;
 mod damage;
 mod interruptions;
 mod obstacles;
@@ -94,6 +95,11 @@ impl Place {
 
     pub async fn back_up(&self, cluster: &Cluster) -> String {
         self.synod(&format!("backup create --dir {} --to PLACE", cluster.folder)).await.ok()
+    }
+
+    /// The same without the comparison of the members, so that the backup may have wrong rows.
+    pub async fn back_up_unconfirmed(&self, cluster: &Cluster) -> String {
+        self.synod(&format!("backup create --dir {} --to PLACE --no-compare", cluster.folder)).await.ok()
     }
 
     /// Starts an archiver, and returns once it has archived all that is committed by now.

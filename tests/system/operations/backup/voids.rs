@@ -46,7 +46,7 @@ async fn a_backup_that_has_applied_a_void_record_is_not_used() {
     let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
     wait_for_dispute(&cluster, position, |it| it.verdict == Verdict::Deadlocked && it.applied.len() == 2)
         .await;
-    place.back_up(&cluster).await;
+    place.back_up_unconfirmed(&cluster).await;
     place.catch_up(&cluster).await;
     let spoiled = place.list().await["backups"][1]["name"].as_str().unwrap().to_string();
 
@@ -118,10 +118,10 @@ async fn a_ruling_reaches_an_archive_without_its_archiver_or_names_the_place() {
     assert_balances(&place.restore(1, "").await, "").await;
 }
 
-/// A known issue.
+/// A limit: the place has the same bytes as if there had been no ruling. So the operator is told, and a restore from it gives
+/// what the cluster had when the place last heard from it. Once the place is told, the record is left out.
 #[tokio::test]
-#[should_panic(expected = "the restore has the void record")]
-async fn a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record() {
+async fn a_place_that_was_never_told_of_a_ruling_is_named_and_restores_the_cluster_as_it_knew_it() {
     let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
     cluster.write(ACCOUNTS).await;
     place.back_up(&cluster).await;
@@ -131,8 +131,13 @@ async fn a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record() {
 
     let away = format!("{}.away", place.name);
     std::fs::rename(&place.name, &away).unwrap();
-    cluster.synod(&format!("dispute void {position} --without-dispute --yes")).await.fails(1, &place.name);
+    let void = format!("dispute void {position} --without-dispute --yes");
+    cluster.synod(&void).await.fails(1, &place.name);
     std::fs::rename(&away, &place.name).unwrap();
-    let rows = scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM account").await;
-    assert_eq!(rows, "0", "the restore has the void record");
+    let status = cluster.synod("status").await.stdout;
+    assert!(status.contains("a restore would apply it") && status.contains(&place.name), "{status}");
+    assert_balances(&place.restore(1, "").await, "100 100 100").await;
+
+    cluster.synod(&void).await.ok();
+    assert_balances(&place.restore(1, "").await, "").await;
 }

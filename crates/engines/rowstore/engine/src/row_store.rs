@@ -121,6 +121,10 @@ impl Engine for RowStore {
         self.0.catalog().digest()
     }
 
+    fn last_rewrite(&self) -> Position {
+        self.0.last_drop()
+    }
+
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
         self.0.scrub(pace).map_err(io::Error::other)
     }

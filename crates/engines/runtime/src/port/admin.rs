@@ -81,6 +81,9 @@ pub struct StoreStatus {
     /// The tables on which reads fail, each with the error.
     #[serde(default, with = "Added::<75>")]
     pub unreadable: BTreeMap<String, String>,
+    /// See [`Engine::last_rewrite`](crate::Engine::last_rewrite). It holds at least up to `applied`.
+    #[serde(default, with = "Added::<740>")]
+    pub last_rewrite: Option<Position>,
     /// See [`Engine::void_changes`](crate::Engine::void_changes).
     #[serde(default, with = "Added::<225>")]
     pub void_changes: Vec<TxnId>,

@@ -135,6 +135,8 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         comparison: Some(state.comparison.status()),
         kept: state.kept.lock().clone(),
         applied: engine.position(),
+        // This is read after `applied`, so that it covers that.
+        last_rewrite: Some(engine.last_rewrite()),
         tip: engine.applied(),
         flushed: engine.flushed(),
         mismatch: state.mismatch(),

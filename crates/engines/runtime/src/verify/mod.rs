@@ -87,12 +87,30 @@ pub async fn verify(
     verify_builds(credentials, stores, false).await
 }
 
-/// The same. If it `has_older_build`, it goes on as it does once a store turns out to be of a build from before the members
+/// The same for what has come through the log. It passes over what comes from a member's own configuration, which rightly
+/// differs while a change of that is rolled out.
+pub async fn verify_logged(
+    credentials: &Credentials,
+    stores: &[(MemberId, String)],
+) -> Result<Comparison, VerifyError> {
+    compare_all(credentials, stores, false, true).await
+}
+
+/// The same as [`verify`]. If it `has_older_build`, it goes on as it does once a store turns out to be of a build from before the members
 /// compared themselves.
 pub async fn verify_builds(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
     has_older_build: bool,
+) -> Result<Comparison, VerifyError> {
+    compare_all(credentials, stores, has_older_build, false).await
+}
+
+async fn compare_all(
+    credentials: &Credentials,
+    stores: &[(MemberId, String)],
+    has_older_build: bool,
+    passes_over_local: bool,
 ) -> Result<Comparison, VerifyError> {
     assert!(!stores.is_empty(), "a cluster has at least one store");
     let mut participants = Participants::new(PATIENCE, Level::NEWEST);
@@ -122,6 +140,9 @@ pub async fn verify_builds(
                     comparison.rows += budget.rows;
                     comparison.position = participants.take_snapshots().await?;
                     budget = Budget::default();
+                }
+                Outcome::Differs(Found { local_key: Some(key), .. }) if passes_over_local => {
+                    cursor.after = Some(key)
                 }
                 // That build makes its own accounts otherwise, and anew at each start.
                 Outcome::Differs(Found { local_key: Some(key), difference, .. })

@@ -15,12 +15,20 @@ use crate::system;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Take a full backup from a replica, or finish the one that was interrupted
+    ///
+    /// It then compares all rows of that member with the others', and exits with 1 unless that confirms the backup.
     Create {
         #[command(flatten)]
         to: Destination,
         /// The most bytes to read from the replica in a second
         #[arg(long, value_name = "SIZE", default_value = "100MiB", value_parser = parse_rate)]
         rate: u64,
+        /// Leave the backup unconfirmed. A restore then needs another witness, or its name
+        // It saves reading all rows on every voter, which was not measured, and lets the command succeed where tables are
+        // emptied all the time. It is off because the backup may have a wrong row of its member. Use it where the continuous
+        // comparison or an older backup will vouch for it. See journal/bugs/restore-has-an-unnoticed-wrong-row.md.
+        #[arg(long)]
+        no_compare: bool,
     },
     /// Archive the chosen log until stopped, going on from what the place holds
     ///
@@ -94,10 +102,14 @@ impl Source {
 pub async fn run(command: Command) -> Result<()> {
     logging::init();
     match command {
-        Command::Create { to: Destination { target, to }, rate } => {
-            let backup = synod_backup::create(&target.remote()?, Place::create(&to)?, rate).await?;
+        Command::Create { to: Destination { target, to }, rate, no_compare } => {
+            let (remote, place) = (target.remote()?, Place::create(&to)?);
+            let backup = synod_backup::create(&remote, place.clone(), rate).await?;
             let (name, position, member) = (backup.name(), backup.position, backup.member);
             say!("Backup {name} is whole: {}, from member {member}, at position {position}.", size(&backup));
+            if !no_compare {
+                synod_backup::confirm(&remote, place, &backup).await?;
+            }
         }
         Command::Follow { to: Destination { target, to }, interval } => {
             synod_backup::follow(&target.remote()?, Place::create(&to)?, interval, system::termination()?)
@@ -141,6 +153,7 @@ fn describe(inventory: &Inventory) -> String {
             _ if !backup.is_whole => "; unfinished".into(),
             Some(void) => format!("; of no use, since it holds position {void}, which is void"),
             None if backup.standing == Standing::Suspect => format!("; suspect, since {}", Backup::SUSPECT),
+            None if backup.standing == Standing::Unconfirmed => "; unconfirmed".into(),
             None => String::new(),
         };
         lines.push(format!(

@@ -216,7 +216,8 @@ impl<'a> Replayer<'a> {
     }
 
     /// The same for rows that are to be used. Unless the members have confirmed the backup, it must have the rows that an
-    /// older one leads to, if there is one that can be replayed, or else those that the whole log does.
+    /// older one leads to, if there is one that can be replayed. An older one that is unconfirmed too may have the same
+    /// wrong row, so it can only speak against the backup. The whole log is then asked.
     pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
         let backup = &plan.backup;
         let witnesses = self.inventory.witnesses_of(backup).into_iter();
@@ -235,7 +236,13 @@ impl<'a> Replayer<'a> {
         };
         let replayed = self.run(plan, &[Moment::Start]).await?;
         match theirs.bears_out(older, backup, &replayed.trial) {
-            Ok(_) => Ok(replayed),
+            Ok(agrees) if !backup.needs_witness || (agrees && older.standing == Standing::Confirmed) => {
+                Ok(replayed)
+            }
+            Ok(_) => {
+                drop(replayed);
+                self.run_first(plan).await
+            }
             Err(error) if older.standing == Standing::Confirmed => Err(error.context(Unusable::of(backup))),
             Err(error) => bail!("{error}: name the one to believe with --backup"),
         }
@@ -247,6 +254,7 @@ impl<'a> Replayer<'a> {
         let (backup, name) = (&plan.backup, plan.backup.name());
         let up_to = |position| self.inventory.plan_from_founding(backup, position);
         let Some((to_backup, to_end)) = up_to(backup.position).zip(up_to(plan.position)) else {
+            do_without_witness(backup)?;
             return self.run(plan, &[]).await;
         };
         let copied = self.run(plan, &[Moment::Start]).await?;
@@ -260,9 +268,8 @@ impl<'a> Replayer<'a> {
         let logged =
             logged.inspect_err(|error| tracing::warn!("backup {name} cannot be compared: {error:#}"));
         let sums = logged.ok().flatten().zip(copied.trial.start.clone());
-        let Some(table) = sums.and_then(|(logged, copied)| logged.first_difference(&copied)) else {
-            return Ok(copied);
-        };
+        let Some((by_log, by_copy)) = sums else { return do_without_witness(backup).map(|()| copied) };
+        let Some(table) = by_log.first_difference(&by_copy) else { return Ok(copied) };
         tracing::warn!(
             "backup {name} has other rows in {table}, or another definition of it, than the log leads to, so the \
              log alone is restored; --backup restores the backup as it is"
@@ -316,6 +323,19 @@ impl<'a> Replayer<'a> {
     fn last_epoch(&self) -> Epoch {
         self.inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default()
     }
+}
+
+/// Refuses a backup that nothing bears out, unless it has no rows yet, or is from a release that promised no witness.
+fn do_without_witness(backup: &Backup) -> Result<()> {
+    if !backup.needs_witness || backup.position == Position(0) {
+        return Ok(());
+    }
+    let refusal = anyhow!(
+        "it has the rows of one member, which neither the others nor a replay of the log have borne out. To restore it as it \
+         is, add `--backup {}`",
+        backup.name()
+    );
+    Err(refusal.context(Unusable::of(backup)))
 }
 
 /// It is better to hear this now than after hours, from a disk that others use too.

@@ -17,6 +17,8 @@ use crate::{Catalog, Fault, TableId};
 pub(super) struct Prefix {
     pub tip: Tip,
     pub catalog: Arc<Catalog>,
+    /// No table has been dropped after this position.
+    pub last_drop: Position,
     /// A view of the engine, frozen at the position where `unwritten` begins.
     pub base: Arc<dyn ReadView>,
     pub unwritten: VecDeque<Unwritten>,
@@ -43,6 +45,7 @@ impl Prefix {
         Ok(Self {
             assembly: Assembly::recover(&*base)?,
             tip,
+            last_drop: catalog.position(),
             catalog,
             base,
             unwritten: VecDeque::new(),
@@ -157,6 +160,9 @@ impl Prefix {
             layer = Arc::new(Layer::with_assembled(layer.batch().clone(), assembled));
         }
         self.tip = layer.batch().through();
+        if !dropped.is_empty() {
+            self.last_drop = catalog.position();
+        }
         self.catalog = catalog.clone();
         self.snapshot = None;
         self.unwritten.push_back(Unwritten { layer, catalog, dropped, parts, view: Weak::new() });

@@ -215,6 +215,11 @@ impl Store {
         self.shared().catalog.read().clone()
     }
 
+    /// A position after which no table has been dropped.
+    pub fn last_drop(&self) -> Position {
+        self.shared().prefix.lock().last_drop
+    }
+
     /// The position of [`catalog`](Self::catalog). It is cheaper to get, and tells whether a cached
     /// catalog is still current.
     pub fn catalog_position(&self) -> Position {
