@@ -2144,3 +2144,17 @@ A new test demands that such a copy is neither served nor sent, also after a res
 and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
 
 *Check: pending*
+
+### No table is replaced any more
+
+`CREATE OR REPLACE` of an existing table or sequence now gets 1235.
+
+- Tests that only used it to make a table anew now send `DROP TABLE IF EXISTS` and `CREATE TABLE`: `caches`, `copies`, `false_alarms`, `generated`, `hostile`, `inherited`, `parsing`, `plans`, `unrepeatable`, `write_sets` and the binlog's `statements.txt`.
+  `parsing` renames each partitioned table aside, so that all of them are compared. One case of `caches` and one of `statements.txt` now demand the refusal.
+- Cases of `definitions`, `private_state` and `replacements` that demand 1235 for another reason now use a free name, so that this refusal cannot stand in for theirs.
+- `private_state::a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void` gets its failure after a drop from `DROP TABLE t, missing`, with 1051 for 1005. Its other assertions are the same.
+- `replacements::no_table_or_sequence_is_replaced` takes the place of `a_replacement_that_fails_leaves_the_old_table`, of the five tests of the trial and of the waiting, which are deleted, and of `failed-replacement-loses-the-table.py`.
+  One test of a name that is taken during the wait takes the place of the two in `private_state` that had the trial run again. The shim's knob `StarvedBy` has gone with its only user.
+- The fuzzer's grammars keep every alternative, and gain a `DROP` followed by a `CREATE`, so that tables and sequences are still made anew. The outside check is unchanged.
+
+*Check: pending*

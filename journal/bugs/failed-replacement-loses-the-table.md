@@ -1,33 +1,26 @@
-# A `CREATE OR REPLACE TABLE` that fails on a full disk loses the table (partly open)
+# A `CREATE OR REPLACE TABLE` that failed had dropped the old table
 
-**How it showed.** The statement passes its trial. The disk is full by the time that InnoDB makes the new file, so the statement gets 1005, and the old table is gone.
-In a cluster of three the replicas then ran it with success, which dropped their old tables too, and **all writes stopped** for a dispute. Who found it was not recorded.
+**How it showed.** The disk was full by the time that InnoDB made the new file. The statement got 1005, and the old table was gone. In a cluster of three the replicas then ran it with success, and all writes stopped for a dispute.
+Later an I/O error in the sync of the new definition did the same.
 
-**Cause.** The server drops the old table before it makes the new one. The trial finds every fault of the definition, but cannot keep room on the disk.
+**Cause.** The server drops the old table before it makes the new one, as a stock server does.
 
-**Fix.** A primary whose replacement fails after its drop, for want of room, memory or a file, logs no result and gives up its rows. The change is then void, the replicas keep the old table, and that member is rebuilt from them.
+**Fix.** The statement gets 1235 if a table, a sequence or a view has that name. The message advises `DROP` and `CREATE`, or a swap by `RENAME TABLE`. The name is the one that the server has parsed, and it is looked up twice: before the statement is logged,
+and again at its turn, since an earlier change may have taken it meanwhile. With a free name the statement runs as a plain `CREATE` does. Temporary tables are replaced as before, and appliers still run a replacement that an earlier release has logged.
 
-**Test.** `mariadb::replacements::a_replacement_whose_file_cannot_be_made_leaves_the_old_table`.
+**Tests.** `mariadb::replacements::no_table_or_sequence_is_replaced`, and `mariadb::private_state::a_replacement_is_refused_if_its_name_is_taken_while_it_waits_for_its_turn`.
 
-**Cost.** A failover and a rebuild. The client loses its connection instead of getting 1005.
+**Cost.** A program that uses the statement must change. Dumps do not use it, but about twenty of our own test files did.
 
-**Attack.** At first any error counted. Three tries of one statement that got past its trial then cost three primaries their rows in turn; the table survived. Now such a fault is logged, and each member
-drops the table, as a stock server does. Test: the second half of `mariadb::private_state::a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`.
+## What was tried first
 
-Of about 100 statements, three got past the trial and lost the table: a `LIKE` of a partitioned table under a name too long for its files, foreign keys whose names InnoDB takes for the same
-(it compares their bytes as `latin1`), and partitions by time under `SET timestamp`. The trial now finds these. Test: `mariadb::replacements::a_trial_has_the_real_names_and_the_sessions_clock`.
+Each of these was built and released. Together they took about 550 lines, which the refusal has deleted.
 
-**Without a running replica, or during an upgrade,** a replacement that meets a full disk after its drop now waits for room, says so, and then succeeds. InnoDB is asked again, and the definition's files get their room
-as they are opened (`room.rs`). Test: `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`. It costs all writes for as long as the disk is full, unless a replica comes that can take over.
-No `KILL` ends that wait. A store that is killed in it has half a schema change, so the last copy must then be put back by hand. Each replacement takes up to 4 MiB for a moment.
+1. **A trial.** InnoDB really made the new table under another name first, with empty copies of its parents. Of about 100 hostile statements, three still got past it and lost the table: a `LIKE` of a partitioned table under a name too long for its files,
+   foreign keys whose names InnoDB takes for the same, and partitions by time under `SET timestamp`. Each needed one more rule, and no trial can keep room on the disk.
+2. **Giving up the primary's rows** if it failed after the drop, so that the change was void and the replicas kept the table. At first any error counted, and three tries of one statement cost three primaries their rows in turn. It could not help a sole member.
+3. **Waiting for the fault to pass** where no replica could take over. That held up all writes, no `KILL` ended it, and it needed stand-ins for `open` and `fallocate`. It could not reach a failed write or sync of the definition, which the server cannot be asked to repeat.
 
-A tester of this fix found, on a small file system, that a new table with a `FULLTEXT` index still cost the old one: InnoDB gives a general error if that index's files find no room.
-So `room.rs` now notes itself that the disk has refused a file, for which it takes the place of `fallocate64`. The same test has that case.
+Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of the table's children, which a replacement does not.
 
-**Other faults of the machine** now get the same wait, if they keep a file from being made or grown: `EIO`, `ENOMEM`, `EMFILE` and `ENFILE`. The warning names the fault. The script had shown the loss with `EIO`.
-Test: `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`. The cost is the same, and a disk that never recovers holds up all writes until its store is killed.
-
-**What is left.** That wait does not reach a failed write or sync of the definition, which the server cannot be asked to repeat, nor the server's own allocations. With the wait in place, a failed sync gave error 27 and lost the table. Without a running replica that has rows, as in a cluster of one, the table is still lost then. The member's rows may be the last copy there, and giving them up could cost every table.
-Replicas that start later succeed with the statement, and all writes stop for a dispute. That was seen in a cluster of three, just after its start.
-So it is until `synod finish-upgrade`, since replicas then run a change that has no result. Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of
-the table's children, which a replacement does not. [The script](../../tests/known-bugs/failed-replacement-loses-the-table.py) shows it on a cluster of one, and is expected to fail.
+The wrong guess throughout was that the list of ways to fail after the drop would end.

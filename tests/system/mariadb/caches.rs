@@ -45,21 +45,21 @@ async fn a_schema_change_is_the_same_whoever_has_opened_its_table() {
         "SET NAMES utf8 | ALTER TABLE t ADD memo TEXT",
         "ALTER TABLE t CONVERT TO CHARACTER SET ascii | ALTER TABLE t ADD memo TEXT",
         "CREATE INDEX by_code ON t (code) | OPTIMIZE TABLE t",
-        "CREATE OR REPLACE TABLE copy LIKE t",
+        "DROP TABLE IF EXISTS copy; CREATE TABLE copy LIKE t",
         "SET NAMES utf8 | PREPARE s FROM 'ALTER TABLE t FORCE' | EXECUTE s | EXECUTE s",
     ];
     for (member, reading) in
         [(replica, "SELECT * FROM t o"), (primary, "SET NAMES latin1 | SELECT * FROM t o")]
     {
         for change in changes {
-            cluster.write(&format!("CREATE OR REPLACE TABLE t {INVOICES}")).await;
+            cluster.write(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t {INVOICES}")).await;
             open_first(&cluster, member, reading).await;
             play(&mut cluster.connect(primary).await, change).await;
             assert_alike(&cluster, change).await;
         }
     }
     // Here no session has a setting of its own.
-    let narrowing = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, day DATE, code VARCHAR(9),
+    let narrowing = "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, day DATE, code VARCHAR(9),
         label VARCHAR(40) AS (CONCAT(MONTHNAME(day), code)))
         | ALTER TABLE t CONVERT TO CHARACTER SET ascii | ALTER TABLE t ADD memo TEXT";
     play(&mut cluster.connect(primary).await, narrowing).await;
@@ -78,10 +78,10 @@ async fn a_schema_change_opens_anew_what_its_session_has_locked() {
         "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8 | EXECUTE IMMEDIATE 'ALTER TABLE t FORCE'",
         "SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8 | CALL rebuild()",
         "ALTER TABLE t DISABLE KEYS | INSERT t (id) VALUES (1) | ALTER TABLE t ENABLE KEYS",
-        "LOCK TABLES t READ, u WRITE | SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8mb4 | CREATE OR REPLACE TABLE u LIKE t",
+        "LOCK TABLES t READ, u WRITE | SET NAMES latin1 | SELECT * FROM t | SET NAMES utf8mb4 | 1235 CREATE OR REPLACE TABLE u LIKE t",
     ] {
         cluster
-            .write(&format!("CREATE OR REPLACE TABLE t {INVOICES}; CREATE OR REPLACE TABLE u LIKE t"))
+            .write(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t {INVOICES}; DROP TABLE IF EXISTS u; CREATE TABLE u LIKE t"))
             .await;
         cluster.write("CREATE OR REPLACE PROCEDURE rebuild() ALTER TABLE t FORCE").await;
         open_first(&cluster, primary, "SELECT * FROM t o").await;

@@ -97,7 +97,8 @@ async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_a
     // A backup must also get along with schema changes, and with writes to the system tables.
     let changes = async {
         for round in 0.. {
-            let table = format!("CREATE OR REPLACE TABLE t{} (id INT PRIMARY KEY)", round % 3);
+            let table =
+                format!("DROP TABLE IF EXISTS t{0}; CREATE TABLE t{0} (id INT PRIMARY KEY)", round % 3);
             cluster.write(&format!("{table}; CREATE OR REPLACE PROCEDURE p() DO {round}")).await;
             payments.wait_for_more(5).await;
         }

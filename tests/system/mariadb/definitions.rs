@@ -65,7 +65,7 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ("ALTER TABLE t DROP id", 1173),
         ("DROP INDEX `PRIMARY` ON t", 1173),
         ("CREATE OR REPLACE TABLE t (id INT)", 1173),
-        ("CREATE OR REPLACE TABLE t LIKE information_schema.ENGINES", 1235),
+        ("CREATE OR REPLACE TABLE w LIKE information_schema.ENGINES", 1235),
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p DATA DIRECTORY '/nowhere')", 1235),
         ("ALTER TABLE parts ADD PARTITION (PARTITION p DATA DIRECTORY '/nowhere')", 1235),
         ("CREATE TABLE w (FTS_DOC_ID BIGINT UNSIGNED KEY, body TEXT, FULLTEXT (body))", 1235),
@@ -113,10 +113,10 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
             "CREATE TABLE w (id INT KEY, v INT, UNIQUE (v) USING HASH) PARTITION BY HASH (id) PARTITIONS 3",
             1235,
         ),
-        ("CREATE OR REPLACE TABLE t (id INT KEY, v TEXT, UNIQUE (id, v)) PARTITION BY HASH (id)", 1235),
+        ("CREATE OR REPLACE TABLE w (id INT KEY, v TEXT, UNIQUE (id, v)) PARTITION BY HASH (id)", 1235),
         ("CREATE OR REPLACE TABLE t (id INT) WITH SYSTEM VERSIONING", 1173),
         ("CREATE OR REPLACE TABLE t (id INT KEY, id INT)", 1060),
-        ("CREATE OR REPLACE SEQUENCE t NOCACHE DATA DIRECTORY '/nowhere'", 1235),
+        ("CREATE OR REPLACE SEQUENCE w NOCACHE DATA DIRECTORY '/nowhere'", 1235),
         (
             "CREATE TABLE w (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY KEY () (PARTITION p ENGINE = MyISAM)",
             1235,
@@ -129,7 +129,7 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ),
         (
             r"SET sql_mode = NO_BACKSLASH_ESCAPES;
-              SET STATEMENT default_master_connection = '\' FOR CREATE OR REPLACE TABLE t (id INT COMMENT ' FOR TABLE x (')",
+              SET STATEMENT default_master_connection = '\' FOR CREATE OR REPLACE TABLE w (id INT COMMENT ' FOR TABLE x (')",
             1235,
         ),
         ("ALTER TABLE history PARTITION BY SYSTEM_TIME INTERVAL 1 DIV RAND() DAY", 1235),
@@ -150,8 +150,8 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         "ALTER TABLE t RENAME COLUMN u TO token, ADD INDEX (token), ALGORITHM = COPY",
         "ALTER TABLE t ADD w UUID, ADD note TEXT DEFAULT 'uuid()', ADD day DATE DEFAULT CURDATE()",
         "ALTER TABLE t ALTER w SET DEFAULT UUID()",
-        "CREATE SEQUENCE s NOCACHE; CREATE OR REPLACE SEQUENCE s NOCACHE; CREATE TABLE fed (id INT KEY)",
-        "/*M! CREATE OR REPLACE TABLE fed (id INT DEFAULT 1 KEY) */; CREATE OR REPLACE TABLE fed LIKE t",
+        "CREATE SEQUENCE s NOCACHE; DROP SEQUENCE s; CREATE OR REPLACE SEQUENCE s NOCACHE",
+        "/*M! CREATE OR REPLACE TABLE fed (id INT DEFAULT 1 KEY) */; DROP TABLE fed; CREATE OR REPLACE TABLE fed LIKE t",
         "BEGIN NOT ATOMIC SET sql_mode = ''; PREPARE s FROM 'ALTER TABLE t FORCE'; EXECUTE s;
          SET sql_mode = DEFAULT; ALTER TABLE t FORCE; END",
         "PREPARE s FROM 'ALTER TABLE t FORCE'; EXECUTE s; EXECUTE IMMEDIATE 'ALTER TABLE t FORCE'",
@@ -161,7 +161,7 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         "ALTER TABLE parts ADD PARTITION PARTITIONS 1; OPTIMIZE TABLE parts, t",
         "SET STATEMENT alter_algorithm = COPY, innodb_strict_mode = 0 FOR ALTER TABLE t FORCE",
         "SET sort_buffer_size = 99999, wait_timeout = 99, sql_mode = ANSI, NAMES latin1; CREATE TABLE \"a b\" LIKE t",
-        "CREATE OR REPLACE TABLE vacant (k ENUM ('a') COMMENT 'c' PRIMARY KEY CHECK (k > ''), at TIMESTAMP)",
+        "DROP TABLE vacant; CREATE TABLE vacant (k ENUM ('a') COMMENT 'c' PRIMARY KEY CHECK (k > ''), at TIMESTAMP)",
         "CREATE TEMPORARY TABLE scratch SELECT 1 AS id; ALTER TABLE scratch ADD w UUID DEFAULT UUID()",
     ] {
         cluster.write(request).await;

@@ -59,7 +59,9 @@ async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
     for (kind, value) in keys {
         for key in ["a", "b, a DESC", "a(5)"].into_iter().take(if value == tabs { 3 } else { 2 }) {
             cluster
-                .write(&format!("CREATE OR REPLACE TABLE t (a {kind}, b INT, n INT, PRIMARY KEY ({key}))"))
+                .write(&format!(
+                    "DROP TABLE IF EXISTS t; CREATE TABLE t (a {kind}, b INT, n INT, PRIMARY KEY ({key}))"
+                ))
                 .await;
             cluster.write(&format!("INSERT t SELECT {value}, 0, seq FROM seq_1_to_255")).await;
             let said = cluster.synod("verify").await.ok();
@@ -68,7 +70,7 @@ async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
         behind_the_logs_back(&cluster, replica, "UPDATE t SET b = 1 WHERE n = 100").await;
         cluster.synod("verify").await.fails(1, "the stores differ");
     }
-    let czech = "CREATE OR REPLACE TABLE t (a VARCHAR(12) COLLATE cp1250_czech_cs, PRIMARY KEY (a(4))); INSERT IGNORE t SELECT
+    let czech = "DROP TABLE IF EXISTS t; CREATE TABLE t (a VARCHAR(12) COLLATE cp1250_czech_cs, PRIMARY KEY (a(4))); INSERT IGNORE t SELECT
         CONCAT(ELT(1 + seq % 7, 'ch', 'c', 'h', 'a-', 'A', 'ss', 'i'), seq DIV 21, ELT(1 + seq % 3, '', '\\t', ' x')) FROM seq_1_to_600";
     cluster.write(czech).await;
     let rows = cluster.write("SELECT COUNT(*) FROM t").await.text().concat().concat();
@@ -76,7 +78,7 @@ async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
     assert!(said.contains(&format!("the same {rows} rows")), "{rows}: {said}");
     // Such a year shows as 01 in either century.
     cluster
-        .write("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a YEAR(2)); INSERT t VALUES (1, 1901)")
+        .write("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a YEAR(2)); INSERT t VALUES (1, 1901)")
         .await;
     cluster.wait_until_settled().await;
     behind_the_logs_back(&cluster, replica, "UPDATE t SET a = 2001").await;

@@ -31,7 +31,7 @@ async fn a_stored_column_keeps_the_value_that_its_session_gave_it() {
         // An applier computes all of a table's columns anew if it has a hashed key.
         let columns =
             format!("id INT PRIMARY KEY, h TEXT UNIQUE, d {kind}, g CHAR(20) AS ({expression}) STORED");
-        cluster.write(&format!("CREATE OR REPLACE TABLE t ({columns})")).await;
+        cluster.write(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t ({columns})")).await;
         let script = format!(
             "SET {setting} | INSERT t (id, d) VALUES (1, {value}), (2, {value}) | UPDATE t SET h = 'x' WHERE id = 2"
         );
@@ -45,7 +45,7 @@ async fn a_stored_column_keeps_the_value_that_its_session_gave_it() {
 #[tokio::test]
 async fn a_stored_column_is_not_computed_anew_for_a_row_that_is_replaced_or_deleted() {
     let cluster = mariadb(3).start().await;
-    let table = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, n INT, d DATETIME, g INT AS (UNIX_TIMESTAMP(d)) STORED)";
+    let table = "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, n INT, d DATETIME, g INT AS (UNIX_TIMESTAMP(d)) STORED)";
     for (options, change) in [
         ("", "REPLACE t (id, n, d) VALUES (1, 1, '2020-01-01')"),
         ("", "INSERT t (id) VALUES (1) ON DUPLICATE KEY UPDATE n = 1"),
@@ -65,7 +65,7 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
     cluster.write("CREATE TABLE parent (id INT PRIMARY KEY)").await;
     for [kind, value, expression, setting, _, without] in CASES {
         let schema = format!(
-            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE,
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE,
                 d {kind}, g CHAR(20) AS ({expression}));
             REPLACE parent SELECT * FROM seq_1_to_5"
         );
@@ -90,7 +90,8 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
     }
 
     // A time that is used as a date would get that of the statement.
-    let script = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, d TIME, g DATETIME AS (d), KEY (g))
+    let script =
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, d TIME, g DATETIME AS (d), KEY (g))
         | SET timestamp = 1700000000 | INSERT t (id, d) VALUES (1, '12:00'), (2, '13:00')
         | SET timestamp = DEFAULT | DELETE FROM t WHERE id = 1";
     play(&mut cluster.connect_primary().await, script).await;
@@ -98,7 +99,7 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
 
     // A virtual column that is in no index is still the session's own view of the row.
     let mut session = cluster.connect_primary().await;
-    let script = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, d TIMESTAMP, h TEXT UNIQUE, g DATE AS (DATE(d)))
+    let script = "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, d TIMESTAMP, h TEXT UNIQUE, g DATE AS (DATE(d)))
         | INSERT t (id, d) VALUES (1, FROM_UNIXTIME(86399)) | SET time_zone = '+05:30', div_precision_increment = 1";
     play(&mut session, script).await;
     assert_eq!(ask(&mut session, "SELECT CONCAT(g, ' ', id / 3) FROM t").await, "1970-01-02 0.3");
@@ -115,7 +116,8 @@ async fn a_generated_blob_in_a_key_is_not_overwritten_by_another_version_of_its_
     play(&mut cluster.connect_primary().await, stored).await;
     assert_everywhere(&cluster, "SELECT GROUP_CONCAT(x ORDER BY id) FROM t", "6,7", stored).await;
 
-    let versioned = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, x TEXT AS (a + 1), KEY (x(9)))
+    let versioned =
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a INT, x TEXT AS (a + 1), KEY (x(9)))
         WITH SYSTEM VERSIONING | INSERT t (id, a) VALUES (1, 1) | 1235 UPDATE t SET a = 5";
     play(&mut cluster.connect_primary().await, versioned).await;
     assert_everywhere(&cluster, "SELECT x FROM t", "2", versioned).await;
@@ -135,7 +137,7 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_index_behind() {
         ("v TEXT AS (REPEAT(b, 999)), KEY (v(9)))", "1235", "1,2"),
     ] {
         let script = format!(
-            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, b INT, {rest} | INSERT t (id, b) VALUES (1, 1), (2, 2)
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, b INT, {rest} | INSERT t (id, b) VALUES (1, 1), (2, 2)
             | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.b = 7
             | {error} UPDATE u STRAIGHT_JOIN t USING (id) SET t.id = 5 WHERE u.id = 2"
         );
@@ -220,7 +222,7 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_stored_column_behind
         "s TEXT AS (a * 2) STORED, v TEXT AS (CONCAT(s, '.')), z TEXT AS (v) STORED",
     ] {
         let script = format!(
-            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, {column},
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a INT, {column},
                 at TIMESTAMP(6) DEFAULT NOW(6) ON UPDATE NOW(6), since DATETIME(6) AS (at) STORED)
             | INSERT t (id, a) VALUES (1, 1) | {update} 2
             | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.a = LEAST(NEW.a, 50)
@@ -236,7 +238,7 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_stored_column_behind
         .await;
     }
     let moves = format!(
-        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, s INT AS (a * 2) STORED) PARTITION BY HASH (id) PARTITIONS 2
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a INT, s INT AS (a * 2) STORED) PARTITION BY HASH (id) PARTITIONS 2
         | INSERT t (id, a) VALUES (1, 1) | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.a = LEAST(NEW.a, 50)
         | 1235 {update} 99, t.id = 2 | {update} 7, t.id = 2"
     );

@@ -195,7 +195,9 @@ async fn rows_that_collide_with_different_bytes_are_applied_in_order() {
         (period, "e", "'2021-01-01' + INTERVAL i DAY"),
     ] {
         session
-            .query(format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, pad LONGBLOB, {columns})"))
+            .query(format!(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, pad LONGBLOB, {columns})"
+            ))
             .await
             .unwrap();
         let insert = format!("INSERT INTO t (id, pad, {column}) VALUES (i, REPEAT('x', 300000), {value})");
@@ -216,7 +218,7 @@ async fn rows_that_collide_with_different_bytes_are_applied_in_order() {
     session.query(family).await.unwrap();
     let bulk = "SET STATEMENT unique_checks = 0, foreign_key_checks = 0 FOR INSERT INTO u SELECT seq, 0 FROM seq_1_to_40000";
     for _ in 0..3 {
-        session.query("CREATE OR REPLACE TABLE u (id INT PRIMARY KEY, v INT)").await.unwrap();
+        session.query("DROP TABLE IF EXISTS u; CREATE TABLE u (id INT PRIMARY KEY, v INT)").await.unwrap();
         session.query(format!("{bulk}; UPDATE u SET v = 1 WHERE id = 40000")).await.unwrap();
     }
     assert_members_agree(&cluster).await;

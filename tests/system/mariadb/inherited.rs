@@ -66,7 +66,11 @@ async fn a_range_over_a_key_of_32_parts_crashes_no_server() {
         format!("PRIMARY KEY ({key}, n)) PARTITION BY HASH (n) PARTITIONS 2"),
         format!("PRIMARY KEY (n), KEY ({key}))"),
     ] {
-        inherit(&cluster, &format!("CREATE OR REPLACE TABLE wide ({columns}, n INT, {options}")).await;
+        inherit(
+            &cluster,
+            &format!("DROP TABLE IF EXISTS wide; CREATE TABLE wide ({columns}, n INT, {options}"),
+        )
+        .await;
         super::crashes::assert_ranges_work(&mut cluster.connect(1).await).await;
     }
 }
@@ -142,7 +146,9 @@ async fn a_default_from_a_user_variable_reads_that_of_the_session_that_inserts()
     for options in ["", "PARTITION BY HASH (id) PARTITIONS 2"] {
         inherit(
             &cluster,
-            &format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT @v) {options}"),
+            &format!(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT @v) {options}"
+            ),
         )
         .await;
         for id in 0..20 {

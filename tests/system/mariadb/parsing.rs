@@ -93,7 +93,7 @@ async fn a_partitions_bound_is_logged_only_as_the_parser_has_worked_it_out() {
     let cluster = start().await;
     let table = |bound: &str| {
         format!(
-            "CREATE OR REPLACE TABLE p (id INT KEY) PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN ({bound}))"
+            "CREATE TABLE p (id INT KEY) PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN ({bound}))"
         )
     };
     let (zoned, east) = (table("UNIX_TIMESTAMP('2020-01-01')"), "SET time_zone = '+05:00'");
@@ -123,10 +123,11 @@ async fn a_partitions_bound_is_logged_only_as_the_parser_has_worked_it_out() {
     ];
     assert_all_refused(&cluster, &refused).await;
     let allowed = format!(
-        "{east}; {}; EXECUTE s; EXECUTE s; CALL zoned(1); BEGIN NOT ATOMIC {added}; END;
-         {}; SET time_zone = '-03:00'; EXECUTE s; EXECUTE IMMEDIATE \"{zoned}\"",
+        "{east}; {}; EXECUTE s; {aside} p1; EXECUTE s; {aside} p2; CALL zoned(1); BEGIN NOT ATOMIC {added}; END; {aside} p3;
+         {}; SET time_zone = '-03:00'; EXECUTE s; {aside} p4; EXECUTE IMMEDIATE \"{zoned}\"",
         prepare(&zoned),
         prepare(&table("TO_DAYS('2020-01-01') + 1")),
+        aside = "RENAME TABLE p TO",
     );
     cluster.write(&allowed).await;
     assert_members_agree(&cluster).await;
@@ -155,7 +156,7 @@ async fn a_dump_loads_though_an_options_file_turns_explicit_defaults_off() {
     let cluster = mariadb(1).start().await;
     let file = cluster.folder.path().join("own.cnf");
     cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
-    let dump = "SET explicit_defaults_for_timestamp = 1; CREATE OR REPLACE TABLE u (id INT KEY, d TIMESTAMP NOT NULL);
+    let dump = "SET explicit_defaults_for_timestamp = 1; DROP TABLE IF EXISTS u; CREATE TABLE u (id INT KEY, d TIMESTAMP NOT NULL);
         SET explicit_defaults_for_timestamp = DEFAULT; LOCK TABLES `u` WRITE; /*!40000 ALTER TABLE `u` DISABLE KEYS */;
         INSERT u VALUES (1, NOW()); /*!40000 ALTER TABLE `u` ENABLE KEYS */; UNLOCK TABLES; SHOW CREATE TABLE u";
     // A copy would define the table anew.

@@ -15,7 +15,9 @@ async fn a_range_over_a_char_key_without_padding_finds_every_row() {
             "PARTITION BY RANGE COLUMNS (k) (PARTITION p VALUES LESS THAN ('a'), PARTITION q VALUES LESS THAN (MAXVALUE))",
         ),
     ] {
-        let create = format!("CREATE OR REPLACE TABLE t (k CHAR(4) COLLATE {collation} PRIMARY KEY) {parts}");
+        let create = format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (k CHAR(4) COLLATE {collation} PRIMARY KEY) {parts}"
+        );
         cluster.write(&format!(r"{create}; INSERT t VALUES (''), ('a'), ('a\t'), ('ab'), ('b')")).await;
         for (condition, count) in
             [(r"< 'a\t'", "2"), ("> 'a'", "3"), ("BETWEEN 'a' AND 'ab'", "3"), ("LIKE 'a%'", "3")]
@@ -44,7 +46,7 @@ async fn the_least_value_of_a_group_is_found_in_several_intervals() {
         dates.into_iter().chain([("INET6", "::"), ("UUID", "00000000-0000-0000-0000-00000000000")])
     {
         let schema = format!(
-            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, g INT, v {kind} NULL, KEY k (g, v));
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, g INT, v {kind} NULL, KEY k (g, v));
             INSERT t SELECT seq, seq % 2, CONCAT('{start}', NULLIF(seq % 5, 0)) FROM seq_1_to_1000; ANALYZE TABLE t"
         );
         cluster.write(&schema).await;
@@ -101,7 +103,7 @@ async fn a_between_whose_bounds_differ_only_for_its_column_finds_every_row() {
     let mut session = cluster.connect_primary().await;
     for kind in ["CHAR(4)", "VARCHAR(4)", "TEXT"] {
         let schema = format!(
-            r"CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k {kind} COLLATE utf8mb4_nopad_bin, KEY k (k(4)));
+            r"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, k {kind} COLLATE utf8mb4_nopad_bin, KEY k (k(4)));
             INSERT t VALUES (1, 'a'), (2, 'a\t'), (3, 'b'), (4, 'A')"
         );
         cluster.write(&schema).await;
@@ -111,8 +113,9 @@ async fn a_between_whose_bounds_differ_only_for_its_column_finds_every_row() {
         }
     }
     for kind in ["ENUM", "SET"] {
-        let create =
-            format!("CREATE OR REPLACE TABLE t (k {kind}('A', 'B', 'a') COLLATE utf8mb4_bin PRIMARY KEY)");
+        let create = format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (k {kind}('A', 'B', 'a') COLLATE utf8mb4_bin PRIMARY KEY)"
+        );
         cluster.write(&format!("{create}; INSERT t VALUES ('A'), ('B'), ('a')")).await;
         assert_eq!(
             ask(&mut session, "SELECT COUNT(*) FROM t WHERE k BETWEEN 'A' AND 'a'").await,
@@ -128,8 +131,9 @@ async fn a_range_over_parts_in_both_directions_finds_every_row() {
     let cluster = mariadb(1).start().await;
     let mut session = cluster.connect_primary().await;
     for key in ["a, b DESC, c", "a DESC, b, c DESC", "a, b, c DESC"] {
-        let create =
-            format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, KEY k ({key}))");
+        let create = format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, KEY k ({key}))"
+        );
         cluster.write(&format!("{create}; INSERT t SELECT seq, 0, seq % 6, seq % 5 FROM seq_1_to_60")).await;
         for condition in ["a <= 0 AND c >= 0", "a >= 0 AND c >= 0", "a <= 0 AND c <= 4", "a = 0 AND c <= 4"] {
             let query = format!("SELECT COUNT(*) FROM t FORCE INDEX (k) WHERE b IN (4, 5) AND {condition}");

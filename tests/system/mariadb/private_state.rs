@@ -121,18 +121,9 @@ async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     assert_all_agree(&cluster).await;
 }
 
-/// Sends a statement that drops `t`, and then fails with 1005 and a warning of 1215. `fault` comes while it waits.
+/// Sends a statement that drops `t`, and then fails with 1051. `fault` comes while it waits.
 async fn fail_after_a_drop(cluster: &Cluster, fault: impl FnOnce()) -> Option<u16> {
-    let primary = cluster.primary().await;
-    // The parent is there for the trial alone. Members do not compare a table of such a name.
-    behind_the_logs_back(cluster, primary, "CREATE TABLE synod_rehearsal_0 (id INT PRIMARY KEY)").await;
-    let change =
-        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES synod_rehearsal_0 (id))";
-    let meanwhile = async {
-        behind_the_logs_back(cluster, primary, "DROP TABLE synod_rehearsal_0").await;
-        fault()
-    };
-    hold_up(cluster, change, meanwhile).await
+    hold_up(cluster, "DROP TABLE t, missing", async { fault() }).await
 }
 
 /// The first time its primary is cut off before it can log the failure, so nobody else drops the table.
@@ -146,7 +137,7 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     cluster.wait_for_output(store(primary), "rebuilding them").await;
     cluster.write("REPLACE t VALUES (1)").await;
     cluster.wait_until_settled().await;
-    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1005));
+    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1051));
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);
@@ -154,48 +145,29 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
 }
 
 #[tokio::test]
-async fn a_replacement_whose_parent_goes_while_it_waits_leaves_the_old_table() {
+async fn a_replacement_is_refused_if_its_name_is_taken_while_it_waits_for_its_turn() {
     let cluster = mariadb(1).start().await;
-    cluster
-        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE old LIKE t; CREATE TABLE z LIKE t")
-        .await;
-    let mut session = cluster.connect_primary().await;
-    let replacing = async {
-        error_of(&mut session, "CREATE OR REPLACE TABLE old (id INT PRIMARY KEY REFERENCES z (id))").await;
-    };
-    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u, z TO gone", replacing).await, None);
-    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "0");
-}
-
-/// No strict session can copy the wide table. The other replacement has nothing to do with the change before it.
-#[tokio::test]
-async fn a_replacement_is_tried_again_if_another_change_came_before_its_turn() {
-    let cluster = mariadb(1).start().await;
-    let wide = Vec::from_iter((0..40).map(|n| format!("c{n} BINARY(250)"))).join(", ");
-    let tables = format!(
-        "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE old LIKE t; CREATE TABLE z LIKE t; CREATE TABLE p LIKE t;
-        SET STATEMENT innodb_strict_mode = 0 FOR CREATE TABLE wide (id INT PRIMARY KEY, {wide})"
-    );
-    cluster.write(&tables).await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE z LIKE t; INSERT z VALUES (1)").await;
     let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
     let replacing = async {
-        let copying = error_of(&mut session, "CREATE OR REPLACE TABLE old LIKE z");
-        let linking = other.query("CREATE OR REPLACE TABLE c (id INT PRIMARY KEY REFERENCES p (id))");
-        tokio::join!(copying, linking).1.unwrap();
+        let taken = error_of(&mut session, "CREATE OR REPLACE TABLE old (id INT PRIMARY KEY)");
+        let free = other.query("CREATE OR REPLACE TABLE c (id INT PRIMARY KEY)");
+        let (taken, free) = tokio::join!(taken, free);
+        assert_eq!(taken, Some(1235));
+        free.unwrap();
     };
-    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u, z TO gone, wide TO z", replacing).await, None);
-    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "0");
+    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u, z TO old", replacing).await, None);
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM old").await, "1");
 }
 
 /// Replicas get the temporary table as the server prints it, and make their copy from that.
 #[tokio::test]
 async fn a_temporary_table_is_copied_only_if_replicas_would_make_the_same() {
     let cluster = mariadb(3).start().await;
-    cluster.write("CREATE TABLE old (id INT PRIMARY KEY)").await;
     for (preparation, change) in [
         ("ALTER TABLE t RENAME COLUMN v TO w", "CREATE TABLE copy LIKE t"),
         ("SET sql_mode = ANSI", "CREATE TABLE copy LIKE t"),
-        ("SET sql_mode = ANSI", "CREATE OR REPLACE TABLE old LIKE t"),
+        ("SET sql_mode = ANSI", "CREATE OR REPLACE TABLE copy LIKE t"),
     ] {
         let mut session = cluster.connect_primary().await;
         let table = "CREATE TEMPORARY TABLE t (id INT PRIMARY KEY, v INT AS (id), c CHAR(1)) CHARSET latin1";

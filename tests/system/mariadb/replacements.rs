@@ -40,37 +40,43 @@ async fn a_refused_replacement_leaves_nothing_for_a_recovery_to_finish() {
     assert_eq!(ask(&mut session, "SELECT id FROM scratch").await, "1");
 }
 
+/// The server drops the old table first, so any failure after that would lose it.
 #[tokio::test]
-async fn a_replacement_that_fails_leaves_the_old_table() {
+async fn no_table_or_sequence_is_replaced() {
     let cluster = mariadb(3).start().await;
     let mut session = cluster.connect_primary().await;
-    let tables = "CREATE DATABASE shop CHARSET utf32 | USE shop | CREATE TABLE parent (id INT PRIMARY KEY, c CHAR(9) UNIQUE)
-        | CREATE TABLE other (id INT PRIMARY KEY, CONSTRAINT taken FOREIGN KEY (id) REFERENCES parent (id))
-        | CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)";
-    play(&mut session, tables).await;
-    let wide = Vec::from_iter((0..40).map(|n| format!("c{n} BINARY(250)"))).join(", ");
-    for (definition, error) in [
-        ("(id INT PRIMARY KEY REFERENCES missing (id))", 1005),
-        ("(id INT PRIMARY KEY REFERENCES missing (id)) WITH SYSTEM VERSIONING", 1005),
-        ("(id BIGINT PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.`parent` (id))", 1005),
-        ("(id BIGINT PRIMARY KEY, up INT REFERENCES t (id))", 1005),
-        ("(id INT PRIMARY KEY, CONSTRAINT `taken` FOREIGN KEY (id) REFERENCES parent (id))", 1005),
-        ("(id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3", 1005),
-        (&format!("(id INT PRIMARY KEY, {wide})"), 1118),
-        (&format!("(id INT PRIMARY KEY, {wide}) PARTITION BY HASH (id)"), 1118),
+    let objects = "SET NAMES utf8mb4 | CREATE DATABASE `a-b` | CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
+        | CREATE TABLE `a-b`.`é.'` (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2 | INSERT `a-b`.`é.'` VALUES (1)
+        | CREATE SEQUENCE s NOCACHE | DO NEXTVAL(s) | CREATE TABLE source LIKE t
+        | CREATE PROCEDURE p() CREATE OR REPLACE TABLE t (id INT KEY) | PREPARE q FROM 'CREATE OR REPLACE TABLE t LIKE source'";
+    play(&mut session, objects).await;
+    for request in [
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, n INT)",
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY REFERENCES missing (id))",
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3",
+        "CREATE OR REPLACE TABLE synod . `t` LIKE source",
+        "CREATE OR REPLACE TABLE `a-b`.`é.'` LIKE source",
+        "CREATE OR REPLACE SEQUENCE s NOCACHE",
+        "CREATE OR REPLACE SEQUENCE t NOCACHE",
+        "CREATE OR REPLACE TABLE s (id INT KEY)",
+        "CREATE /*M! OR REPLACE */ TABLE t (id INT KEY)",
+        "SET STATEMENT foreign_key_checks = 0 FOR create or /* */ replace table t (id INT KEY)",
+        "CALL p()",
+        "EXECUTE q",
+        "LOCK TABLES t WRITE; CREATE OR REPLACE TABLE t (id INT KEY)",
+        "UNLOCK TABLES; SET NAMES latin1; EXECUTE IMMEDIATE CONCAT('CREATE OR REPLACE TABLE `a-b`.`', _latin1 x'e9', '.''` LIKE t')",
+        "SET NAMES utf8mb4; CREATE TEMPORARY TABLE t (id INT KEY); CREATE OR REPLACE TABLE t (id INT KEY)",
     ] {
-        let request = format!("CREATE OR REPLACE TABLE t {definition}");
-        assert_eq!(error_of(&mut session, &request).await, Some(error), "{request}");
-        assert_eq!(ask(&mut session, "SELECT id FROM t").await, "1");
+        assert_eq!(error_of(&mut session, request).await, Some(1235), "{request}");
     }
-    let fit = "CREATE OR REPLACE TABLE t (id BIGINT PRIMARY KEY, up BIGINT REFERENCES t (id), c CHAR(9),
-        CONSTRAINT own FOREIGN KEY (c) REFERENCES parent (c))";
-    let unchecked = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY REFERENCES missing (id))";
-    let script =
-        format!("{fit} | {fit} | {fit} WITH SYSTEM VERSIONING | SET foreign_key_checks = 0 | {unchecked}");
-    play(&mut session, &script).await;
-    let trials = "SELECT COUNT(*) FROM information_schema.INNODB_SYS_TABLES WHERE name LIKE '%rehearsal%'";
-    assert_eq!(super::as_owner(&cluster, cluster.primary().await, trials).await.ok().trim(), "0");
+    let allowed = "CREATE OR REPLACE TEMPORARY TABLE t (n INT) | DROP TEMPORARY TABLE t | CREATE OR REPLACE TABLE new LIKE t
+        | CREATE OR REPLACE SEQUENCE `a-b`.s NOCACHE | RENAME TABLE source TO spare, new TO source | DROP TABLE spare";
+    play(&mut session, allowed).await;
+    assert_eq!(ask(&mut session, "SELECT NEXTVAL(s)").await, "2");
+    for member in cluster.members() {
+        let rows = "SELECT COUNT(*) FROM t, `a-b`.`é.'`";
+        assert_eq!(ask(&mut cluster.connect(member).await, rows).await, "1");
+    }
     assert_agreement(&cluster, 0).await;
 }
 
@@ -88,7 +94,7 @@ async fn a_table_is_rehearsed_in_its_own_databases_character_set() {
     play(&mut session, &script).await;
     super::as_owner(&cluster, 1, "ALTER DATABASE mysql CHARSET latin1").await.ok();
     let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
-        | 1235 CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, c VARCHAR(1000), UNIQUE (id, c)) PARTITION BY HASH (id)";
+        | 1235 CREATE TABLE u (id INT PRIMARY KEY, c VARCHAR(1000), UNIQUE (id, c)) PARTITION BY HASH (id)";
     play(&mut session, script).await;
     assert_eq!(ask(&mut session, "SELECT id FROM t").await, "1");
 }
@@ -103,7 +109,7 @@ async fn a_sequence_that_a_temporary_one_hides_is_not_dropped() {
 
 /// Replicas do not have such a table, and nobody compares it.
 #[tokio::test]
-async fn nothing_is_logged_about_a_trials_table() {
+async fn nothing_is_logged_about_a_rehearsals_table() {
     let cluster = mariadb(3).start().await;
     let mut session = cluster.connect_primary().await;
     play(&mut session, "CREATE DATABASE shop | USE shop | CREATE TABLE t (id INT PRIMARY KEY)").await;
@@ -119,152 +125,31 @@ async fn nothing_is_logged_about_a_trials_table() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// Its rehearsal and its trial go by another name, and so do their keys.
+/// Its rehearsal goes by another name.
 #[tokio::test]
 async fn a_definition_is_judged_as_under_its_own_name() {
     let cluster = mariadb(1).start().await;
-    let mut session = cluster.connect_primary().await;
     let script = "CREATE DATABASE t | CREATE TABLE t.p (id INT PRIMARY KEY) | USE t
         | CREATE TABLE t (t.id INT KEY CHECK (t.t.id > 0), `key` INT, b INT AS (`t` . `id` + 1), CHECK (t.key > 0.5))
-        | CREATE OR REPLACE TABLE t.t (id INT KEY) PARTITION BY HASH (t.id) | CREATE OR REPLACE TABLE t LIKE t.p
-        | CREATE OR REPLACE TABLE t (id INT KEY CHECK (t.id > 0), FOREIGN KEY (id) REFERENCES t.p (id))";
-    play(&mut session, script).await;
-    let key = "FOREIGN KEY (b) REFERENCES p (id)";
-    for (name, rest, error) in [
-        (&*"t".repeat(57), key.into(), 1059),
-        ("t", format!("{key}, CONSTRAINT t_ibfk_1 FOREIGN KEY (id) REFERENCES p (id)"), 1005),
-        ("t", format!("CONSTRAINT GEN_CLUST_INDEX {key}"), 1280),
-        ("t", "CHECK (other.t.id > 0)".into(), 1901),
-    ] {
-        let head = format!("CREATE OR REPLACE TABLE {name} (id INT KEY, b INT");
-        play(&mut session, &format!("{head}) | {error} {head}, {rest}) | SELECT * FROM {name}")).await;
-    }
+        | DROP TABLE t | CREATE TABLE t.t (id INT KEY) PARTITION BY HASH (t.id) | DROP TABLE t | CREATE TABLE t LIKE t.p
+        | DROP TABLE t | CREATE TABLE t (id INT KEY CHECK (t.id > 0), FOREIGN KEY (id) REFERENCES t.p (id))
+        | DROP TABLE t | 1901 CREATE TABLE t (id INT KEY, CHECK (other.t.id > 0))";
+    play(&mut cluster.connect_primary().await, script).await;
 }
 
 /// A rehearsal ends at the first partition.
 #[tokio::test]
-async fn a_trial_makes_no_file_in_another_folder() {
+async fn a_later_partition_makes_no_file_in_another_folder() {
     let cluster = mariadb(1).start().await;
     let folder = cluster.data(store(1)).join("elsewhere");
-    let head = "CREATE OR REPLACE TABLE t (id INT KEY)";
     let parts =
         format!("PARTITION BY HASH (id) (PARTITION a, PARTITION b DATA DIRECTORY '{}')", folder.display());
-    play(&mut cluster.connect_primary().await, &format!("{head} | 1235 {head} {parts} | SELECT * FROM t"))
-        .await;
+    play(
+        &mut cluster.connect_primary().await,
+        &format!("1235 CREATE OR REPLACE TABLE t (id INT KEY) {parts}"),
+    )
+    .await;
     assert!(!folder.exists());
-}
-
-/// The names of a table and of its partition are too long for one file, and those of its trial are not.
-#[tokio::test]
-async fn a_replacement_whose_files_cannot_be_named_leaves_the_old_table() {
-    let cluster = mariadb(1).start().await;
-    let mut session = cluster.connect_primary().await;
-    let (name, partition) = ("-".repeat(48), "p".repeat(30));
-    let head = format!("CREATE OR REPLACE TABLE `{name}` (id INT KEY)");
-    play(&mut session, &format!("{head} | 1235 {head} PARTITION BY HASH (id) (PARTITION {partition})")).await;
-    session.query(format!("SELECT * FROM `{name}`")).await.expect("the old table is gone");
-}
-
-/// A folder is in the way of the new table's file, on the primary alone. A full disk fails the same step.
-#[tokio::test]
-async fn a_replacement_whose_file_cannot_be_made_leaves_the_old_table() {
-    let cluster = mariadb(3).start().await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)").await;
-    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
-    std::fs::create_dir_all(cluster.data(store(primary)).join("engine/synod/t#P#p0.ibd/full")).unwrap();
-    let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY) PARTITION BY HASH (id)";
-    assert_eq!(error_of(&mut cluster.connect(primary).await, change).await, None);
-    cluster.wait_for_output(store(primary), "rebuilding them").await;
-    cluster.write("REPLACE t VALUES (2)").await;
-    cluster.wait_until_settled().await;
-    for member in cluster.members() {
-        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT SUM(id) FROM t").await, "3");
-    }
-    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
-    cluster.synod("verify").await.ok();
-}
-
-/// The disk fills after the trial. No replica could take over with the old table.
-#[tokio::test]
-async fn a_replacement_that_no_replica_can_undo_waits_for_room() {
-    let cluster = mariadb(1).start().await;
-    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
-    for member in cluster.members() {
-        cluster.stop(store(member)).await;
-        cluster.spawn_with(store(member), |command| shim.preload(Process::Store(member), command).unwrap());
-        cluster.wait_until_settled().await;
-    }
-    cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
-    let primary = cluster.primary().await;
-    let waits = || cluster.output(store(primary)).matches("and waits for room").count();
-    for (file, rest) in [
-        (2, ", t TEXT, FULLTEXT (t))"),
-        (3, ", t TEXT, FULLTEXT (t))"),
-        (1, ")"),
-        (2, ") PARTITION BY HASH (id) PARTITIONS 2"),
-    ] {
-        let (before, mut session) = (waits(), cluster.connect(primary).await);
-        shim.set(Process::Store(primary), Knob::Starved, file).unwrap();
-        let script = format!(
-            "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest} | INSERT starved (id) VALUES (1)"
-        );
-        let make_room = async {
-            wait_until("the statement to wait", async || waits() > before).await;
-            shim.set(Process::Store(primary), Knob::Starved, 0).unwrap();
-        };
-        tokio::join!(play(&mut session, &script), make_room);
-    }
-    cluster.wait_until_settled().await;
-    super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
-    cluster.synod("verify").await.ok();
-}
-
-/// The disk fails after the trial, with EIO, ENOMEM or EMFILE, and no replica could take over with the old table.
-#[tokio::test]
-async fn a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine() {
-    let cluster = mariadb(1).start().await;
-    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
-    cluster.stop(store(1)).await;
-    cluster.spawn_with(store(1), |command| shim.preload(Process::Store(1), command).unwrap());
-    cluster.write("CREATE TABLE starved (id INT PRIMARY KEY)").await;
-    let waits = || cluster.output(store(1)).matches("has dropped its old table, and waits").count();
-    for (file, error, rest) in
-        [(2, 5, ""), (1, 5, ""), (3, 5, ", t TEXT, FULLTEXT (t)"), (2, 12, ""), (1, 24, "")]
-    {
-        let (before, mut session) = (waits(), cluster.connect(1).await);
-        shim.set(Process::Store(1), Knob::StarvedBy, error).unwrap();
-        shim.set(Process::Store(1), Knob::Starved, file).unwrap();
-        let script = format!(
-            "CREATE OR REPLACE TABLE starved (id INT PRIMARY KEY{rest}) | INSERT starved (id) VALUES (1)"
-        );
-        let mend = async {
-            wait_until("the statement to wait", async || waits() > before).await;
-            shim.set(Process::Store(1), Knob::Starved, 0).unwrap();
-        };
-        tokio::join!(play(&mut session, &script), mend);
-    }
-}
-
-/// Each of these once passed its trial, and failed after the drop.
-#[tokio::test]
-async fn a_trial_has_the_real_names_and_the_sessions_clock() {
-    let cluster = mariadb(1).start().await;
-    let (long, partition) = (format!("`{}`", "-".repeat(48)), "p".repeat(30));
-    let key = |name: &str| format!("CONSTRAINT `{name}` FOREIGN KEY (id) REFERENCES shop.p (id)");
-    let [accent, alike, plain] = ["é", "©", "k"].map(key);
-    let head = "CREATE OR REPLACE TABLE t (id INT KEY";
-    let script = format!(
-        "SET NAMES utf8mb4 | CREATE DATABASE shop | CREATE DATABASE SHOP | USE shop | CREATE TABLE p (id INT KEY) | {head})
-        | CREATE TABLE parts (id INT KEY) PARTITION BY HASH (id) (PARTITION {partition})
-        | CREATE TABLE halves (id INT KEY) PARTITION BY HASH (id) PARTITIONS 2
-        | CREATE OR REPLACE TABLE {long} LIKE halves | 1235 CREATE OR REPLACE TABLE {long} LIKE parts | SELECT * FROM {long}
-        | 1005 {head}, {accent}, {alike}) | SELECT * FROM t | {head}, {accent}) | {head}, {alike}) | {head})
-        | CREATE TABLE other (id INT KEY, {accent}) | 1005 {head}, {alike}) | SELECT * FROM t
-        | CREATE TABLE SHOP.t (id INT KEY, {plain}) | 1005 {head}, {plain}) | SELECT * FROM t
-        | SET timestamp = 2147483000
-        | 1690 {head}) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 DAY PARTITIONS 5 | SELECT * FROM t"
-    );
-    play(&mut cluster.connect_primary().await, &script).await;
 }
 
 /// No other member could outvote the two, so a dispute would stop all writes.

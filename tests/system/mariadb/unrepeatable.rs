@@ -153,7 +153,7 @@ async fn a_constant_in_a_virtual_key_is_worked_out_under_the_servers_settings() 
         ("id IN (MONTH(CAST('2020-01-00' AS DATE)), 5)", ""),
     ] {
         let table = format!(
-            "CREATE OR REPLACE TABLE t (id INT KEY, at TIMESTAMP DEFAULT '2020-01-01 05:00:00', v INT AS ({column}), KEY (v))"
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT KEY, at TIMESTAMP DEFAULT '2020-01-01 05:00:00', v INT AS ({column}), KEY (v))"
         );
         // A handler uses up a copy of the table that another session has opened.
         session.query(format!("{table} {partitions}")).await.unwrap();
@@ -286,14 +286,14 @@ async fn no_key_is_computed_from_a_default_that_is_an_expression() {
     let mut session = cluster.connect_primary().await;
     let table = |default, key| {
         format!(
-            "CREATE OR REPLACE TABLE t (id INT KEY, r CHAR(40) DEFAULT {default}, q CHAR(40) AS (DEFAULT(r)){key})"
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT KEY, r CHAR(40) DEFAULT {default}, q CHAR(40) AS (DEFAULT(r)){key})"
         )
     };
     session.query(table("'constant'", ", KEY (q)")).await.unwrap();
     for default in ["(synod_role())", "UUID()", "NOW(6)"] {
         session.query(table(default, "")).await.unwrap();
         for change in [
-            &table(default, ", KEY (q)").replace("OR REPLACE TABLE t", "TABLE u"),
+            &table(default, ", KEY (q)").replace("DROP TABLE IF EXISTS t; CREATE TABLE t", "CREATE TABLE u"),
             "ALTER TABLE t ADD KEY (q)",
         ] {
             assert_eq!(error_of(&mut session, change).await, Some(1235), "{change}");

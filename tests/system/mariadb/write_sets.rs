@@ -183,7 +183,7 @@ async fn a_change_of_a_row_that_fails_leaves_nothing_behind_even_if_the_statemen
     assert_leaves(&cluster, script, "2,11").await;
 
     // This deletion moves each row to the partition of history. The first move inserts, and then meets a lock.
-    let versioned = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, KEY (k))
+    let versioned = "DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, k INT, KEY (k))
             WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME;
         INSERT t VALUES (1, 1), (2, 2)";
     cluster.write(versioned).await;
@@ -234,7 +234,8 @@ async fn every_way_to_change_rows_is_accounted_for() {
         "KEY (k)) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME",
         "KEY (k)) PARTITION BY HASH (id) PARTITIONS 4",
     ] {
-        let create = format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, s TEXT, {table}");
+        let create =
+            format!("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, k INT, s TEXT, {table}");
         let trigger = "CREATE TRIGGER g BEFORE DELETE ON t FOR EACH ROW INSERT gone (k) VALUES (OLD.k)";
         play(&mut session, &format!("{create} | {trigger}")).await;
         for isolation in ["READ COMMITTED", "REPEATABLE READ"] {
@@ -252,7 +253,7 @@ async fn every_way_to_change_rows_is_accounted_for() {
     // The server inserts each duplicate and deletes it again, and its `k` is that of a row with children.
     for action in ["RESTRICT", "CASCADE"] {
         let script = format!(
-            "DROP TABLE child | CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, s TEXT UNIQUE, KEY (k))
+            "DROP TABLE child | DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, k INT, s TEXT UNIQUE, KEY (k))
             | CREATE TABLE child (id INT PRIMARY KEY, k INT REFERENCES t (k) ON DELETE {action})
             | INSERT t VALUES (1, 5, 'x') | INSERT child VALUES (1, 5)
             | SET TRANSACTION ISOLATION LEVEL READ COMMITTED | INSERT IGNORE t VALUES (2, 5, 'x')"
@@ -272,7 +273,7 @@ async fn checks_that_are_off_leave_the_same_rows_on_every_member() {
         ("INSERT IGNORE t SELECT 1 + seq % 3 FROM seq_1_to_9", "1,2,3"),
         ("BEGIN | INSERT t SELECT 1 | 1062 INSERT t SELECT 1 | INSERT t VALUES (2) | COMMIT", "1,2"),
     ] {
-        cluster.write("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY)").await;
+        cluster.write("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY)").await;
         assert_leaves(&cluster, &format!("SET unique_checks = 0, foreign_key_checks = 0 | {script}"), rows)
             .await;
     }
@@ -345,7 +346,7 @@ async fn a_replica_applies_no_child_before_its_parent_whichever_key_it_refers_to
         "PRIMARY KEY (k)) WITH SYSTEM VERSIONING",
     ] {
         let schema = format!(
-            "DROP TABLE IF EXISTS t; CREATE OR REPLACE TABLE parent (id INT, n INT, k INT, {keys};
+            "DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS parent; CREATE TABLE parent (id INT, n INT, k INT, {keys};
             CREATE TABLE t (id INT PRIMARY KEY, k INT REFERENCES parent (k))"
         );
         cluster.write(&schema).await;

@@ -24,8 +24,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        clock_ahead_h, failure_in, removals_held, operations_left, starved, message_delay_ms, table_sync_delay_ms,
-        starved_by;
+        clock_ahead_h, failure_in, removals_held, operations_left, starved, message_delay_ms, table_sync_delay_ms;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -134,14 +133,14 @@ int openat64(int folder, const char *path, int flags, ...) {
     va_end(rest);
     int is_starved = knobs->starved && knobs->starved < 3 && (flags & O_CREAT) && strstr(path, "/starved")
         && strstr(path, knobs->starved == 1 ? ".frm" : ".ibd");
-    return is_starved && fails_with(knobs->starved_by ?: ENOSPC) ? -1 : REAL(openat64)(folder, path, flags, mode);
+    return is_starved && fails_with(ENOSPC) ? -1 : REAL(openat64)(folder, path, flags, mode);
 }
 
 // And grows them with this.
 int fallocate(int file, int mode, off_t offset, off_t length) {
     int is_starved = knobs->starved >= 3 && has_in_path(file, knobs->starved == 5 ? "/starved.ibd" : "/synod/FTS_");
     if (is_starved && knobs->starved == 4) knobs->starved = 0;
-    return is_starved && fails_with(knobs->starved_by ?: ENOSPC) ? -1 : REAL(fallocate)(file, mode, offset, length);
+    return is_starved && fails_with(ENOSPC) ? -1 : REAL(fallocate)(file, mode, offset, length);
 }
 
 int ftruncate(int file, off_t size) { return crash_point(), REAL(ftruncate)(file, size); }

@@ -47,8 +47,6 @@ pub enum Knob {
     MessageDelayMs,
     /// How long InnoDB's syncs of a table named `u` sleep first.
     TableSyncDelayMs,
-    /// The errno with which [`Starved`](Self::Starved) fails, if that is not `ENOSPC`.
-    StarvedBy,
 }
 
 /// The folder with the library and the knobs.
@@ -79,7 +77,7 @@ impl Shim {
     /// Takes effect at once, and outlasts restarts.
     pub fn set(&self, process: Process, knob: Knob, value: i32) -> Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.path(process))?;
-        file.set_len(((Knob::StarvedBy as usize + 1) * KNOB_BYTES) as u64)?;
+        file.set_len(((Knob::TableSyncDelayMs as usize + 1) * KNOB_BYTES) as u64)?;
         Ok(file.write_all_at(&value.to_ne_bytes(), (knob as usize * KNOB_BYTES) as u64)?)
     }
 

@@ -31,17 +31,6 @@ pub fn is_about_file(code: u32) -> bool {
     (1..1000).contains(&code) || code == WRITE_FAILED
 }
 
-/// Whether a table could not be made for want of room, memory or a file. Any other cause would stop each member alike.
-pub fn is_about_machine(code: u32, message: &str) -> bool {
-    const CANNOT_CREATE: u32 = 1005;
-    const OF_MACHINE: [u32; 7] = [1004, 1021, 1030, 1037, 1041, 1114, 1813];
-    /// In every language, that message has the engine's own number before a last text in quotes.
-    const OF_DEFINITION: [&str; 6] = [" 36 ", " 121 ", " 138 ", " 139 ", " 140 ", " 150 "];
-    let head = message.rsplit('"').nth(2).unwrap_or_default();
-    let is_of_definition = OF_DEFINITION.iter().any(|number| head.ends_with(number));
-    is_about_file(code) || OF_MACHINE.contains(&code) || (code == CANNOT_CREATE && !is_of_definition)
-}
-
 /// Whether an applier's errors say that a disk, a table or a temporary file is full.
 pub fn is_about_room(codes: &[u32], description: &[u8]) -> bool {
     // An error about a file has the system's number before its text in quotes.

@@ -326,8 +326,7 @@ fn names_dropped_keys(table: &NewTable) -> bool {
             && is_listed("foreign", it[1])
             && clause.all(|word| word.iter().all(u8::is_ascii_alphabetic))
     };
-    let names =
-        Vec::from_iter(words.windows(4).filter(is_plain_drop).map(|it| crate::trial::unquoted(it[3])));
+    let names = Vec::from_iter(words.windows(4).filter(is_plain_drop).map(|it| crate::home::unquoted(it[3])));
     let is_named = |key: &String| names.iter().any(|it| it.eq_ignore_ascii_case(key.as_bytes()));
     !has(text, b"/*!") && !has(text, b"/*M!") && table.dropped_keys.iter().all(is_named)
 }

@@ -1,9 +1,8 @@
 //! Tries a `CREATE TABLE` or a `CREATE SEQUENCE` out under another name before it is logged, up to the point at which
 //! InnoDB would make it.
 //!
-//! Judging the real statement comes too late in two cases. With `OR REPLACE` the old table is gone by then, so that is
-//! logged only if its rehearsal and a [`trial`] have passed. And InnoDB never hears of a table that has another engine by way of `LIKE` or
-//! of its partitions, which the server lets pass.
+//! InnoDB never hears of a table that has another engine by way of `LIKE` or of its partitions, which the server lets pass. So
+//! the real statement cannot be judged in time.
 //!
 //! Replicas get a temporary table as the server prints it, which can lose something. So its copy must equal the rehearsal's.
 //!
@@ -18,26 +17,35 @@ use wsrep::{NewTable, Sql, SqlError, Thread};
 use crate::context::split_settings;
 use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
+use crate::home::Home;
 use crate::member::Member;
 use crate::table_rules;
-use crate::trial::{self, Home};
 
-/// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own,
-/// and once the statement has its turn, all writes wait too.
+/// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own.
 const PATIENCE: u32 = 60;
-const PATIENCE_IN_A_HURRY: u32 = 1;
+const PATIENCE_UNDER_LOCKS: u32 = 1;
 
 const NO_SUCH_TABLE: u32 = 1146;
 /// The server's error for a system-versioned table in `mysql`.
-pub const NO_VERSIONING_HERE: u32 = 4132;
+const NO_VERSIONING_HERE: u32 = 4132;
 
 thread_local! {
     /// The last statement that copies a temporary table, and the meaning of the definition that replicas would make of it.
     static COPY: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
 }
 
+pub fn reserved_name() -> Failure {
+    Failure::unrepeatable(&format!("tables named {REHEARSAL}... are each member's own; use another name"))
+}
+
+/// Refuses a schema change that would make or use a table with a rehearsal's name.
+pub fn check_names(statement: &[u8]) -> Result<(), Failure> {
+    let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
+    if text.contains(REHEARSAL) { Err(reserved_name()) } else { Ok(()) }
+}
+
 /// Checks the statement that the thread is about to log as `events`, and says whether it has `OR REPLACE`.
-pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) -> Result<bool, Failure> {
+pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     let mut statements = synod_mariadb_record::statements(events);
     let (database, statement) = statements.pop().unwrap_or_default();
@@ -48,11 +56,6 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) 
     };
 
     let (is_copy, replaces) = (!statements.is_empty(), creation.replaces);
-    if is_copy && replaces {
-        return Err(Failure::unrepeatable(
-            "a copy of a temporary table is judged too late for OR REPLACE; DROP first",
-        ));
-    }
 
     let mut preparation = vec![b"SET NAMES utf8mb4, sql_mode = ''".to_vec()];
     if !database.is_empty() {
@@ -70,7 +73,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) 
     for [name, value] in settings {
         preparation.push([b"SET SESSION ", name, b" = ", value].concat());
     }
-    let patience = if is_hurried { PATIENCE_IN_A_HURRY } else { PATIENCE };
+    let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
     let [mode, character_set] = thread.dialect();
     let checks =
         if is_overridden("foreign_key_checks") { "NOT @@GLOBAL.foreign_key_checks" } else { "DEFAULT" };
@@ -79,7 +82,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8], is_hurried: bool) 
     preparation.push(format!("SET NAMES {character_set}, {settings}").into());
     preparation.extend(statements.into_iter().map(|(_, text)| text));
 
-    // A crash can leave a trial's tables behind, so no name is used twice.
+    // A crash can leave a rehearsal's table behind, so no name is used twice.
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
     let name = format!("{REHEARSAL}{}_{time:x}", thread.connection());
     let (own_name, real_name) =
@@ -127,31 +130,14 @@ fn run(
         let _ = sql.query_bytes(step);
     }
     let home = Home::of(sql, &creation.name)?;
-    // Any other statement is judged in time by itself, and may do nothing since its table exists.
-    let path = home
-        .as_ref()
-        .filter(|_| creation.replaces)
-        .map(|home| home.path_of(sql, &creation.name))
-        .transpose()?;
     let plain =
         home.as_ref().map(|home| Creation { definition: home.unqualified(creation), ..creation.clone() });
     let creation = plain.as_ref().unwrap_or(creation);
     let mut rehearse_in = |prefix: &[u8], creation: &Creation| -> Result<_, SqlError> {
         let whole_name = [prefix, name.as_bytes()].concat();
-        let mut table = sql.rehearse(&creation.under(&whole_name))?;
-        // It is judged beside the children of the real one.
-        if let Some((table, path)) = table.as_mut().zip(path.as_ref()) {
-            table.path.clone_from(path);
-        }
+        let table = sql.rehearse(&creation.under(&whole_name))?;
         if table.is_none() {
             sql.query_bytes(&[b"DROP TABLE IF EXISTS ", &whole_name[..]].concat())?;
-        }
-        let is_allowed = |table| table_rules::check(Member::get(), table).is_ok();
-        if let Some(home) =
-            home.as_ref().filter(|_| creation.replaces && table.as_ref().is_some_and(is_allowed))
-        {
-            let is_short = table.as_ref().is_some_and(|table| trial::has_short_rows(creation, table));
-            trial::run(sql, home, creation, if is_short { prefix } else { &creation.name.database }, name)?;
         }
         Ok(table)
     };

@@ -18,7 +18,7 @@ use wsrep::{Subject, Thread};
 use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
 use crate::order::Hold;
-use crate::park::{PATIENCE, block_on, block_on_unless};
+use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
 
 /// The time between schema changes while a member lags. One costs it 11 to 46 syncs, so this lets a disk catch up that takes
@@ -136,16 +136,6 @@ pub fn keep_copies_off<'a>(
             None => return Err(Failure::new(failure::TIMED_OUT, "this member is being copied; try again")),
         }
     }
-}
-
-/// Whether a running replica has rows from which this member could be rebuilt.
-pub fn has_other_copy(member: &Member) -> bool {
-    let Some(runtime) = member.runtime().cloned() else { return false };
-    let (founded_at, wait) = (member.config.founded_at, member.config.lease);
-    let asking = member.tasks.spawn(async move {
-        tokio::join!(runtime.peer_stores(wait), runtime.oldest_useful_copy(founded_at, wait))
-    });
-    block_on(asking).is_ok_and(|(stores, oldest)| furthest(&stores) >= oldest.or(Some(Position(0))))
 }
 
 /// Whether the store is catching up, or being rebuilt, and has yet to run the schema change at `change`.

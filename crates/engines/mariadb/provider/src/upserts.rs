@@ -10,8 +10,8 @@ use wsrep::Thread;
 
 use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
+use crate::home::unquoted;
 use crate::rehearsal::Name;
-use crate::trial::unquoted;
 
 /// The server's error for such an `UPDATE`.
 const ASSIGNED_TWICE: u32 = 4078;

@@ -58,8 +58,6 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
-    /// Fail since the disk has no room for such a table, or with another such `errno`. Set the flag to have it try again instead.
-    LackingRoom(i32, &'a Cell<bool>),
     /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
     SkippingRebuild,
     /// Rename such a table, from the first path to the second.
@@ -268,9 +266,6 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
         if !is_scratch && !allows(Step::Dropping) {
             return GENERIC_ERROR;
         }
-        if !is_scratch {
-            crate::room::note_drop();
-        }
         // SAFETY: the server's own function gets the server's arguments.
         unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
     })
@@ -285,8 +280,7 @@ pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -
     if !unsafe { may_define(table, create_info, None) } {
         return GENERIC_ERROR;
     }
-    // SAFETY: as above.
-    crate::room::create(&unsafe { path_of(table) }, own)
+    own()
 }
 
 /// Has InnoDB make the table of the current [`Step::Defining`] anew, if it would add a `FULLTEXT` index to the present one.

@@ -40,7 +40,7 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         let name = if path.is_null() { c"" } else { CStr::from_ptr(path) };
         let flags = if name == SCHEMA_CHANGE_LOG { flags | libc::O_DSYNC } else { flags };
         crate::definition::before_open(name.to_bytes());
-        crate::room::open(name, flags, || libc::openat64(AT_FDCWD, path, flags, mode))
+        crate::room::opened(name, libc::openat64(AT_FDCWD, path, flags, mode))
     }
 }
 
