@@ -2158,3 +2158,14 @@ and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the
 - The fuzzer's grammars keep every alternative, and gain a `DROP` followed by a `CREATE`, so that tables and sequences are still made anew. The outside check is unchanged.
 
 *Check: pending*
+
+### A backup is confirmed as it is taken, and two limits have tests of their safe answers
+
+`synod backup create` now compares the members, and fails for a wrong one. So `backup::witnesses` and the backup during a dispute in `backup::voids` pass `--no-compare`, and get the same unconfirmed backups as before.
+
+- `a_backup_is_compared_even_if_it_is_confirmed` relied on a pass that confirmed a backup after its table was dropped. It now gets its confirmed wrong backup from a sole member, and asserts the same. A new test demands that such a pass confirms nothing.
+- `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later` was expected to fail. It now demands a refusal, also after a second backup of that member, and the wrong row only for `--backup`.
+- `a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record` was expected to fail. Under a new name it demands that the command and status name the place, that a restore has the rows as that place knew them, and that it lacks the record once the place is told.
+- `aborted-turns-into-forgotten.py` has become `promises::lost_outcomes`, with the same damage. It demands `forgotten`, and also for an ID that has committed.
+
+*Check: pending*

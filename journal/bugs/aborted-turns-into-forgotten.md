@@ -1,4 +1,4 @@
-# An `aborted` ID turns into `forgotten` (partly open)
+# An `aborted` ID turns into `forgotten` (a limit)
 
 A tester found it, in going through what the journal had left open.
 
@@ -19,10 +19,10 @@ In a test of the storage, the ID stayed known as absent after one flipped bit in
 - A build that is rolled back to would leave the spares stale. A wrong spare could give a false `aborted`, which is far worse than a vague answer after three faults.
 
 **Fix, for lesser damage.** Each file now ends in a parity of its rows of 64 bytes, and a hash of 128 bits. If the checksum fails, each row in turn is mended by the parity, and only bytes with that hash are believed.
-The trailer is in the file itself, so it cannot be stale. A mended page counts as damage, as a lost one does. With one flipped bit the script now gets `aborted`.
+The trailer is in the file itself, so it cannot be stale. A mended page counts as damage, as a lost one does. With one flipped bit the ID now reads `aborted`.
 
 **Cost.** 80 bytes a file, which earlier builds ignore. A mended page is not written anew, and a file beyond repair is hashed once for each row before it is given up. Speed was not measured.
 
-**Still open.** A lost file, one of over 1 MiB, or damage in more than one row, such as a lost sector.
+**The limit.** After a lost file, one of over 1 MiB, or damage in more than one row, such as a lost sector, the ID reads `forgotten`. That is the safe answer, since it allows no retry.
 
-**Tests.** In the storage's tests: `outcomes_outlast_a_flipped_bit_anywhere_in_each_of_their_files`. [The script](../../tests/known-bugs/aborted-turns-into-forgotten.py) now wipes a sector, and is expected to fail.
+**Tests.** In the storage's tests: `outcomes_outlast_a_flipped_bit_anywhere_in_each_of_their_files`. `promises::lost_outcomes` wipes a sector, and demands `forgotten` for both an aborted and a committed ID.
