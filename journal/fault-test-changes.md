@@ -2142,6 +2142,7 @@ A MariaDB store now takes a file whose time of modification has changed since it
 `mariadb::copied_files::the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one` demanded that a running store's copy is used beside a trimmed log. Its first half is now `the_only_copy_gives_way_to_a_whole_log`.
 A new test demands that such a copy is neither served nor sent, also after a restart, and then has the same balance once an operator has vouched for it. `a_copy_that_is_written_over_the_old_files_is_replaced` is no longer expected to fail,
 and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
+`adoption::a_prepared_transaction_cannot_be_ended_outside_the_log` runs a server by hand on a stopped store, and now removes `synod-origin` afterwards, as an operator would have to.
 
 *Check: pending*
 

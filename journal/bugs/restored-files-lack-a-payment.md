@@ -36,7 +36,7 @@ A peer that is down is waited for, unless a force has given it up. Setting the c
 **Tests.** `mariadb::copied_files`, and `origin::tests` in the server's crate for the usual tools.
 
 **Cost.** One small write, sync and rename a second on each member, and a sync of each file at a stop; neither was measured. A harmless copy costs a rebuild, and a wait for every peer if none that is up has rows.
-A file that is edited by hand while its store is stopped makes the rows a torn copy. Removing `synod-origin*` and `ibtmp1` before the start avoids all that.
+A file that is edited by hand while its store is stopped, or a `mariadbd` that is run on it by hand, makes the rows a torn copy. Removing `synod-origin*` and `ibtmp1` before the start avoids all that.
 
 ## What no note can see
 

@@ -77,6 +77,8 @@ async fn a_prepared_transaction_cannot_be_ended_outside_the_log() {
     let prepare = "XA START 'pay';\nINSERT synod.t VALUES (1);\nXA END 'pay';\nXA PREPARE 'pay';";
     let script = r#"echo "$1" | PATH=$PATH:/usr/sbin mariadbd --defaults-file="$0"/my.cnf --bootstrap --wsrep-on=OFF --wsrep-provider=none"#;
     run("sh", &["-c", script, cluster.config(1).store.dir.to_str().unwrap(), prepare]).await.ok();
+    // Files that were written while the store was stopped are otherwise taken for a copy.
+    std::fs::remove_file(cluster.data(store(1)).join("engine/synod-origin")).unwrap();
     cluster.restart(store(1)).await;
     cluster.wait_until_settled().await;
     let mut session = cluster.connect(1).await;
