@@ -2169,4 +2169,29 @@ and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the
 - `a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record` was expected to fail. Under a new name it demands that the command and status name the place, that a restore has the rows as that place knew them, and that it lacks the record once the place is told.
 - `aborted-turns-into-forgotten.py` has become `promises::lost_outcomes`, with the same damage. It demands `forgotten`, and also for an ID that has committed.
 
+### A force founds a generation, and removes the members that it gives up
+
+See [the decision](force.md#generations). Every call of `member force` now names the members that are down with `--fenced`. That is the only change in
+`tests/outside` (`force_alone` names all other numbers), and in the tests that are not listed here.
+
+| test | change |
+|---|---|
+| The simulator's fourth act | Given-up members came back one at a time and had to set their logs aside. Now they all run at once beside the new generation, a second oracle judges them, their old logs must not open in the new generation, and they are added again with empty disks. The count `logs_set_aside` gave way to `stray_epochs`, with the same floor. Seeds draw other numbers from the force on. Only a sole kept voter is vouched for, and no longer an even number |
+| `forcing`: the three `a_member_that_holds_more...` and `a_member_that_was_given_up_...` scripts about cutting and trimming, the six about rivals, the two about outbidding by given-up members, and `a_member_that_has_promised_a_failed_force_is_led_again...` | Gone with the meeting that they played. `members_that_were_never_powered_off_go_on_apart...` asserts that neither side cuts, skips or halts, and that the given-up side never hears a forced epoch. It replaces the expected failure too |
+| `forcing::a_force_that_fails_does_not_excuse_a_disk_from_its_survey` | The same until the missing member returns. The force is then run again, where an ordinary election followed before |
+| `forcing::what_a_member_remembers...` | The member that remembers can no longer send anything, so the script asks whether its memory would expose the disk, before and after |
+| `forcing::a_force_that_fails_costs_nobody_its_log` | The three members that stayed behind go on, and must choose the payment |
+| `implausible`: a slice with a recovery above its epoch | Gone, since no build from level 4 on reads that field |
+| `force::members_that_have_outbid...`, `a_second_force_goes_on_from_the_holder...`, `whoever_knows_of_a_recovery...`, and the unit tests of `has_outbid` and of the binlog server's `is_given_up` | Gone: no member can promise a recovery's epoch from outside it. `force::generations` has a second cluster on real processes, and asserts that routers and commands stay off it and that no file moves |
+| Six tests in `force` | They run on both engines. The command first waits for the stores to answer. `force_names_a_refused_transaction...` waits a second for no acknowledgement, in place of the row store's `synod_wait_ms` |
+| `force::the_runbook_recovers...` | The lost members return as new ones. The old log must be refused where it was set aside before. The old rows must still be kept |
+| `force::a_second_force_by_a_member_that_missed_the_first...` | It has no TLS, since the first force revokes the others. The first force's member no longer rejoins, so the lost ID is looked up on the second's |
+| `given_up_rows::...answer_no_strong_read...` | The frozen store's member is kept with an empty log, since a given-up store can no longer attach to the forced log |
+| `membership::force_says_what_may_be_lost...` | `synod up` must start no given-up member, their logs must still exist, and they are added again |
+| `runbook::outages::going_on_without_a_majority...` | It follows the new procedure: it copies the file to the router and adds a member |
+| `strays::a_removed_member_that_is_forced_and_removes_the_others...` | The router must now never follow the removed member. A command must believe the one member that tells of the removal, where it believed neither |
+| `strays::a_force_from_a_log_that_missed_a_removal...`, `removal::a_number_that_was_used_again...` | The force does the removal. The former holder is given the new generation, so that only its certificate keeps it out. In the first, the revoked serial may now be one higher |
+| `strays::a_reader_that_has_followed_a_recovery...` | The reader is given the file. In this and two other tests of `strays`, the expected message is the new one |
+| `backup::interruptions::a_backup_whose_rows_are_given_up...` | The source's store stays up as before, at an address that the operator's file no longer has. A second test powers it off |
+
 *Check: pending*

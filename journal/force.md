@@ -60,6 +60,8 @@ that point cannot know whether the recovery took effect anyway.
 
 ## Members that come back
 
+This is how it was up to 0f3f3aec. [Generations](#generations) have replaced it, and the end of the section before.
+
 Moving the absent members' folders aside worked only where the command could reach them, and hid the best copies when
 its judgement was wrong. Now it moves nothing. It takes the vote from folders within its reach, since `synod up` would
 start them together. A member that returns finds out by itself:
@@ -93,14 +95,77 @@ found six more bugs:
 
 The simulated store has only positions, so the store's own check for lost rows is covered by the cluster tests alone.
 
+## Generations
+
+**The problem.** Given-up members stayed in the cluster, and spoke the same protocol under the same identity as the kept ones. So when
+a majority of them came back, two histories met, and epochs had to decide between them. Nine fixes each added a rule to that contest
+([the story](bugs/given-up-members-outbid-a-force.md)), and two expected failures were left: the given-up members could outbid the recovery
+and lose what they had acknowledged, and a router followed a removed member that it saw being forced. The rules lay in the core, the
+router, the commands and the binlog server, and each had its own idea of which log was the rival.
+
+| option | why not |
+|---|---|
+| One more rule | A member that has promised the forced epoch without getting its log looks just as it does after a force that failed. No rule can tell those apart |
+| Only remove and revoke the given-up members | It is the right wall, but it needs TLS, and it rises only once the removal is chosen. It also does nothing about a removed member that is forced |
+| A new cluster ID | Segments, outcomes, archives and certificates are all keyed by the ID |
+| The generation in every message | An added field makes each message decode twice, for ever after. It would not cover stores, routers or archivers either |
+| **The generation in the handshake** | Chosen. One comparison covers every kind of connection, and costs nothing for each message |
+
+**How it works.** The command picks a number above every epoch that the survivors know of, from the time of day as before. Each kept
+log node saves it in its state and starts again. Only then comes the forced election, whose membership removes the others, names the
+generation and has level 4. Every other process reads the number from a file beside its configuration.
+
+These parts were not obvious:
+
+- **The log node starts again,** instead of closing its connections. A connection may have delivered messages that are still in a buffer,
+  and the core remembers epochs that it has heard of. A new process has neither, and the code to start again was there.
+- **The number is in the log's state and in a file.** The state ties it to the log, so an old log that is given the new file refuses
+  to start, and moves nothing. The file is for a folder that has no state: a new member, a lost disk, the store. The log node writes it.
+- **No ordinary election can be won in a generation that is not founded yet.** Without that, kept members that are a majority of the
+  old voters could go on without the forced log. With it, a force that fails has exactly one way forward, which is to run it again.
+- **The command alone talks to every generation.** After a failure it finds the members in several. My first plan polled each
+  generation in turn and merged the answers, but then the members' reports of removals would not have been weighed together.
+- **A refusal names the listener's generation,** after both certificates have been checked. So a router that lacks the file learns that
+  the members which still answer it may have been given up, and leads nowhere. It disregards a member that another has removed.
+- **The number has the source's digit.** Two operators who force different survivors in the same second still found different generations.
+- **The file's name has the cluster's ID,** because the configuration files of several clusters may share a folder.
+- **A frozen process counts as running, and a proxy with nothing behind it does not.** Both accept a connection. The proxy then hangs up.
+
+**What it costs.** Routers reach nobody until they have the file, so writes no longer go on within seconds by themselves. A force
+that is broken off can no longer be taken back, except by emptying the kept members. Given-up members cannot rejoin with their old
+folders. On one run with MariaDB and three members the command took 2.4 s, of which two lease periods are its check for a majority.
+
+**Clusters that an older build has forced** stay in generation 0. Two things serve them. Below level 4 a slice still lists the
+recoveries in its log. I had meant to delete that, but a follower of 0f3f3aec takes a leader that leaves one out for a rival, and ignores it.
+And a leader removes a member that has no vote, and that it has witnessed only before the recovery. Waiting for `finish-upgrade` would have left
+the whole upgrade with neither the old rules nor a wall. A member that returns before any new build has led stops as contradicted, or cuts
+the entries that it does not know to be chosen. Its store keeps its rows in either case.
+
+I tried this by hand on both engines: 0f3f3aec forced one of four members, and two came back. Then each member was upgraded and made the
+primary under 200 payments a second through an old router, beside an old archiver and, on MariaDB, an old binlog server with a reader.
+The fourth member was removed as soon as a new build led. No payment was lost, and the archiver and the reader had every commit.
+
+**What stayed, against the plan.** A store still checks its rows after each election of a forced cluster. Narrowing that would delete
+no line, and it guards rows that a rival of 0f3f3aec has left. The history's checks of a peer's entries stay too, since a kept member
+that has lost its state files may still have outcomes of the lost history.
+
+**What the tests found.** The script of absurd numbers stopped a cluster with one flipped generation in a membership, since nobody
+could be elected under it. Such a slice is now implausible. And a backup whose source was powered off and given up waited in vain for a
+position that the force had taken back. The earlier test had kept that source running, which the fence no longer allows.
+
+In the simulator the given-up members now run beside the new generation, all at once, and a second oracle judges them. In half of
+the runs they vote as if they had never been powered off. One force in five is broken off and run again. The wall itself is the
+simulator's own code, so only the tests on real processes show that the handshake has it. `GenerationsTalk` takes it out.
+
 ## What is left
 
-- Given-up members that are a majority of the old voters, and that run where no kept member can reach them, form a second
-  cluster. No protocol can prevent that. When the two meet, the older era gives way and keeps its files.
+- Given-up members that were never powered off, and are a majority of the old voters, serve whoever knows only them. They see just what
+  they would if the kept members had died, and must then go on. So it is after a reboot too, if no kept member was among their voters.
+- A removed member's keeper can still force it in generation 0 with the older release, if its disk is from level 3. A router follows it
+  if it has no list of revocations and hears no other member. The doubt of a lone voter used to cover some of that, and is gone.
 - If the only copy of the rows is a store that is ahead of every log, the command refuses.
   [A new cluster can adopt that store](bugs/force-throws-away-the-survivors-commits.md).
 - A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.
-- An attempt that fails leaves promises of a forced era behind, so the next ordinary election skips eras too. [It costs no member its log](bugs/failed-force-costs-two-logs.md).
 - The plan used to believe a log file until a read found it damaged. In seed 2006586 it called a position safe that the survivors could
   never reach. The command now has them read the files that it counts on. That is little if a store can be used, and the whole log if none can.
   A store's own files are still believed.

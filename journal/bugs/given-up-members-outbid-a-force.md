@@ -1,5 +1,16 @@
 # Members that were given up outbid the recovery, and overwrote its commit
 
+**The fix** is that a force founds a new generation, and that two generations never talk: see [the decision](../force.md#generations). The rules that the rest of this
+file describes were tried first, one after another, and are all gone. So are the tests that it names, except where said here.
+
+**Its tests.** `force::generations` plays it on real processes of both engines, without TLS, so that no revocation helps. In the simulator's `forcing` they are
+`members_that_were_never_powered_off_go_on_apart_and_neither_side_loses_anything` and `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`.
+`access::strays::a_router_that_sees_a_removed_member_being_forced_does_not_follow_it` was an expected failure, and now passes unchanged.
+
+**The wrong guess** behind all the earlier fixes was that given-up members should be able to come back by themselves. That is what made the two histories meet.
+
+## What was tried before
+
 **How it showed.** The test `access::strays::nobody_is_led_back_to_members_that_were_given_up` found it, once. One member of three was forced to go on alone, acknowledged a payment, and crashed.
 The other two came back and formed a second cluster. When the first returned, it followed them, and the payment was gone.
 

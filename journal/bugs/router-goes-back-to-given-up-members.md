@@ -18,3 +18,5 @@ in 0.5 s, as at `da5c29de`: with all up, with one down, after a replacement and 
 
 That mend was not enough. A log node that has just started shows an old epoch, so `tail` could print a recovery's commits and have seen it in no poll. It now also goes by the epoch of what it has printed.
 `access::strays::a_reader_that_has_followed_a_recovery_does_not_go_back` failed 15 times of 16 on a busy machine before that.
+
+**Since then** [generations](../force.md#generations) have replaced `forced-epoch` and these comparisons of epochs. They work without TLS too.

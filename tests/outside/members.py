@@ -108,7 +108,8 @@ def force_alone(old):
     peer = f'[[peers]]\nid = {old.id}\nlog = "127.0.0.1:{port + 10}"\nstore = "127.0.0.1:{port + 20}"\nsql = "127.0.0.1:{port}"\n'
     admin.write_text(on_loopback(Path(old.cluster.dir, "admin.toml").read_text()).split("[[peers]]")[0] + peer)
     old.start()
-    command, end = old.command("member", "force", "--yes", "--config", admin), now() + 40
+    others = ",".join(str(number) for number in range(1, 10) if number != old.id)
+    command, end = old.command("member", "force", "--fenced", others, "--yes", "--config", admin), now() + 40
     while (done := subprocess.run(command, capture_output=True, text=True, check=False)).returncode and now() < end:
         time.sleep(1)
     old.stop(), config.write_text(own), old.start()

@@ -135,9 +135,7 @@ async fn a_copy_does_not_wait_for_a_member_that_a_force_has_given_up() {
     let member = tear_a_replica(&cluster, FROM_A_BACKUP).await;
     cluster.kill_member(cluster.others(member)[0]);
     cluster.spawn(store(member));
-    let force =
-        format!("member force --yes --give-up-rows --config {}", cluster.folder.admin_file().display());
-    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes --give-up-rows").await.code == Some(0)).await;
     assert_eq!(cluster.write(&format!("{BALANCE} FOR UPDATE")).await.text(), [["70"]]);
 }
 

@@ -157,17 +157,16 @@ async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member() {
     );
     assert_eq!(cluster.status().await.primary, None);
 
-    cluster.synod("member force --yes").await.ok();
+    cluster.synod("member force --fenced 2,3 --yes").await.ok();
     cluster.write("CREATE DATABASE IF NOT EXISTS afterwards").await;
-    // With the votes of their old disks, 2 and 3 could form a second cluster.
+    // Were their folders still part of the layout, `synod up` would start 2 and 3, which could form a second cluster.
     cluster.kill_member(1);
-    for member in [2, 3] {
-        cluster.restart(log(member)).await;
-        let left = cluster.client(member).survivor().await.unwrap();
-        assert!(!left.log.membership.is_voter(left.node), "member {member} has its vote");
-        assert!(left.log.tip.position >= safe, "member {member} has lost its log");
-    }
     cluster.synod("up").await.ok();
+    assert_eq!(cluster.members(), [1]);
+    for member in [2, 3] {
+        assert!(cluster.folder.path().join(format!("m{member}.removed-1/log/state-a")).exists());
+        cluster.synod(&format!("member add {member}")).await.ok();
+    }
     assert_eq!(voters(&cluster.wait_until_settled().await), [1, 2, 3]);
     ledger.check(&cluster).await;
 }

@@ -7,10 +7,6 @@ use crate::support::*;
 
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY, v INT)";
 
-async fn force(cluster: &Cluster, options: &str) -> Run {
-    synod(&format!("member force {options} --config {}", cluster.folder.admin_file().display())).await
-}
-
 async fn wait_until_it_shows(cluster: &Cluster, member: u8, value: &str) {
     let shows = async || {
         cluster.connect(member).await.query("SELECT v FROM t").await.is_ok_and(|it| it.text() == [[value]])
@@ -18,7 +14,7 @@ async fn wait_until_it_shows(cluster: &Cluster, member: u8, value: &str) {
     wait_until(&format!("member {member} to show {value}"), shows).await;
 }
 
-/// Member 3's store serves on while its log node sets its log aside and starts afresh.
+/// Member 3's store serves on while its log node loses its folder, and is kept as an empty one.
 async fn a_store_that_was_given_up_answers_no_strong_read(setup: Setup, strong: &str) {
     let cluster = setup.start().await;
     cluster.synod("switchover --to 1").await.ok();
@@ -37,7 +33,9 @@ async fn a_store_that_was_given_up_answers_no_strong_read(setup: Setup, strong: 
     cluster.kill_member(1);
     cluster.restart_member(2).await;
     cluster.wait_for("member 2's store", |report| report.members.iter().any(|it| it.applied.is_some())).await;
-    force(&cluster, "--yes").await.ok();
+    std::fs::remove_dir_all(cluster.data(log(3))).unwrap();
+    cluster.restart(log(3)).await;
+    cluster.force("--yes --give-up-rows").await.ok();
     cluster.write("UPDATE t SET v = 100").await;
 
     // The store looks for a recovery once it is attached. The test takes its place, so that the read is sure to come first.
@@ -89,7 +87,7 @@ async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str)
     std::fs::remove_dir_all(&log_folder).unwrap();
     std::fs::rename(earlier, log_folder).unwrap();
     old.restart(log(3)).await;
-    force(&old, "--yes").await.fails(1, "synod init --adopt");
+    old.force("--yes").await.fails(1, "synod init --adopt");
 
     let home = Home::new(1);
     let adopt = format!(
@@ -101,7 +99,7 @@ async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str)
     );
     synod(&adopt).await.fails(1, "stop that first");
     old.stop(store(3)).await;
-    force(&old, "--yes").await.fails(1, "does not answer");
+    old.force("--yes").await.fails(1, "does not answer");
     synod(&adopt).await.ok();
 
     let new = Cluster::laid_out_in(home, "new");
@@ -156,5 +154,5 @@ async fn a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of() {
     cluster.kill(log(4));
     [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
     cluster.restart_member(3).await;
-    force(&cluster, "--yes").await.fails(1, "member 4's store holds commits");
+    cluster.force("--yes").await.fails(1, "member 4's store holds commits");
 }

@@ -46,6 +46,6 @@ async fn an_id_whose_outcome_is_destroyed_everywhere_reads_forgotten() {
     }
     cluster.restart(log(3)).await;
     cluster.spawn(store(3));
-    wait_until("the recovery", async || cluster.synod("member force --yes").await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes").await.code == Some(0)).await;
     assert_eq!([outcome(&ids[0]).await, outcome(&ids[1]).await], ["forgotten"; 2]);
 }

@@ -15,6 +15,7 @@
 //! the test failed, prints the end of their messages. `SYNOD_TEST_KEEP=1` keeps its folder.
 
 mod cluster;
+mod force;
 mod inspect;
 mod ordinary;
 mod payments;

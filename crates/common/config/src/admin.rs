@@ -1,7 +1,7 @@
 //! `admin.toml`: what an operator's commands need in order to reach a cluster.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use synod_types::ClusterId;
@@ -31,6 +31,9 @@ pub struct AdminConfig {
     /// The zone of each host, spelt as in the peers' addresses.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub zones: BTreeMap<String, String>,
+    /// The folder that the file was loaded from. It may also have a file that names the cluster's generation.
+    #[serde(skip)]
+    pub folder: Option<PathBuf>,
 }
 
 /// The `[login]` section.
@@ -54,6 +57,7 @@ impl ConfigFile for AdminConfig {
     }
 
     fn rooted_at(mut self, folder: &Path) -> Self {
+        self.folder = Some(folder.into());
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self
     }

@@ -59,6 +59,9 @@ pub struct Config {
     /// The first membership record, the same in every founder's file. Empty for a later member.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founders: Vec<Peer>,
+    /// The folder that the file was loaded from. It may also have a file that names the cluster's generation.
+    #[serde(skip)]
+    pub folder: Option<PathBuf>,
 }
 
 /// Where a member can be reached, each as `host:port`.
@@ -220,6 +223,7 @@ impl Config {
         let founders: Vec<Peer> = (1..=founders).map(|id| Peer::local(MemberId::new(id), ports)).collect();
         Self {
             version: VERSION,
+            folder: None,
             cluster,
             member,
             engine: EngineKind::default(),
@@ -326,6 +330,7 @@ impl ConfigFile for Config {
     }
 
     fn rooted_at(mut self, folder: &Path) -> Self {
+        self.folder = Some(folder.into());
         self.log.dir = folder.join(self.log.dir);
         self.store.dir = folder.join(self.store.dir);
         self.log.pid_file = self.log.pid_file.map(|file| folder.join(file));

@@ -45,6 +45,9 @@ pub struct RouterConfig {
     pub tls: Option<TlsFiles>,
     /// The members to ask, and the addresses that this router dials for them.
     pub peers: Vec<Peer>,
+    /// The folder that the file was loaded from. It may also have a file that names the cluster's generation.
+    #[serde(skip)]
+    pub folder: Option<PathBuf>,
 }
 
 impl RouterConfig {
@@ -60,6 +63,7 @@ impl RouterConfig {
             max_connections: member.store.max_connections,
             tls: member.tls.clone(),
             peers: member.peers.clone(),
+            folder: None,
         }
     }
 }
@@ -78,6 +82,7 @@ impl ConfigFile for RouterConfig {
     }
 
     fn rooted_at(mut self, folder: &Path) -> Self {
+        self.folder = Some(folder.into());
         self.pid_file = self.pid_file.map(|file| folder.join(file));
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self

@@ -17,21 +17,25 @@ use parking_lot::Mutex;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use synod_telemetry::Metrics;
-use synod_types::{ClusterId, Epoch, Identity, Revocations, Serial};
+use synod_types::{ClusterId, Generation, Identity, Revocations, Serial};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+use crate::generation::{self, Current};
 use crate::socket::{Socket, WeakSocket};
 use crate::tls::Tls;
 use crate::{CertificateInfo, CertificateStatus, Error, revocation_list};
 
-/// A process's cluster, its identity and the means to prove both. Clones share all changes.
+/// A process's cluster, generation and identity, and the means to prove who it is. Clones share all changes.
 #[derive(Clone)]
 pub struct Credentials {
     cluster: ClusterId,
     identity: Identity,
     /// This is `None` without TLS.
     trust: Option<Arc<Mutex<Trust>>>,
+    current: Arc<Mutex<Current>>,
+    /// See [`across_generations`](Self::across_generations).
+    pub(crate) crosses_generations: bool,
 }
 
 struct Trust {
@@ -39,14 +43,13 @@ struct Trust {
     /// The CA file, the certificate and the key, if that is where they came from.
     files: Option<[PathBuf; 3]>,
     revoked: Revocations,
-    forced: Epoch,
     connections: Vec<(Identity, CertificateInfo, WeakSocket)>,
 }
 
 impl Credentials {
     /// Credentials that prove nothing, and therefore work on loopback only.
     pub fn plaintext(cluster: ClusterId, identity: Identity) -> Self {
-        Self { cluster, identity, trust: None }
+        Self { cluster, identity, trust: None, current: Arc::default(), crosses_generations: false }
     }
 
     /// Credentials for mutual TLS: the certificates of the cluster's authorities, and this
@@ -71,32 +74,35 @@ impl Credentials {
         key: &Path,
     ) -> Result<Self, Error> {
         let files = [authority, certificate, key].map(PathBuf::from);
-        let (tls, revoked, forced) = read(cluster, identity, &files)?;
+        let (tls, revoked) = read(cluster, identity, &files)?;
         let credentials = Self::new(cluster, identity, tls, Some(files));
         credentials.revoke(&revoked);
-        credentials.trust.iter().for_each(|trust| trust.lock().forced = forced);
         Ok(credentials)
     }
 
-    /// As [`from_files`](Self::from_files) if the three are given, and otherwise [`plaintext`](Self::plaintext).
-    pub fn load(cluster: ClusterId, identity: Identity, files: Option<[&Path; 3]>) -> Result<Self, Error> {
-        match files {
+    /// As [`from_files`](Self::from_files) if the three are given, and otherwise [`plaintext`](Self::plaintext). They
+    /// belong to the [generation] that is recorded in `folder`, the folder of the process's configuration file.
+    pub fn load(
+        cluster: ClusterId,
+        identity: Identity,
+        files: Option<[&Path; 3]>,
+        folder: Option<&Path>,
+    ) -> Result<Self, Error> {
+        let credentials = match files {
             Some([authority, certificate, key]) => {
-                Self::from_files(cluster, identity, authority, certificate, key)
+                Self::from_files(cluster, identity, authority, certificate, key)?
             }
-            None => Ok(Self::plaintext(cluster, identity)),
-        }
+            None => Self::plaintext(cluster, identity),
+        };
+        credentials.current.lock().file = folder.map(|folder| generation::file_in(folder, cluster));
+        credentials.reload_generation()?;
+        Ok(credentials)
     }
 
     fn new(cluster: ClusterId, identity: Identity, tls: Tls, files: Option<[PathBuf; 3]>) -> Self {
-        let trust = Trust {
-            tls: Arc::new(tls),
-            files,
-            revoked: Revocations::default(),
-            forced: Epoch(0),
-            connections: Vec::new(),
-        };
-        Self { cluster, identity, trust: Some(Arc::new(Mutex::new(trust))) }
+        let trust =
+            Trust { tls: Arc::new(tls), files, revoked: Revocations::default(), connections: Vec::new() };
+        Self { trust: Some(Arc::new(Mutex::new(trust))), ..Self::plaintext(cluster, identity) }
     }
 
     /// The cluster they belong to.
@@ -130,9 +136,50 @@ impl Credentials {
         self.trust.as_ref().map(|trust| trust.lock().revoked.clone()).unwrap_or_default()
     }
 
-    /// The epoch of the last forced recovery that the files record, or 0.
-    pub fn forced(&self) -> Epoch {
-        self.trust.as_ref().map(|trust| trust.lock().forced).unwrap_or_default()
+    /// The only generation that they talk to.
+    pub fn generation(&self) -> Generation {
+        self.current.lock().generation
+    }
+
+    /// The file that names their generation, if they came from a folder. It need not exist.
+    pub fn generation_file(&self) -> Option<PathBuf> {
+        self.current.lock().file.clone()
+    }
+
+    /// Moves on to `generation` if that is later, and cuts every connection that was made before.
+    pub fn advance_to(&self, generation: Generation) {
+        self.current.lock().advance_to(generation);
+    }
+
+    /// Moves on to the generation that the file names by now.
+    pub fn reload_generation(&self) -> Result<(), Error> {
+        self.generation_file()
+            .map_or(Ok(()), |file| generation::read(&file).map(|named| self.advance_to(named)))
+    }
+
+    /// What an operator must know about a process of generation `theirs`, which is not this one's.
+    pub fn explain_generation(&self, theirs: Generation) -> String {
+        self.current.lock().explain(theirs)
+    }
+
+    /// Credentials that reach members of any generation, if they are an administrator's. They are only for forcing a
+    /// recovery, which moves members from one generation to the next, and may find them in several.
+    pub fn across_generations(&self) -> Self {
+        Self { crosses_generations: self.identity == Identity::Admin, ..self.clone() }
+    }
+
+    /// Lets in a peer of this generation, which has `shown` that certificate.
+    pub(crate) fn admit_generation(
+        &self,
+        theirs: Generation,
+        shown: Option<Serial>,
+        socket: &Socket,
+    ) -> Result<(), Error> {
+        let mut current = self.current.lock();
+        match current.admits(theirs, socket) {
+            true => Ok(()),
+            false => Err(Error::OtherGeneration { theirs, shown, explanation: current.explain(theirs) }),
+        }
     }
 
     /// The CA file, if they came from files.
@@ -149,9 +196,9 @@ impl Credentials {
     pub fn reload(&self) -> Result<(), Error> {
         let Some(trust) = &self.trust else { return Ok(()) };
         let Some(files) = trust.lock().files.clone() else { return Ok(()) };
-        let (tls, revoked, forced) = read(self.cluster, self.identity, &files)?;
+        let (tls, revoked) = read(self.cluster, self.identity, &files)?;
         let mut trust = trust.lock();
-        (trust.tls, trust.forced) = (Arc::new(tls), forced);
+        trust.tls = Arc::new(tls);
         trust.revoked = trust.revoked.union(&revoked);
         trust.cut_invalid();
         Ok(())
@@ -228,15 +275,11 @@ impl Trust {
 
     fn cut_invalid(&self) {
         let invalid = self.connections.iter().filter(|(peer, shown, _)| self.judge(*peer, shown).is_err());
-        invalid.for_each(|(.., socket)| socket.cut());
+        invalid.for_each(|(.., socket)| socket.cut("the other end's certificate is no longer valid"));
     }
 }
 
-fn read(
-    cluster: ClusterId,
-    identity: Identity,
-    files: &[PathBuf; 3],
-) -> Result<(Tls, Revocations, Epoch), Error> {
+fn read(cluster: ClusterId, identity: Identity, files: &[PathBuf; 3]) -> Result<(Tls, Revocations), Error> {
     let [ca, cert, key] = files.each_ref().map(|path| {
         std::fs::read_to_string(path)
             .map_err(|error| Error::Setup(format!("cannot read {}: {error}", path.display())))
@@ -244,7 +287,7 @@ fn read(
     let tls = Tls::new(cluster, identity, [&ca?, &cert?, &key?])?;
     tls.check_own()?;
     let revoked = revocation_list::read(&revocation_list::beside(&files[0]))?;
-    Ok((tls, revoked, revocation_list::read_forced(&revocation_list::forced_beside(&files[0]))?))
+    Ok((tls, revoked))
 }
 
 impl ResolvesServerCert for Credentials {

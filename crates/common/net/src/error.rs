@@ -2,6 +2,8 @@
 
 use std::io;
 
+use synod_types::{Generation, Serial};
+
 use crate::frame::BadFrame;
 
 /// Why a connection could not be made, or has ended.
@@ -19,6 +21,16 @@ pub enum Error {
     /// The two ends do not belong together; the text says why.
     #[error("{0}")]
     Refused(String),
+    /// The other end belongs to another [generation](crate::generation) of this cluster.
+    #[error("{explanation}")]
+    OtherGeneration {
+        /// Its generation.
+        theirs: Generation,
+        /// The certificate that it showed, unless there is no TLS.
+        shown: Option<Serial>,
+        /// What to tell an operator.
+        explanation: String,
+    },
     /// Nothing answered in time.
     #[error("no answer in time")]
     TimedOut,

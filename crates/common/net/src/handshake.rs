@@ -6,6 +6,8 @@
 //!    which came with the listener's preamble, and goes straight on to TLS.
 //! 3. The caller sends a [`Hello`] and its [`Purpose`]; the listener answers with its own `Hello`
 //!    or a refusal.
+//! 4. Each checks that the other is of its own [generation](crate::generation), and otherwise hangs up. This comes
+//!    last, so that the caller learns the listener's generation, and who says so.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +15,8 @@ use std::time::Duration;
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use synod_types::codec::Reader;
-use synod_types::{ClusterId, Serial};
+use synod_types::codec::{Added, Reader};
+use synod_types::{ClusterId, Generation, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -56,12 +58,20 @@ struct Hello {
     protocol: String,
     cluster: ClusterId,
     identity: Identity,
+    /// A build that does not say is in generation 0, and does not check the other end's.
+    #[serde(default, with = "Added::<654>")]
+    generation: Option<Generation>,
+    /// See [`Credentials::across_generations`].
+    #[serde(default, with = "Added::<655>")]
+    crosses_generations: bool,
 }
 
 impl Hello {
     fn of<P: Purpose>(credentials: &Credentials) -> Self {
         let (cluster, identity) = (credentials.cluster(), credentials.identity());
-        Self { protocol: P::PROTOCOL.into(), cluster, identity }
+        let (generation, crosses_generations) =
+            (Some(credentials.generation()), credentials.crosses_generations);
+        Self { protocol: P::PROTOCOL.into(), cluster, identity, generation, crosses_generations }
     }
 
     /// Checks what the other end claims against ourselves.
@@ -77,6 +87,11 @@ impl Hello {
                 "the two ends belong to different clusters, {} and {}; check the address",
                 self.cluster, ours.cluster
             ));
+        }
+        if self.generation.is_none() && ours.generation > Some(Generation(0)) && !ours.crosses_generations {
+            return Err(
+                "a recovery has been forced, and one end's release is too old for that; upgrade it".into()
+            );
         }
         Ok(())
     }
@@ -126,6 +141,15 @@ pub(crate) async fn call<P: Purpose>(
     secured.send(&frames).await?;
     let theirs = secured.receiver.recv::<Result<Hello, String>>().await?.map_err(Error::Refused)?;
     let serial = secured.identify(&theirs, &ours, credentials).map_err(Error::Refused)?;
+    if !ours.crosses_generations {
+        let generation = theirs.generation.unwrap_or_default();
+        let admitted = credentials.admit_generation(generation, serial, &secured.socket);
+        // A store follows its own log node into a new generation, and gets through when it calls again.
+        if theirs.identity == ours.identity {
+            credentials.advance_to(generation);
+        }
+        admitted?;
+    }
     let Secured { mut receiver, write, .. } = secured;
     receiver.limit = MAX_BODY_BYTES;
     if !matches!(ours.identity, Identity::Member(_)) {
@@ -176,6 +200,9 @@ pub(crate) async fn answer<P: Purpose>(
     let sent = secured.send(&reply).await;
     let (serial, purpose, permit) = verdict.map_err(Error::Refused)?;
     sent?;
+    if !(theirs.crosses_generations && theirs.identity == Identity::Admin) {
+        credentials.admit_generation(theirs.generation.unwrap_or_default(), serial, &secured.socket)?;
+    }
 
     let Secured { socket, mut receiver, write, .. } = secured;
     socket.hold(permit);

@@ -1,7 +1,7 @@
 //! Connections between Synod's processes.
 //!
 //! [`dial()`] and [`Listener`] yield a [`Connection`] only once both ends have shown that they speak
-//! the same version, belong to the same cluster and are who they claim to be, and the caller's
+//! the same version, belong to the same cluster and [generation], and are who they claim to be, and the caller's
 //! [`Purpose`] is one that its [`Identity`] may have. Without TLS nothing is proved, so such
 //! connections are confined to loopback. A connection ends when its certificate is revoked: see
 //! [`Credentials`].
@@ -17,6 +17,7 @@ mod credentials;
 mod dial;
 mod error;
 pub mod frame;
+pub mod generation;
 mod handshake;
 mod listener;
 mod preauth;

@@ -2,13 +2,11 @@
 //!
 //! The log is where a revocation is made. But a process that has yet to hear from the log, such as a
 //! member with an empty disk, would believe a removed member meanwhile. So it starts from this copy.
-//!
-//! The epoch of the last forced recovery is kept there for the same reason: the members that were given up know nothing of it.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use synod_types::{Epoch, Identity, Revocations, Serial};
+use synod_types::{Identity, Revocations, Serial};
 
 use crate::Error;
 
@@ -17,21 +15,6 @@ const HEADER: &str = "# Synod revocations, version 1: each holder's oldest valid
 /// Where the list that goes with the CA file at `authority` is.
 pub fn beside(authority: &Path) -> PathBuf {
     authority.with_file_name("revocations")
-}
-
-/// Where the record of the last forced recovery that goes with the CA file at `authority` is.
-pub fn forced_beside(authority: &Path) -> PathBuf {
-    authority.with_file_name("forced-epoch")
-}
-
-/// Reads that record. There is no file until a recovery has been forced.
-pub fn read_forced(file: &Path) -> Result<Epoch, Error> {
-    let parsed = match std::fs::read_to_string(file) {
-        Ok(text) => text.trim().parse().map(Epoch).map_err(|_| "it is not an epoch".into()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Epoch(0)),
-        Err(error) => Err(error.to_string()),
-    };
-    parsed.map_err(|why: String| Error::Setup(format!("cannot read {}: {why}", file.display())))
 }
 
 /// Reads a list. There is no file until something has been revoked.

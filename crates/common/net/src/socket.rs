@@ -22,14 +22,15 @@ pub(crate) struct WeakSocket(Weak<Mutex<State>>);
 struct State {
     /// This is `None` only after a move to another runtime has failed.
     stream: Option<TcpStream>,
-    is_cut: bool,
+    /// Why it was cut, if it was.
+    cut: Option<&'static str>,
     /// Its share of the caller's quota of connections.
     permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(State { stream: Some(stream), is_cut: false, permit: None })))
+        Self(Arc::new(Mutex::new(State { stream: Some(stream), cut: None, permit: None })))
     }
 
     pub fn downgrade(&self) -> WeakSocket {
@@ -56,9 +57,7 @@ impl Socket {
 
     fn poll<T>(&self, poll: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         match &mut *self.0.lock() {
-            State { is_cut: true, .. } => {
-                Poll::Ready(Err(io::Error::other("the other end's certificate is no longer valid")))
-            }
+            State { cut: Some(why), .. } => Poll::Ready(Err(io::Error::other(*why))),
             State { stream: Some(stream), .. } => poll(Pin::new(stream)),
             State { stream: None, .. } => Poll::Ready(Err(io::ErrorKind::NotConnected.into())),
         }
@@ -71,10 +70,10 @@ impl WeakSocket {
     }
 
     /// Fails every read and write from now on, and wakes those that wait.
-    pub fn cut(&self) {
+    pub fn cut(&self, why: &'static str) {
         let Some(state) = self.0.upgrade() else { return };
         let mut state = state.lock();
-        state.is_cut = true;
+        state.cut = Some(why);
         if let Some(stream) = &state.stream {
             // It fails only if the connection has ended already.
             let _ = SockRef::from(stream).shutdown(Shutdown::Both);

@@ -1,7 +1,7 @@
 //! Whom a router or a command believes, when log nodes disagree on who belongs to the cluster.
 //!
-//! The highest epoch does not tell. Whoever keeps a removed member's disk can force it to any epoch, and can then have it
-//! remove the others in turn. So a log node that another has removed is left out before epochs are compared.
+//! The highest epoch does not tell. Whoever keeps a removed member's disk can have it claim any epoch or generation, and
+//! remove the others in turn. So a log node that another has removed is left out before those are compared.
 
 use std::collections::BTreeSet;
 

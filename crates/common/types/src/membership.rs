@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
 use crate::{
-    ArchiveState, Identity, Incarnation, Level, MemberId, NodeId, Position, Revocations, Ruling, Rulings,
-    Serial,
+    ArchiveState, Generation, Identity, Incarnation, Level, MemberId, NodeId, Position, Revocations, Ruling,
+    Rulings, Serial,
 };
 
 /// Where a member listens, each as `host:port`. A member's own configuration may override them.
@@ -79,6 +79,8 @@ pub struct Membership {
     level: Level,
     #[serde(default, with = "Added::<20, 2>")]
     rulings: Rulings,
+    #[serde(default, with = "Added::<650, 4>")]
+    generation: Generation,
 }
 
 impl Membership {
@@ -144,6 +146,22 @@ impl Membership {
     /// This membership with all of `revoked` revoked too.
     pub fn revoking(&self, revoked: &Revocations) -> Self {
         Self { revoked: self.revoked.union(revoked), ..self.clone() }
+    }
+
+    /// The membership with which a forced recovery founds `generation`. Only `kept` vote, and all others are removed.
+    pub fn forced(&self, generation: Generation, kept: &[NodeId]) -> Self {
+        let start = Self { generation, ..self.raised_to(Generation::LEVEL) };
+        self.members.iter().fold(start, |forced, member| {
+            match kept.iter().find(|node| node.member == member.id) {
+                Some(node) => forced.with(Member { vote: Some(node.incarnation), ..member.clone() }),
+                None => forced.removing(member.id),
+            }
+        })
+    }
+
+    /// The generation whose members these are.
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     /// What the operator wishes for that member.

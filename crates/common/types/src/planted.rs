@@ -27,6 +27,8 @@ pub enum Bug {
     /// Let a forced recovery count every transaction that the survivors know of as safe, even if it lies in a
     /// hole.
     ForceIgnoresHoles,
+    /// Let the members that a forced recovery gave up talk to those that it kept.
+    GenerationsTalk,
     /// Change the voters without asking which of them hold the data.
     VoteIsACopy,
     /// Reuse a trimmed segment with its old records still in it.

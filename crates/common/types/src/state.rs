@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, Entry, Epoch, Incarnation, MemberId, NodeId, Slot};
+use crate::codec::Added;
+use crate::{Base, Entry, Epoch, Generation, Incarnation, MemberId, NodeId, Slot};
 
 /// How far a node has got: its promise, and a slot that it holds under that promise. Marks compare in that
 /// order. A disk that is below a mark which it once announced has been rolled back.
@@ -50,6 +51,9 @@ pub struct Durable {
     pub base: Base,
     /// What has been seen of the other nodes.
     pub witnesses: Vec<Witness>,
+    /// The only generation that this node talks to. It is later than the membership's until a forced recovery is done.
+    #[serde(default, with = "Added::<651, 4>")]
+    pub generation: Generation,
 }
 
 impl Durable {
@@ -60,6 +64,7 @@ impl Durable {
             boots: 0,
             surveyed: 0,
             promised: base.epoch(),
+            generation: base.membership.generation(),
             base,
             witnesses: Vec::new(),
         }

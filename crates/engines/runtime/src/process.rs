@@ -87,7 +87,12 @@ impl<E: Engine> Runtime<E> {
 
 fn credentials(config: &Config) -> Result<Credentials, synod_net::Error> {
     let identity = Identity::Member(config.member);
-    Credentials::load(config.cluster, identity, config.tls.as_ref().map(TlsFiles::paths))
+    Credentials::load(
+        config.cluster,
+        identity,
+        config.tls.as_ref().map(TlsFiles::paths),
+        config.folder.as_deref(),
+    )
 }
 
 fn spawn_until_finished<E: Engine>(state: &Arc<State<E>>, task: impl Future<Output = ()> + Send + 'static) {

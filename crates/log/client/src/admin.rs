@@ -2,8 +2,11 @@
 //!
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
+use std::time::Duration;
+
 use synod_types::{
-    Addresses, ArchiveState, Identity, Level, MemberId, Position, Preference, Ruling, Serial, Survivor,
+    Addresses, ArchiveState, Generation, Identity, Level, MemberId, Position, Preference, Ruling, Serial,
+    Survivor,
 };
 
 use crate::protocol::{Answer, Order, Question};
@@ -12,6 +15,8 @@ use crate::{Client, Error, Status, View};
 /// The most redirections in one order. It allows for several failovers, and ends a loop of nodes that name
 /// each other.
 const MAX_REDIRECTS: usize = 16;
+
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
 
 impl Client {
     /// Returns this log node's own status. The node asks no other, so it answers without a majority.
@@ -99,12 +104,23 @@ impl Client {
         }
     }
 
-    /// The way out when no majority can form: the members in `keep`, which must include this log
-    /// node's and all be up, become the only voters and go on with the best log among them. The
-    /// others stay as learners, and what the caller knows to be revoked stays so.
-    /// **Commits that none of `keep` holds are lost.**
-    pub async fn force(&self, keep: Vec<MemberId>) -> Result<View, Error> {
-        self.carry_out(Question::Force { keep, revoked: self.credentials().revoked() }).await
+    /// The first step of a forced recovery: this log node leaves its generation for good, and starts again in `generation`.
+    /// Returns once it has, and so needs credentials [that reach both](crate::Credentials::across_generations). It is
+    /// refused if the node has a majority. Harmless to repeat.
+    pub async fn enter(&self, generation: Generation) -> Result<View, Error> {
+        loop {
+            match self.carry_out(Question::Enter(generation)).await {
+                Err(Error::Disconnected(_)) => tokio::time::sleep(REDIAL_AFTER).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    /// The second step. The members in `keep` must include this log node's, and must all be up and have
+    /// [entered](Self::enter) `generation`. They become the only members, and go on with the best log among them. What the
+    /// caller knows to be revoked stays so. **Commits that none of `keep` holds are lost.**
+    pub async fn force(&self, generation: Generation, keep: Vec<MemberId>) -> Result<View, Error> {
+        self.carry_out(Question::Force { keep, revoked: self.credentials().revoked(), generation }).await
     }
 
     async fn carry_out(&self, question: Question) -> Result<View, Error> {

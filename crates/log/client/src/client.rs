@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use synod_net::{Connection, Credentials};
-use synod_types::{Epoch, MemberId, Outcome, Position, Serial, Tip, TxnId};
+use synod_types::{Epoch, Generation, MemberId, Outcome, Position, Serial, Tip, TxnId};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -34,7 +34,8 @@ pub(crate) struct Shared {
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
-    shown: Arc<Mutex<Option<Serial>>>,
+    /// The certificate that the log node showed when it was last reached, and its generation if that was another.
+    shown: Arc<Mutex<(Option<Serial>, Option<Generation>)>>,
     credentials: Credentials,
     address: String,
     member: Option<MemberId>,
@@ -46,10 +47,16 @@ impl Endpoint {
         call: Call,
         user_timeout: Option<Duration>,
     ) -> Result<Connection, synod_net::Error> {
-        let connection =
-            synod_net::dial(&self.credentials, &self.address, self.member, &call, user_timeout).await?;
-        *self.shown.lock() = connection.serial;
-        Ok(connection)
+        let dialled =
+            synod_net::dial(&self.credentials, &self.address, self.member, &call, user_timeout).await;
+        match dialled {
+            Ok(Connection { serial, .. }) => *self.shown.lock() = (serial, None),
+            Err(synod_net::Error::OtherGeneration { theirs, shown, .. }) => {
+                *self.shown.lock() = (shown, Some(theirs))
+            }
+            Err(_) => {}
+        }
+        dialled
     }
 }
 
@@ -90,7 +97,12 @@ impl Client {
 
     /// The certificate that the log node showed when it was last dialled, unless there is no TLS.
     pub fn shown(&self) -> Option<Serial> {
-        *self.0.endpoint.shown.lock()
+        self.0.endpoint.shown.lock().0
+    }
+
+    /// The generation that the log node was in when it was last reached, if that is later than this client's.
+    pub fn later_generation(&self) -> Option<Generation> {
+        self.0.endpoint.shown.lock().1.filter(|&theirs| theirs > self.credentials().generation())
     }
 
     /// The last position that got into the log before `epoch` was closed. Waits until it is.
@@ -108,7 +120,7 @@ impl Client {
     /// Whether a forced recovery, at or before `epoch`, went on without the once chosen transaction at `tip`.
     /// This goes by the epoch table, so it works however much of the log has been trimmed.
     pub async fn has_given_up(&self, Tip { id, position, .. }: Tip, epoch: Epoch) -> Result<bool, Error> {
-        // Members that have outbid a recovery commit in the very era in which it then goes on.
+        // Below level 4, members that a recovery gave up could commit in the very era in which it went on.
         if position == Position(0) || epoch <= id.epoch || !epoch.is_forced_since(Epoch(0)) {
             return Ok(false);
         }

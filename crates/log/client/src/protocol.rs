@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::codec::Added;
 use synod_types::{
-    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Pace, Position, Preference,
-    Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
+    Addresses, ArchiveState, Batch, Epoch, Generation, Headroom, Level, MemberId, Outcome, Pace, Position,
+    Preference, Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
 use crate::{Confirmation, Outline, Report, Status, View};
@@ -167,6 +167,8 @@ pub enum Question {
         keep: Vec<MemberId>,
         #[serde(default, with = "Added::<260>")]
         revoked: Revocations,
+        #[serde(default, with = "Added::<656>")]
+        generation: Generation,
     },
     /// A peer asks the primary's log node to have the primary promise never to sequence this ID. If a user is
     /// named, the primary refuses for an ID that another user holds.
@@ -181,6 +183,7 @@ pub enum Question {
     },
     Vouch,
     Confirmation,
+    Enter(Generation),
 }
 
 impl Question {
@@ -188,7 +191,7 @@ impl Question {
     /// so it may not even look up an outcome, which can abort a transaction.
     pub fn permits(&self, caller: Identity) -> bool {
         match self {
-            Self::Order(_) | Self::Force { .. } | Self::CheckLog { .. } | Self::Vouch => {
+            Self::Order(_) | Self::Force { .. } | Self::Enter(_) | Self::CheckLog { .. } | Self::Vouch => {
                 caller == Identity::Admin
             }
             Self::Confirm | Self::Confirmation | Self::Outline => true,

@@ -61,34 +61,10 @@ pub struct View {
     pub membership: Membership,
     /// The lease period.
     pub lease: Duration,
-    /// Its log has no forced recovery later than this epoch. An earlier build does not say.
-    #[serde(default, with = "Added::<640>")]
-    pub last_recovery: Option<Epoch>,
-    /// The last forced recovery that a transaction follows in its log, or 0. No log that lacks it can prevail.
-    #[serde(default, with = "Added::<641>")]
-    pub recovery_in_use: Epoch,
+    // Tags 640 and 641 stay unused, since builds of level 3 send them here.
 }
 
 impl View {
-    /// Whether this node has surely gone on to a higher epoch without `recovery`, and without any later one. One that only
-    /// lags has not. An epoch that no recovery can have had, as an operator may write one, proves nothing.
-    pub fn has_outbid(&self, recovery: Epoch) -> bool {
-        recovery.can_be_forced()
-            && self.epoch > recovery
-            && self.last_recovery.is_some_and(|last| recovery.is_forced_since(last))
-    }
-
-    /// What `forced-epoch` should hold after a recovery that has led to this view. An election may have followed already.
-    pub fn epoch_to_record(&self) -> Epoch {
-        self.last_recovery.filter(|&it| !self.epoch.is_forced_since(it)).unwrap_or(self.epoch)
-    }
-
-    /// Whether one member votes alone, in an era beyond the last `recorded` recovery. That is just what the keeper of a
-    /// removed member can bring about, so it is not taken on that member's word.
-    pub fn is_lone_recovery(&self, recorded: Epoch) -> bool {
-        self.membership.voters().count() == 1 && self.epoch.is_forced_since(recorded)
-    }
-
     /// Where the primary is, according to the membership.
     pub fn primary_addresses(&self) -> Option<&Addresses> {
         Some(&self.membership.get(self.primary?)?.addresses)

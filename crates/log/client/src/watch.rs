@@ -22,7 +22,7 @@ const FIRST_VIEW_WITHIN: Duration = Duration::from_secs(2);
 impl Client {
     /// This log node's [`View`], kept up to date for as long as a receiver exists.
     /// It is `None` while the node cannot be reached or has fallen silent. It is first marked as changed when
-    /// the node has answered, or is sure not to be running.
+    /// the node has answered, is of another generation, or is sure not to be running.
     pub fn watch(&self) -> watch::Receiver<Option<View>> {
         let (publish, views) = watch::channel(None);
         let client = self.clone();
@@ -31,9 +31,10 @@ impl Client {
                 let (mut pause, mut is_unknown) = (REDIAL_AFTER, true);
                 loop {
                     // A busy node's hang-up can arrive as a reset or a timeout too.
-                    let is_turned_away =
-                        client.relay_views(&publish).await.is_err_and(|error| !error.is_nobody_listening());
-                    let is_news = !is_turned_away && std::mem::take(&mut is_unknown);
+                    let error = client.relay_views(&publish).await.err();
+                    let is_foreign = matches!(error, Some(synod_net::Error::OtherGeneration { .. }));
+                    let is_turned_away = error.is_some_and(|error| !error.is_nobody_listening());
+                    let is_news = is_foreign || (!is_turned_away && std::mem::take(&mut is_unknown));
                     publish.send_if_modified(|view| view.take().is_some() || is_news);
                     let backs_off = is_turned_away && client.credentials().identity() == Identity::Router;
                     pause = if backs_off { (pause * 2).min(LONGEST_PAUSE) } else { REDIAL_AFTER };

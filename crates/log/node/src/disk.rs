@@ -129,7 +129,12 @@ mod tests {
     /// Saves these promises in one round. Returns how many operations that took, and the promise after a power cut.
     fn save(epochs: &[u64]) -> (u64, Epoch) {
         let (disk, member) = (SimDisk::new(0), MemberId::new(1));
-        let options = Options { cluster: ClusterId(7), member, segment_bytes: 3000 };
+        let options = Options {
+            cluster: ClusterId(7),
+            member,
+            segment_bytes: 3000,
+            generation: synod_types::Generation(0),
+        };
         let base = Base::founding(Membership::founding([(member, Default::default())]));
         Storage::create(Arc::new(disk.clone()), &options, base).unwrap();
         let open = || Storage::open(Arc::new(disk.clone()), &options, Incarnation(9)).unwrap();

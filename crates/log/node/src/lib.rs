@@ -19,7 +19,6 @@ mod clocks;
 mod contradicted;
 mod disk;
 mod failovers;
-mod given_up;
 mod history;
 mod links;
 mod meters;
@@ -28,4 +27,4 @@ mod process;
 mod revocations;
 mod serve;
 
-pub use process::{create, create_at, must_restart, revoke_vote, run};
+pub use process::{create, create_at, must_restart, run};

@@ -168,7 +168,12 @@ impl Dialer {
             }
             // Only the control link logs its failures: one line for an outage, and one more if it is
             // refused.
-            let is_refusal = matches!(error, synod_net::Error::Refused(_) | synod_net::Error::Setup(_));
+            let is_refusal = matches!(
+                error,
+                synod_net::Error::Refused(_)
+                    | synod_net::Error::Setup(_)
+                    | synod_net::Error::OtherGeneration { .. }
+            );
             if !self.bulk && complaint < Some(is_refusal) {
                 warn!("no connection to member {member} at {address}: {error}");
                 complaint = Some(is_refusal);

@@ -36,10 +36,6 @@ pub(crate) enum Mismatch {
     Gap,
     /// The slice contradicts an entry that this node knows to be chosen.
     Diverged,
-    /// The slice has a forced recovery that has given up entries of this log.
-    GivenUp,
-    /// The slice lacks a forced recovery after which this log has transactions.
-    Rival,
     /// Both logs have this slot with the same epoch, and yet they differ there or before.
     Differs(Slot),
     /// No sound peer can have sent the slice: it breaks the chain, or it contradicts what the same
@@ -63,11 +59,8 @@ impl Core {
                 let hint = self.local.log.match_hint(self.follower.matched);
                 self.local.send(leader, Message::Reject { epoch, attempt, hint });
             }
-            Err(Mismatch::Diverged) => self.local.out.push(Output::Halt(self.divergence())),
-            Err(Mismatch::GivenUp) => self.local.out.push(Output::Halt(self.given_up())),
-            Err(Mismatch::Rival) => {
-                self.rivals.insert(epoch);
-                self.follower.leader = None;
+            Err(Mismatch::Diverged) => {
+                self.local.out.push(Output::Halt(Halt::Diverged { chosen: self.local.log.chosen() }))
             }
             Err(Mismatch::Differs(slot)) => self.local.out.push(Output::Halt(Halt::Differs { slot })),
             Err(Mismatch::Unsound) => self.local.emit(Event::Implausible { from: leader }),
@@ -91,19 +84,11 @@ impl Core {
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
         Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
-        if !self.may_be_given_up() {
-            self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
-        }
+        self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
         if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.local.leader_lease))
         {
             self.state = State::Follower;
         }
-    }
-
-    /// Whether a recovery may lie between this log and the leader's, which has not yet compared them.
-    /// The same positions may then mean other transactions there, and this log may have the only copy of its own.
-    fn may_be_given_up(&self) -> bool {
-        self.follower.matched == Slot(0) && self.local.promised.is_forced_since(Epoch(0))
     }
 
     /// Follows `leader`, promising its epoch if that is new. Returns false, and tells the sender, if
@@ -137,12 +122,6 @@ impl Core {
 
     /// Makes this log agree with a slice of another, and returns the slot up to which it does.
     pub(crate) fn take_slice(&mut self, now: Time, slice: LogSlice) -> Result<Slot, Mismatch> {
-        if self.is_of_a_rival(&slice) {
-            return Err(Mismatch::Rival);
-        }
-        if self.is_given_up_by(&slice) {
-            return Err(Mismatch::GivenUp);
-        }
         if let Some(slot) = self.first_difference(&slice) {
             return Err(Mismatch::Differs(slot));
         }

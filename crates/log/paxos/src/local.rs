@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use synod_types::{Durable, Epoch, Headroom, MemberId, Slot, Symptom, Witness, Write};
+use synod_types::{Durable, Epoch, Generation, Headroom, MemberId, Slot, Symptom, Witness, Write};
 
 use crate::confirm::PendingReads;
 use crate::disk::Disk;
@@ -26,6 +26,7 @@ pub(crate) struct Local {
     pub me: Witness,
     /// The highest epoch promised. It is durable only once [`Disk::durable`] says so.
     pub promised: Epoch,
+    pub generation: Generation,
     pub log: Log,
     pub disk: Disk,
     pub saved: Saved,
@@ -149,6 +150,7 @@ impl Local {
             promised: self.promised,
             base,
             witnesses,
+            generation: self.generation,
         })
     }
 

@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{Base, Batch, Entry, Epoch, MemberId, Membership, Position, Record, Slot, Tip};
+use synod_types::{Base, Batch, Entry, Epoch, Generation, MemberId, Membership, Position, Record, Slot, Tip};
 
 use crate::{Fork, LogSlice, LogSummary, MatchHint};
 
@@ -25,7 +25,6 @@ pub(crate) struct Log {
     tip: Tip,
     /// The newest membership record, while it is unchosen.
     change: Option<PendingChange>,
-    forks: Vec<Fork>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,14 +38,8 @@ struct PendingChange {
 impl Log {
     pub fn new(base: Base) -> Self {
         let (floor, tip) = (base.slot, base.tip);
-        let forks =
-            base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())?));
-        // A recovery may lie before the oldest row. Where it branched off is forgotten, so the start of
-        // the log is assumed, and whoever has missed it keeps all that it has.
-        let oldest = base.horizon().filter(|oldest| oldest.epoch.is_forced_since(Epoch(0)));
-        let forgotten = oldest.map(|oldest| Fork { epoch: oldest.epoch, from: Fork::FORGOTTEN });
-        let (forks, entries) = (forgotten.into_iter().chain(forks).collect(), VecDeque::new());
-        Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
+        let entries = VecDeque::new();
+        Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None }
     }
 
     pub fn base(&self) -> &Base {
@@ -93,22 +86,6 @@ impl Log {
     /// The voter that an unchosen record removes, if any.
     pub fn leaving(&self) -> Option<MemberId> {
         self.change.as_ref()?.leaving
-    }
-
-    /// Every forced recovery in this log, oldest first.
-    pub fn forks(&self) -> &[Fork] {
-        &self.forks
-    }
-
-    /// The last forced recovery that a transaction follows. It is chosen even if this node has not saved that, since a
-    /// primary appends nothing before its epoch record is.
-    pub fn fork_in_use(&self) -> Option<&Fork> {
-        self.forks.iter().rfind(|fork| {
-            let row = self.base.epochs.iter().find(|row| row.epoch == fork.epoch).map(|row| row.after);
-            let opened_after =
-                row.or_else(|| Some(self.unchosen().find(|it| it.epoch == fork.epoch)?.position));
-            opened_after.is_none_or(|position| position < self.tip.position)
-        })
     }
 
     pub fn summary(&self) -> LogSummary {
@@ -249,8 +226,25 @@ impl Log {
         let Some(after_epoch) = self.epoch_at(after) else { return self.base_slice() };
         let checksum = self.tip_at_slot(after).map(|tip| tip.checksum);
         let opened_with = self.opening_of(after_epoch).map_or(0, |(_, nonce)| nonce);
-        let forks = self.forks.clone();
+        let forks = self.forks();
         LogSlice { base: None, checksum, opened_with, after, after_epoch, entries: Vec::new(), forks }
+    }
+
+    /// See [`LogSlice::forks`]. A cluster is upgraded while it works, so its recoveries are chosen.
+    fn forks(&self) -> Vec<Fork> {
+        let base = &self.base;
+        if base.membership.level() >= Generation::LEVEL || !base.epoch().is_forced_since(Epoch(0)) {
+            return Vec::new();
+        }
+        // A recovery may lie before the oldest row. Where it branched off is forgotten, so the start of the log is assumed.
+        let oldest = base.horizon().filter(|oldest| oldest.epoch.is_forced_since(Epoch(0)));
+        let forgotten =
+            oldest.map(|oldest| Fork { epoch: oldest.epoch, from: (Epoch(0), Base::FOUNDING_SLOT) });
+        let known = base.epochs.iter().filter(|row| row.epoch.can_be_forced()).filter_map(|row| {
+            let from = (base.epoch_at(row.slot.previous())?, row.slot.previous());
+            row.epoch.is_forced_since(from.0).then_some(Fork { epoch: row.epoch, from })
+        });
+        forgotten.into_iter().chain(known).collect()
     }
 
     fn base_slice(&self) -> LogSlice {
@@ -280,9 +274,11 @@ impl Log {
     pub fn push(&mut self, entry: Entry) {
         assert!(self.is_continued_by(&entry), "slot {} does not continue the log", entry.slot);
         match &entry.record {
-            Record::Epoch { previous, .. } => self.forks.extend(fork(entry.epoch, entry.slot, *previous)),
+            Record::Epoch { .. } => {}
             Record::Membership(membership) => {
-                let is_removed = |voter: &MemberId| membership.get(*voter).is_none();
+                // The members that a forced recovery removes have decided nothing in its generation.
+                let is_forced = membership.generation() != self.membership().generation();
+                let is_removed = |voter: &MemberId| membership.get(*voter).is_none() && !is_forced;
                 let leaving = self.membership().voters().map(|voter| voter.member).find(is_removed);
                 self.change =
                     Some(PendingChange { slot: entry.slot, membership: membership.clone(), leaving });
@@ -299,7 +295,6 @@ impl Log {
         // What is derived from the unchosen entries is worked out again from those that stay.
         let kept = self.entries.split_off(self.index_after(self.chosen()));
         (self.tip, self.change, self.unchosen_bytes) = (self.base.tip, None, 0);
-        self.forks.retain(|fork| fork.epoch <= self.base.epoch());
         kept.into_iter().for_each(|entry| self.push(entry));
     }
 
@@ -336,29 +331,23 @@ impl Log {
     }
 }
 
-/// The fork that the record of `epoch` in `slot` makes, if that epoch was forced.
-fn fork(epoch: Epoch, slot: Slot, previous: Epoch) -> Option<Fork> {
-    (epoch.can_be_forced() && epoch.is_forced_since(previous))
-        .then_some(Fork { epoch, from: (previous, slot.previous()) })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_cut_drops_the_forks_that_it_removes_and_keeps_the_chosen_ones() {
-        let mut log = Log::new(Base::founding(Membership::default()));
-        let (chosen, cut) = (Epoch(5_000_001), Epoch(9_000_001));
-        for epoch in [chosen, cut] {
-            let record = Record::Epoch { previous: log.last_epoch(), primary: None, nonce: 0 };
-            log.push(Entry { slot: log.end().next(), epoch, position: Position(0), record });
-        }
-        log.choose_next();
-        log.cut(log.chosen());
-        assert_eq!(
-            log.marker(log.end()).forks,
-            [Fork { epoch: chosen, from: (Epoch(0), Base::FOUNDING_SLOT) }]
-        );
+    fn a_slice_names_the_recoveries_of_an_earlier_release_until_that_has_gone() {
+        let forced = Epoch(5_000_011);
+        let forks = |level| {
+            let mut log = Log::new(Base::founding(Membership::default().raised_to(level)));
+            for epoch in [Epoch(11), forced, Epoch(5_000_021)] {
+                let record = Record::Epoch { previous: log.last_epoch(), primary: None, nonce: 0 };
+                log.push(Entry { slot: log.end().next(), epoch, position: Position(0), record });
+                log.choose_next();
+            }
+            log.marker(log.end()).forks
+        };
+        assert_eq!(forks(synod_types::Level(3)), [Fork { epoch: forced, from: (Epoch(11), Slot(2)) }]);
+        assert_eq!(forks(Generation::LEVEL), []);
     }
 }

@@ -143,7 +143,8 @@ pub struct LogSlice {
     pub after_epoch: Epoch,
     /// Consecutive entries, or none.
     pub entries: Vec<Entry>,
-    /// Every forced recovery in the whole log, oldest first. Nearly always there is none.
+    /// Every forced recovery in the whole log, oldest first. Only a build below level 4 reads it, and would ignore a leader
+    /// that left out a recovery which it knows of.
     pub forks: Vec<Fork>,
     /// The running checksum at `after`, to catch a log that has that slot and epoch but other transactions. A
     /// leader leaves it out once the follower has matched, since each later batch names the tip that it follows.
@@ -162,28 +163,6 @@ pub struct Fork {
     pub epoch: Epoch,
     /// The last epoch and slot of the log that it adopted.
     pub from: (Epoch, Slot),
-}
-
-impl Fork {
-    /// What stands for `from` if the epoch table does not reach back to the recovery, or to a restore. The epoch is
-    /// then that of the table's oldest row.
-    pub(crate) const FORGOTTEN: (Epoch, Slot) = (Epoch(0), Base::FOUNDING_SLOT);
-
-    /// Whether a log with `forks` has surely neither this recovery nor a later one. An earlier build also lists
-    /// an election that has skipped eras, which is none.
-    pub(crate) fn is_missing_from(&self, forks: &[Self]) -> bool {
-        let mut recoveries = forks.iter().filter(|it| it.epoch.can_be_forced() || it.from == Self::FORGOTTEN);
-        self.from != Self::FORGOTTEN
-            && self.epoch.can_be_forced()
-            && recoveries.all(|it| it.epoch < self.epoch)
-    }
-
-    /// Whether a log with `forks` surely lacks this recovery, whatever later ones it has.
-    pub(crate) fn is_passed_over_by(&self, forks: &[Self]) -> bool {
-        let may_be_this =
-            |it: &Self| it.epoch == self.epoch || (it.from == Self::FORGOTTEN && it.epoch > self.epoch);
-        self.from != Self::FORGOTTEN && !forks.iter().any(may_be_this)
-    }
 }
 
 impl LogSlice {

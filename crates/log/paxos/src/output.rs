@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use synod_types::{Entry, Epoch, Level, MemberId, NodeId, Position, Slot, Tip, Write};
+use synod_types::{Entry, Epoch, Generation, Level, MemberId, NodeId, Position, Slot, Tip, Write};
 
 use crate::{Delay, Envelope, Ticket, WriteId};
 
@@ -71,16 +71,45 @@ pub enum HandoverCause {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Event {
-    Standing { epoch: Epoch, vacant: bool },
-    Leading { epoch: Epoch, vacant: bool, after: Position },
-    Following { epoch: Epoch, leader: MemberId },
-    Resigned { epoch: Epoch, reason: Reason },
-    Cut { after: Slot, entries: u64 },
-    VoteGiven { node: NodeId },
-    VoteTaken { node: NodeId },
-    Renounced { old: NodeId, new: NodeId },
+    Standing {
+        epoch: Epoch,
+        vacant: bool,
+    },
+    Leading {
+        epoch: Epoch,
+        vacant: bool,
+        after: Position,
+    },
+    Following {
+        epoch: Epoch,
+        leader: MemberId,
+    },
+    Resigned {
+        epoch: Epoch,
+        reason: Reason,
+    },
+    Cut {
+        after: Slot,
+        entries: u64,
+    },
+    VoteGiven {
+        node: NodeId,
+    },
+    VoteTaken {
+        node: NodeId,
+    },
+    Renounced {
+        old: NodeId,
+        new: NodeId,
+    },
     SurveyEnded,
-    Implausible { from: MemberId },
+    /// The leader removes a member that an earlier release's forced recovery left in the membership.
+    Removing {
+        member: MemberId,
+    },
+    Implausible {
+        from: MemberId,
+    },
 }
 
 impl fmt::Display for Event {
@@ -104,6 +133,9 @@ impl fmt::Display for Event {
             Self::Implausible { from } => {
                 write!(f, "ignored a message from member {from} that is malformed or implausibly far ahead")
             }
+            Self::Removing { member } => {
+                write!(f, "removing member {member}, which has been away since a forced recovery gave it up")
+            }
             Self::SurveyEnded => write!(f, "this disk is level with the other members; voting again"),
         }
     }
@@ -112,13 +144,9 @@ impl fmt::Display for Event {
 /// Why a node cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Halt {
-    /// A forced recovery went on without some of this node's entries. It can rejoin only with an empty
-    /// log, and the present one should be kept.
-    #[error("this log, which reaches position {through}, holds entries that `synod member force` gave up")]
-    GivenUp {
-        /// Its last transaction.
-        through: Position,
-    },
+    /// The node has saved that it is in a later generation. It must start again, with none of its connections.
+    #[error("an operator is forcing a recovery, in generation {0}")]
+    NewGeneration(Generation),
     /// Two logs have chosen different entries, which takes disks that have forgotten their votes.
     #[error(
         "the leader contradicts this log's chosen entries (up to slot {chosen}), so acknowledged commits \

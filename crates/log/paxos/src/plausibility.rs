@@ -9,7 +9,7 @@
 //! further behind than that must still catch up, so each message refused widens the limit by one
 //! stride. It takes millions of messages, and not one, to use up the range.
 
-use synod_types::{Base, Entry, Epoch, Mark, Membership, Record, Timestamp, Witness};
+use synod_types::{Base, Entry, Epoch, Generation, Mark, Membership, Record, Timestamp, Witness};
 
 use crate::witness::MAX_WITNESSES;
 use crate::{Core, Envelope, Event, LogSlice, LogSummary, MatchHint, Message, StoreReport};
@@ -30,7 +30,7 @@ impl Core {
         if !is_in_reach {
             self.stretched = own.max(self.stretched).saturating_add(STRIDE);
         }
-        let is_plausible = is_in_reach && is_well_formed(envelope);
+        let is_plausible = is_in_reach && is_well_formed(envelope, self.local.generation);
         if !is_plausible {
             self.local.emit(Event::Implausible { from: envelope.from.node.member });
         }
@@ -94,30 +94,29 @@ fn largest_in_slice(slice: &LogSlice) -> u64 {
     max([slice.after.0, slice.base.as_ref().map_or(0, |base| base.tip.position.0)])
 }
 
-fn is_well_formed(Envelope { witnesses, message, .. }: &Envelope) -> bool {
+fn is_well_formed(Envelope { witnesses, message, .. }: &Envelope, generation: Generation) -> bool {
     witnesses.len() <= MAX_WITNESSES
         && match message {
-            Message::Accept(accept) => is_sound_slice(&accept.slice, accept.epoch),
-            Message::Fetched { epoch, slice, .. } => is_sound_slice(slice, *epoch),
+            Message::Accept(accept) => is_sound_slice(&accept.slice, accept.epoch, generation),
+            Message::Fetched { epoch, slice, .. } => is_sound_slice(slice, *epoch, generation),
             _ => true,
         }
 }
 
-/// Whether a node that has promised `epoch` could hold this slice.
-fn is_sound_slice(slice: &LogSlice, epoch: Epoch) -> bool {
+/// Whether a node of `generation` that has promised `epoch` could hold this slice.
+fn is_sound_slice(slice: &LogSlice, epoch: Epoch, generation: Generation) -> bool {
     let follows = |base: &Base| (base.slot, base.epoch()) == (slice.after, slice.after_epoch);
     let is_sound_entry = |entry: &Entry| match &entry.record {
-        Record::Membership(membership) => can_govern(membership),
+        Record::Membership(membership) => can_govern(membership, generation),
         Record::Epoch { .. } | Record::Batch(_) => true,
     };
     slice.after_epoch <= epoch
-        && slice.forks.iter().all(|fork| fork.epoch <= epoch)
-        && slice.base.as_ref().is_none_or(|base| is_sound_base(base) && follows(base))
+        && slice.base.as_ref().is_none_or(|base| is_sound_base(base, generation) && follows(base))
         && slice.entries.iter().all(is_sound_entry)
 }
 
-fn is_sound_base(base: &Base) -> bool {
-    can_govern(&base.membership)
+fn is_sound_base(base: &Base, generation: Generation) -> bool {
+    can_govern(&base.membership, generation)
         && base.epochs.is_sorted_by(|a, b| a.epoch < b.epoch && a.slot < b.slot && a.after <= b.after)
         && base.epochs.last().is_none_or(|last| last.slot <= base.slot && last.after <= base.tip.position)
         && (Record::may_have_nonce(base.membership.level())
@@ -126,7 +125,10 @@ fn is_sound_base(base: &Base) -> bool {
         && base.tip.time <= Timestamp::MAX
 }
 
-/// Without a voter no later record could be chosen, and a member listed twice would vote twice.
-fn can_govern(membership: &Membership) -> bool {
-    membership.voters().next().is_some() && membership.members().is_sorted_by(|a, b| a.id < b.id)
+/// Without a voter no later record could be chosen, and a member listed twice would vote twice. Nobody could be
+/// elected under the membership of a later generation.
+fn can_govern(membership: &Membership, generation: Generation) -> bool {
+    membership.generation() <= generation
+        && membership.voters().next().is_some()
+        && membership.members().is_sorted_by(|a, b| a.id < b.id)
 }

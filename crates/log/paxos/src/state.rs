@@ -4,8 +4,6 @@
 //! [`Core::poll`], which runs the timers and collects the outputs. A [`Core`] is a role ([`State`]) and
 //! what every role shares ([`Local`]). Each of the other modules holds one step.
 
-use std::collections::BTreeSet;
-
 use synod_types::planted::{self, Bug};
 use synod_types::{Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness};
 
@@ -22,7 +20,7 @@ use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::timeline::Timeline;
 use crate::witness::Witnesses;
-use crate::{Config, Envelope, Message, Output, Reason, Time, WriteId};
+use crate::{Config, Envelope, Halt, Message, Output, Reason, Time, WriteId};
 
 /// The node's role, with the state that lasts only as long as that role.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,8 +49,8 @@ pub struct Core {
     pub(crate) is_vouched_for: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
-    /// The epochs of logs that have [gone on without a recovery](Self::is_of_a_rival) which this log has.
-    pub(crate) rivals: BTreeSet<Epoch>,
+    /// It has [entered](Self::enter) a new generation since it started, and only waits for that to be saved.
+    pub(crate) has_left_generation: bool,
     pub(crate) owed_promise: Option<OwedPromise>,
     /// The members, with their nonces, whose surveys are answered once the given write is synced, and
     /// the witnesses that came with each request.
@@ -79,7 +77,7 @@ impl Core {
             verified,
             is_vouched_for: false,
             forced_epoch: None,
-            rivals: BTreeSet::new(),
+            has_left_generation: false,
             owed_promise: None,
             owed_surveys: Vec::new(),
             state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
@@ -91,6 +89,7 @@ impl Core {
                 config,
                 me: Witness { node, boot, nonce, surveyed, began, reached, old: false },
                 promised,
+                generation: durable.generation,
                 timeline: Timeline::new(now, log.base().tip.position),
                 log,
                 disk: Disk::new(reached, now),
@@ -111,22 +110,21 @@ impl Core {
         core
     }
 
-    /// A peer's message has arrived. The caller has checked that it comes from `envelope.from`.
+    /// A peer's message has arrived. The caller has checked that it comes from `envelope.from`, and that the
+    /// sender is of this node's [generation](Self::generation).
     pub fn handle_message(&mut self, now: Time, envelope: Envelope) {
         let is_mine = envelope.from.node.member == self.local.member();
-        if is_mine || !self.local.disk.has_synced(self.identity_saved) {
+        if is_mine || self.has_left_generation || !self.local.disk.has_synced(self.identity_saved) {
             return;
         }
         if !self.is_plausible(&envelope) || !self.hear_witnesses(now, &envelope) {
             return;
         }
         let Envelope { from, witnesses, message } = envelope;
-        let log = if let Message::ProbeGranted { summary } = &message { Some(summary) } else { None };
-        self.hear_epoch(from.reached.promised, log);
+        self.election_timer.hear(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
         match message {
-            _ if self.offers_a_rival(&message) => {}
             Message::Survey => {
                 // If it was the leader, it has rebooted. Were its lease left to run out, it would be the first to
                 // stand, and a machine that keeps rebooting would always be the primary.
@@ -209,7 +207,10 @@ impl Core {
 
     /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.
     pub fn poll(&mut self, now: Time, out: &mut Vec<Output>) {
-        if self.local.disk.has_synced(self.identity_saved) {
+        let is_saved = self.local.disk.has_synced(self.identity_saved);
+        if is_saved && self.has_left_generation {
+            self.local.out.push(Output::Halt(Halt::NewGeneration(self.local.generation)));
+        } else if is_saved {
             self.local.measure_disk(now);
             self.poll_survey(now);
             self.poll_election(now);
@@ -229,7 +230,7 @@ impl Core {
 
     /// When to poll again if nothing happens before. Call it right after a poll.
     pub fn next_timeout(&self, now: Time) -> Time {
-        if !self.local.disk.has_synced(self.identity_saved) {
+        if self.has_left_generation || !self.local.disk.has_synced(self.identity_saved) {
             return now + self.local.config.lease;
         }
         let state = match &self.state {

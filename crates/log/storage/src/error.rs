@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use synod_types::{ClusterId, MemberId};
+use synod_types::{ClusterId, Generation, MemberId};
 
 /// Why a log node's folder cannot be opened or written. Each of these errors stops the log node.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,12 @@ pub enum Error {
 
     #[error("{folder} belongs to member {found}, not {wanted}; correct `member` or `log.dir`, or empty it")]
     OtherMember { folder: String, found: MemberId, wanted: MemberId },
+
+    #[error(
+        "{folder} holds a log of generation {found}, and a forced recovery has founded generation {wanted} without it. It \
+         may have the only copy of lost commits: move it and the store's folder elsewhere, and start with empty ones"
+    )]
+    EarlierGeneration { folder: String, found: Generation, wanted: Generation },
 
     #[error("the disk is full ({0}); free some space and start this log node again")]
     Full(io::Error),

@@ -78,6 +78,13 @@ impl Storage {
             // Without a base, no entry is known to be chosen, and none can follow one.
             None => (Durable::new(options.member, fresh, Base::default()), Some(Point::default())),
         };
+        if durable.generation < options.generation {
+            if durable.base != Base::default() {
+                let (folder, found, wanted) = (folder.to_string(), durable.generation, options.generation);
+                return Err(Error::EarlierGeneration { folder, found, wanted });
+            }
+            durable.generation = options.generation;
+        }
         let sequence = found.sequence();
         let mut state = found.take_over(&*folder, options.cluster)?;
         let mut log = options.open_log(folder.clone())?;

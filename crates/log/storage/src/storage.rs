@@ -5,14 +5,16 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use synod_segments::{Folder, FolderLock, Log, Point};
-use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId, Record, Slot, Write};
+use synod_types::{
+    Base, ClusterId, Durable, Entry, Epoch, Generation, Incarnation, MemberId, Record, Slot, Write,
+};
 
 use crate::point::{self, end_of, span_of};
 use crate::receipt::{Receipt, Receipts, StateVersion};
 use crate::state::{FoundState, StateFiles};
 use crate::{Error, HistoryFiles, Outcomes};
 
-/// The name of an empty marker file. A folder that has it takes a new incarnation when it is opened.
+/// The name of an empty marker file, which earlier releases left. A folder that has it takes a new incarnation when it is opened.
 pub(crate) const REVOKED: &str = "revoked";
 
 /// Whose folder it is, and how it is kept.
@@ -24,6 +26,8 @@ pub struct Options {
     pub member: MemberId,
     /// The size of one file of entries, which is the unit of trimming.
     pub segment_bytes: u64,
+    /// A folder without a log joins this generation, and a log of an earlier one is refused.
+    pub generation: Generation,
 }
 
 impl Options {
@@ -68,13 +72,6 @@ impl Storage {
         let end = (base.slot, base.epoch());
         let state = state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?;
         Ok(Receipts::open(&*folder, options).put(Some(Receipt { state, end }))?)
-    }
-
-    /// Marks a folder that is not in use, so that it takes a new incarnation when it is next opened.
-    pub fn revoke_vote(folder: &dyn Folder) -> Result<(), Error> {
-        let _lock = lock(folder)?;
-        folder.create(REVOKED)?;
-        Ok(folder.sync()?)
     }
 
     pub(crate) fn new(

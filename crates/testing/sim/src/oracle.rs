@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
 use synod_types::planted::{self, Bug};
 use synod_types::{
-    Base, BatchBuilder, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip,
-    TxnId,
+    Base, BatchBuilder, Entry, Epoch, Generation, MemberId, Membership, NodeId, Position, Record, Recovery,
+    Slot, Tip, TxnId,
 };
 
 /// The result of a check. An error says which property was violated.
@@ -35,13 +35,15 @@ pub struct Oracle {
     /// For each unanswered read, what had been chosen when it began.
     reads: BTreeMap<(MemberId, Ticket), Position>,
     forced: Option<ForcedRecovery>,
-    /// Members that were given up by force, and have not yet joined a leader since.
-    stale: BTreeSet<MemberId>,
 }
 
 /// What a forced recovery has changed about the true log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct ForcedRecovery {
+    /// The generation that it first tried to found.
+    generation: Generation,
+    /// The judge of all earlier generations. Their members may go on, and must then keep every promise among themselves.
+    former: Box<Oracle>,
     /// No epoch above this had been opened.
     after: Epoch,
     voters: BTreeSet<NodeId>,
@@ -54,8 +56,8 @@ struct ForcedRecovery {
 impl Oracle {
     /// Makes the oracle for a cluster that has just been created.
     pub fn new(founders: Membership) -> Self {
-        let (entries, ids, led, reads, forced, stale) = Default::default();
-        Self { base: Base::founding(founders.clone()), founders, entries, ids, led, reads, forced, stale }
+        let (entries, ids, led, reads, forced) = Default::default();
+        Self { base: Base::founding(founders.clone()), founders, entries, ids, led, reads, forced }
     }
 
     /// Makes the oracle for a cluster whose stores are created with the rows of so many transactions. Its true
@@ -100,7 +102,8 @@ impl Oracle {
 
     /// An operator forces the cluster to go on from `log`. The true log is cut back to what it has in
     /// common with that, and its last position is returned.
-    pub fn force(&mut self, log: &Base, recovery: &Recovery) -> Position {
+    pub fn force(&mut self, log: &Base, recovery: &Recovery, generation: Generation) -> Position {
+        let former = Box::new(self.clone());
         let is_common = |entry: &&Entry| entry.slot <= log.slot && log.shares_chosen(entry.slot, entry.epoch);
         let cut = self.entries.split_off(self.entries.iter().take_while(is_common).count());
         let lost: BTreeSet<_> =
@@ -110,6 +113,8 @@ impl Oracle {
         self.entries.iter().for_each(|entry| self.base.advance(entry));
         self.reads.values_mut().for_each(|owed| *owed = self.base.tip.position.min(*owed));
         self.forced = Some(ForcedRecovery {
+            generation,
+            former,
             after: self.led.last().copied().unwrap_or_default(),
             voters: recovery.keep.iter().copied().collect(),
             lost,
@@ -128,14 +133,9 @@ impl Oracle {
         self.forced.iter().flat_map(|forced| forced.lost.iter().chain(&forced.in_doubt)).copied()
     }
 
-    /// Notes that a member was given up, so its log may differ from the true one until it joins a leader.
-    pub fn expect_stale(&mut self, member: MemberId) {
-        self.stale.insert(member);
-    }
-
-    /// Whether that member was given up and has not joined a leader since.
-    pub fn is_stale(&self, member: MemberId) -> bool {
-        self.stale.contains(&member)
+    /// The judge of the generations before the last forced recovery, if there was one.
+    pub fn former(&self) -> Option<&Self> {
+        Some(&self.forced.as_ref()?.former)
     }
 
     /// Notes that a strong read begins.
@@ -155,6 +155,12 @@ impl Oracle {
 
     /// Judges one poll of a core.
     pub fn observe(&mut self, core: &Core, outputs: &[Output]) -> Verdict {
+        if let Some(forced) = self.forced.as_mut().filter(|forced| core.generation() < forced.generation) {
+            return forced
+                .former
+                .observe(core, outputs)
+                .map_err(|why| format!("in the former generation, {why}"));
+        }
         let known = self.base.slot;
         let member = core.node().member;
         for output in outputs {
@@ -170,11 +176,6 @@ impl Oracle {
                 || planted::is_on(Bug::CountInherited),
             "member {member} chose an entry of epoch {epoch} before any record of its own"
         );
-        if core.has_joined_leader() {
-            self.stale.remove(&member);
-        } else if self.is_stale(member) {
-            return Ok(());
-        }
         self.check_base(core.base(), core.config().epochs_kept)
             .map_err(|why| format!("member {member}: {why}"))
     }
@@ -218,7 +219,6 @@ impl Oracle {
                     "confirmed position {position}, which is not chosen"
                 );
             }
-            Output::Halt(Halt::GivenUp { .. }) => ensure!(self.is_stale(member), "takes itself for given up"),
             Output::Halt(Halt::Diverged { chosen }) => {
                 return Err(format!("a leader contradicts its chosen log, which ends at slot {chosen}"));
             }
@@ -242,7 +242,13 @@ impl Oracle {
             Record::Membership(next) => {
                 let (before, after): (BTreeSet<_>, BTreeSet<_>) =
                     (self.base.membership.voters().collect(), next.voters().collect());
-                let is_forced = self.forced.as_ref().is_some_and(|forced| forced.voters == after);
+                let is_forced = next.generation() != self.base.membership.generation();
+                let is_as_ordered =
+                    |forced: &ForcedRecovery| forced.voters == after && next.members().len() == after.len();
+                ensure!(
+                    !is_forced || self.forced.iter().any(is_as_ordered),
+                    "slot {slot} founds a generation of others"
+                );
                 ensure!(
                     is_forced || before.symmetric_difference(&after).count() <= 1,
                     "slot {slot} moves several votes"

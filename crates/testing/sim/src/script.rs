@@ -14,7 +14,8 @@ use synod_paxos::{
     Config, Core, Coverage, Envelope, Message, Output, Role, StoreReport, Ticket, Time, WriteId,
 };
 use synod_types::{
-    Base, Batch, BatchBuilder, Durable, Incarnation, Level, MemberId, Membership, Position, Recovered, Write,
+    Base, Batch, BatchBuilder, Durable, Generation, Incarnation, Level, MemberId, Membership, Position,
+    Recovered, Revocations, Write,
 };
 
 use crate::{Oracle, ideal_disk};
@@ -158,6 +159,19 @@ impl Cluster {
         self.start_on(member, Recovered { durable, entries: Vec::new(), verified: true });
     }
 
+    /// The member enters a generation, and starts again. What was on its way to it or from it is lost.
+    pub fn enter(&mut self, member: MemberId, generation: Generation) {
+        self.step(member, |core, now| core.enter(now, generation));
+        self.in_flight.retain(|(to, sent)| *to != member && sent.from.node.member != member);
+        self.restart(member);
+    }
+
+    /// `source` stands in a forced election, with `kept` as the only members.
+    pub fn force(&mut self, source: MemberId, kept: &[MemberId]) {
+        let voters = kept.iter().map(|&member| self.core(member).node()).collect();
+        self.step(source, |core, now| core.force(now, voters, Revocations::default()));
+    }
+
     /// The member has fetched all the history that it lacked.
     pub fn fill(&mut self, member: MemberId) {
         self.machine(member).log_after = Some(Position(0));
@@ -172,6 +186,9 @@ impl Cluster {
 
     /// Makes a call on the member's core, and then polls it and carries out what it asks for.
     pub fn step<T>(&mut self, member: MemberId, call: impl FnOnce(&mut Core, Time) -> T) -> T {
+        // Connections between generations are refused.
+        let is_foreign = |(_, it): &(_, &Machine)| it.core.generation() != self.core(member).generation();
+        let foreign = Vec::from_iter(self.machines.iter().filter(is_foreign).map(|(&member, _)| member));
         let (now, machine) = (self.now, self.machines.get_mut(&member).expect("the member has been started"));
         let Machine { core, disk, unsynced, .. } = machine;
         if let Some(report) = machine.store {
@@ -190,6 +207,7 @@ impl Cluster {
                 match output {
                     Output::Send { envelope: Envelope { message: Message::Probe { .. }, .. }, .. }
                         if !self.sends_probes => {}
+                    Output::Send { to, .. } if foreign.contains(&to) => {}
                     Output::Send { to, envelope } => self.in_flight.push((to, envelope)),
                     Output::Write { id, write } => unsynced.push((id, write)),
                     Output::Granted { epoch, tip } => machine.chain = Some(BatchBuilder::new(epoch, tip)),

@@ -19,7 +19,7 @@ fn five_thousand_seeds_are_safe_and_make_progress() {
     let Counts { acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed, .. } = counts;
     let reached = [acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed];
     let Counts { disks_lost, trims, bytes_filled, rebuilds, lookups, .. } = counts;
-    let forced = [counts.forces, counts.forces_refused, counts.logs_set_aside];
+    let forced = [counts.forces, counts.forces_refused, counts.stray_epochs];
     let reached = [&reached[..], &[counts.rollbacks, counts.surveys, counts.files_reused]].concat();
     let reached = [&reached[..], &[disks_lost, trims, bytes_filled, rebuilds, lookups], &forced].concat();
     assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");

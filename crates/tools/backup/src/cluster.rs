@@ -44,7 +44,7 @@ pub(crate) async fn open_archive(remote: &Remote, place: Place) -> Result<Archiv
 }
 
 pub(crate) async fn poll(remote: &Remote) -> Result<ClusterPoll> {
-    remote.poll_to_read().await.map_err(Error::unreachable)
+    Ok(remote.poll(synod_remote::ANSWER_WITHIN).await)
 }
 
 pub(crate) fn best_log_node(poll: &ClusterPoll) -> Result<(&Client, &Status)> {

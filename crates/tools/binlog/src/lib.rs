@@ -56,8 +56,12 @@ struct Server {
 
 /// Serves readers until `shutdown`.
 pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let credentials =
-        Credentials::load(config.cluster, Identity::Binlog, config.tls.as_ref().map(TlsFiles::paths))?;
+    let credentials = Credentials::load(
+        config.cluster,
+        Identity::Binlog,
+        config.tls.as_ref().map(TlsFiles::paths),
+        config.folder.as_deref(),
+    )?;
     let mut listener = ClientListener::bind(config.listen).with_context(|| {
         format!("cannot listen on {}; stop whatever uses that port, or change `listen`", config.listen)
     })?;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use synod_client::{Client, Credentials, Error as LogError, Outline, Subscription};
 use synod_router::route::Route;
-use synod_types::{Batch, Epoch, Position, Voids};
+use synod_types::{Batch, Position, Voids};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -97,10 +97,7 @@ impl Source {
         }
         let first = async {
             loop {
-                // Members that were given up are still listed, and may have a majority among themselves.
-                if let Ok(Ok((log, outline))) = asked.join_next().await?
-                    && !is_given_up(&outline, route.epoch)
-                {
+                if let Ok(Ok((log, outline))) = asked.join_next().await? {
                     return Some((log, outline));
                 }
             }
@@ -186,13 +183,6 @@ impl Source {
     }
 }
 
-/// Whether that log is from before the recovery that led to `epoch`, or has gone on to a higher epoch without this one.
-fn is_given_up(outline: &Outline, epoch: Epoch) -> bool {
-    let rows = &outline.epochs;
-    rows.last().is_some_and(|last| epoch.is_forced_since(last.epoch))
-        || rows.windows(2).any(|pair| pair[0].epoch < epoch && epoch < pair[1].epoch)
-}
-
 /// Adds to `first` what has arrived behind it, and says whether the subscription can still be used.
 fn gather(first: Batch, subscription: &mut Subscription) -> (Vec<Batch>, bool) {
     let (mut bytes, mut step) = (first.body().len(), vec![first]);
@@ -206,27 +196,4 @@ fn gather(first: Batch, subscription: &mut Subscription) -> (Vec<Batch>, bool) {
         }
     }
     (step, true)
-}
-
-#[cfg(test)]
-mod tests {
-    use synod_types::{EpochStart, Slot};
-
-    use super::*;
-
-    #[test]
-    fn a_log_that_has_outbid_the_chosen_epoch_is_not_read() {
-        let is_refused = |epochs: &[u64]| {
-            let after = Position(0);
-            let row =
-                |&epoch| EpochStart { epoch: Epoch(epoch), slot: Slot(2), after, primary: None, nonce: 0 };
-            let outline = Outline { head: after, trimmed: after, epochs: epochs.iter().map(row).collect() };
-            is_given_up(&outline, Epoch(9_000_022))
-        };
-        assert!(is_refused(&[11]) && is_refused(&[11, 9_000_041]));
-        // These lag, have gone on, or have forgotten that epoch.
-        for epochs in [&[11, 9_000_012][..], &[11, 9_000_022, 9_000_041], &[9_000_041]] {
-            assert!(!is_refused(epochs), "{epochs:?}");
-        }
-    }
 }

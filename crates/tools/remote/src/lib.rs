@@ -25,9 +25,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
-use synod_client::{Client, Credentials, Error, Identity, Status};
+use synod_client::{Client, Credentials, Error, Identity};
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
 use synod_types::{Addresses, ClusterId, Epoch, Member, MemberId};
 use tokio::time::{sleep, timeout};
@@ -82,6 +82,7 @@ impl Remote {
                 config.cluster,
                 Identity::Member(config.member),
                 config.tls,
+                config.folder,
                 None,
                 &config.peers,
             );
@@ -93,7 +94,14 @@ impl Remote {
             );
         }
         let config = AdminConfig::load(file)?;
-        let remote = Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)?;
+        let remote = Self::new(
+            config.cluster,
+            Identity::Admin,
+            config.tls,
+            config.folder,
+            config.login,
+            &config.peers,
+        )?;
         Ok(Self { binlog: config.binlog, zones: config.zones, router: router::beside(file), ..remote })
     }
 
@@ -101,10 +109,12 @@ impl Remote {
         cluster: ClusterId,
         identity: Identity,
         tls: Option<TlsFiles>,
+        folder: Option<PathBuf>,
         login: Option<Login>,
         peers: &[Peer],
     ) -> Result<Self> {
-        let credentials = Credentials::load(cluster, identity, tls.as_ref().map(TlsFiles::paths))?;
+        let credentials =
+            Credentials::load(cluster, identity, tls.as_ref().map(TlsFiles::paths), folder.as_deref())?;
         let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
         Ok(Self {
             credentials,
@@ -140,7 +150,6 @@ impl Remote {
         loop {
             let poll = self.poll(ANSWER_WITHIN).await;
             let (client, status) = poll.best_log_node()?;
-            self.check_seconded(&poll, status)?;
             // Long enough for an election, short enough to get past a node that froze.
             let attempt = status.view.lease * 3 + ANSWER_WITHIN;
             let problem = match timeout(attempt, request(client)).await {
@@ -154,58 +163,6 @@ impl Remote {
             }
             sleep(RETRY_AFTER).await;
         }
-    }
-
-    /// A [poll](Self::poll) for whoever goes on to read the log or the rows. It fails if one member alone says that it was
-    /// forced, unless the files record that or an earlier poll saw it coming, as a router does.
-    pub async fn poll_to_read(&self) -> Result<ClusterPoll> {
-        let poll = self.poll(ANSWER_WITHIN).await;
-        if let Ok((_, best)) = poll.best_log_node()
-            && !self.memory.lock().has_seen_forced(best.node.member, best.view.epoch)
-            && self.check_seconded(&poll, best).is_err()
-        {
-            // The recovery may have been recorded since this process began.
-            let _ = self.credentials.reload();
-            self.check_seconded(&poll, best)?;
-        }
-        Ok(poll)
-    }
-
-    /// Takes the primary out of `report`, if it rests on one member's word that it was forced.
-    fn doubting(&self, poll: &ClusterPoll, mut report: ClusterReport) -> ClusterReport {
-        let Ok((_, best)) = poll.best_log_node() else { return report };
-        if self.check_seconded(poll, best).is_err() {
-            // The recovery may have been recorded since this process began.
-            let _ = self.credentials.reload();
-        }
-        if let Err(doubt) = self.check_seconded(poll, best) {
-            (report.primary, report.health, report.survives) = (None, Health::Unavailable, None);
-            for member in report.members.iter_mut().filter(|member| member.role == Role::Primary) {
-                member.role = Role::Recovering;
-            }
-            report.advice.insert(
-                0,
-                format!("No primary is known: {doubt}. If not, it may have been removed: start the others."),
-            );
-        }
-        report
-    }
-
-    /// Those who know that `best` was removed may all be silent just now.
-    fn check_seconded(&self, poll: &ClusterPoll, best: &Status) -> Result<()> {
-        let (member, epoch) = (best.node.member, best.view.epoch);
-        let answers = poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
-        let is_alone = answers.filter(|it| !epoch.is_forced_since(it.view.epoch)).count() == 1
-            && self.peers.keys().any(|&other| other != member);
-        ensure!(
-            !(is_alone
-                && self.credentials.status().is_some()
-                && best.view.is_lone_recovery(self.credentials.forced())),
-            "only member {member} says that it votes alone. If an operator made it so, write {} to a file `forced-epoch` \
-             beside the CA file",
-            best.view.epoch_to_record()
-        );
-        Ok(())
     }
 }
 

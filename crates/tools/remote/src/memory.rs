@@ -1,86 +1,77 @@
-//! What earlier polls have heard. An archiver runs for months, and those who told it of a removal or of a forced recovery
+//! What earlier polls have heard. An archiver runs for months, and those who told it of a removal or of a later generation
 //! may be silent just when it asks again.
 
 use std::collections::BTreeMap;
 
-use synod_client::View;
-use synod_types::{Epoch, Hearsay, MemberId, Serial};
+use synod_client::Credentials;
+use synod_types::{Epoch, Generation, Hearsay, Identity, MemberId, Revocations, Serial};
 
 use crate::PolledMember;
 
-/// By member and by the address of its log node.
 #[derive(Default)]
-pub(crate) struct Memory(BTreeMap<(MemberId, String), Heard>);
+pub(crate) struct Memory {
+    /// The generation in which all of it was heard.
+    generation: Generation,
+    /// By member and by the address of its log node.
+    heard: BTreeMap<(MemberId, String), Heard>,
+}
 
+#[derive(Default)]
 struct Heard {
-    /// The epoch of its first answer. The rest is from the answer with the highest.
-    first: Epoch,
-    view: View,
+    /// The highest epoch that it has reported, and the revocations that it knew of then.
+    epoch: Epoch,
+    revoked: Revocations,
     shown: Option<Serial>,
+    /// The later generation that it was in when it was last reached.
+    later: Option<Generation>,
 }
 
 impl Memory {
-    /// Notes the answers, and strikes out those of removed members. Those from before a forced recovery are struck out too,
-    /// if no later one is left to outrank them, and so are those that have outbid one.
-    pub fn weigh(&mut self, asked: &mut [(MemberId, PolledMember)]) {
+    /// Notes the answers, and strikes out those of removed members. If a member that is believed has gone on to a later
+    /// generation, it strikes out all: the others may have been given up.
+    pub fn weigh(&mut self, credentials: &Credentials, asked: &mut [(MemberId, PolledMember)]) {
+        if self.generation != credentials.generation() {
+            *self = Self { generation: credentials.generation(), heard: BTreeMap::new() };
+        }
         asked.iter().for_each(|(member, polled)| self.note(*member, polled));
-        let hearsay = self.0.iter().map(|(&(member, _), Heard { shown, view, .. })| Hearsay {
+        let is_revoked = |member, shown| credentials.is_revoked(Identity::Member(member), shown);
+        self.heard.retain(|&(member, _), it| {
+            it.later.is_none() || !it.shown.is_some_and(|shown| is_revoked(member, shown))
+        });
+        let hearsay = self.heard.iter().map(|(&(member, _), Heard { shown, revoked, .. })| Hearsay {
             member,
             shown: *shown,
-            revoked: view.membership.revoked(),
+            revoked,
         });
-        let mut believed = Vec::new();
         for (((id, log), heard), is_believed) in
-            self.0.iter().zip(Hearsay::believed(&Vec::from_iter(hearsay)))
+            self.heard.iter().zip(Hearsay::believed(&Vec::from_iter(hearsay)))
         {
-            if is_believed {
-                believed.push(&heard.view);
-                continue;
-            }
-            let answers = asked.iter_mut().filter(|(_, polled)| polled.log.is_ok());
-            for (_, polled) in answers.filter(|(member, polled)| member == id && polled.addresses.log == *log)
-            {
-                strike_out(polled, format!("another member says that member {id} was removed"));
-            }
-        }
-        let recovery = believed.iter().map(|view| view.recovery_in_use).max().unwrap_or_default();
-        believed.retain(|view| !view.has_outbid(recovery));
-        let latest = believed.iter().map(|view| view.epoch).max().unwrap_or_default();
-        for (id, polled) in asked.iter_mut() {
-            if polled.log.as_ref().is_ok_and(|status| status.view.has_outbid(recovery)) {
-                polled.rival_rows = polled.store.as_ref().ok().map(|store| store.tip);
-                strike_out(
-                    polled,
-                    format!("member {id} has gone on without the recovery of epoch {recovery}"),
-                );
+            for (member, polled) in asked.iter_mut() {
+                let has_answered = polled.log.is_ok() || heard.later.is_some();
+                if !is_believed && member == id && polled.addresses.log == *log && has_answered {
+                    strike_out(polled, format!("another member says that member {id} was removed"));
+                } else if let Some(later) = heard.later.filter(|_| is_believed) {
+                    strike_out(polled, format!("at member {id}, {}", credentials.explain_generation(later)));
+                }
             }
         }
-        let mut answers = asked.iter().filter_map(|(_, polled)| polled.log.as_ref().ok());
-        if answers.all(|status| latest.is_forced_since(status.view.epoch)) {
-            for (id, polled) in asked.iter_mut().filter(|(_, polled)| polled.log.is_ok()) {
-                strike_out(
-                    polled,
-                    format!("member {id} knows nothing of the recovery that led to epoch {latest}"),
-                );
-            }
-        }
-    }
-
-    /// Whether `member` was heard before the recovery that led to `epoch`.
-    pub fn has_seen_forced(&self, member: MemberId, epoch: Epoch) -> bool {
-        self.0.iter().any(|((other, _), heard)| *other == member && epoch.is_forced_since(heard.first))
     }
 
     fn note(&mut self, member: MemberId, polled: &PolledMember) {
-        let Ok(status) = &polled.log else { return };
-        let (place, epoch, shown) =
-            ((member, polled.addresses.log.clone()), status.view.epoch, polled.client.shown());
+        let (view, later) =
+            (polled.log.as_ref().ok().map(|status| &status.view), polled.client.later_generation());
+        if view.is_none() && later.is_none() {
+            return;
+        }
+        let (heard, shown) =
+            (self.heard.entry((member, polled.addresses.log.clone())).or_default(), polled.client.shown());
         // A successor may have the number and the address of a removed member.
-        let generation = |shown: Option<Serial>| shown.map(|it| it.generation);
-        let before = self.0.get(&place).filter(|it| generation(it.shown) == generation(shown));
-        if before.is_none_or(|before| before.view.epoch <= epoch) {
-            let first = before.map_or(epoch, |before| before.first);
-            self.0.insert(place, Heard { first, view: status.view.clone(), shown });
+        if heard.shown.map(|it| it.generation) != shown.map(|it| it.generation) {
+            *heard = Heard::default();
+        }
+        (heard.shown, heard.later) = (shown, later);
+        if let Some(view) = view.filter(|view| view.epoch >= heard.epoch) {
+            (heard.epoch, heard.revoked) = (view.epoch, view.membership.revoked().clone());
         }
     }
 }

@@ -33,7 +33,6 @@ impl Monitor {
             Some((then, before)) => ClusterReport::after(before, began - *then, &poll),
             None => ClusterReport::of(&poll),
         };
-        let report = self.remote.doubting(&poll, report);
         self.last = Some((began, report.clone()));
         (poll, report)
     }

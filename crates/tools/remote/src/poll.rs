@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{StatusConnection, StoreStatus};
-use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations, Tip};
+use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,8 +28,6 @@ pub struct PolledMember {
     pub store: Result<StoreStatus, String>,
     /// Whether its log node has stopped because a peer's log contradicts its own.
     pub is_contradicted: bool,
-    /// Where its store's rows end, if its answers were struck out because it has outbid a recovery.
-    pub rival_rows: Option<Tip>,
 }
 
 /// The connections to each member's log node and store, which a poll leaves open for the next one.
@@ -51,6 +49,8 @@ impl Remote {
 
     pub(crate) async fn poll_over(&self, connections: &mut Connections, limit: Duration) -> ClusterPoll {
         let deadline = Instant::now() + limit;
+        // A recovery may have been recorded since this process began. If the file is unreadable, the members still tell of it.
+        let _ = self.credentials.reload_generation();
         let (mut asked, mut asking) = (Vec::<(MemberId, PolledMember)>::new(), JoinSet::new());
         for (&id, addresses) in &self.peers {
             asked.push((id, self.ask(id, addresses, asked.len(), connections, &mut asking)));
@@ -80,7 +80,7 @@ impl Remote {
                 PollAnswer::Store(answer) => polled.store = answer,
             }
         }
-        self.memory.lock().weigh(&mut asked);
+        self.memory.lock().weigh(&self.credentials, &mut asked);
         // Of several answers for one member the last is kept, so the newest goes there.
         asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));
         let poll = ClusterPoll(asked.into_iter().collect());
@@ -113,14 +113,7 @@ impl Remote {
         });
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
-        PolledMember {
-            addresses: addresses.clone(),
-            client,
-            log,
-            store,
-            is_contradicted: false,
-            rival_rows: None,
-        }
+        PolledMember { addresses: addresses.clone(), client, log, store, is_contradicted: false }
     }
 }
 
@@ -133,24 +126,17 @@ fn reason(error: Error) -> String {
 }
 
 impl ClusterPoll {
-    /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead. It is never one
-    /// from before the forced recovery that the operator's files record, or one that has outbid it.
+    /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead.
     pub fn best_log_node(&self) -> Result<(&Client, &Status)> {
         let answered = self.0.values().filter_map(|seen| Some((&seen.client, seen.log.as_ref().ok()?)));
         let rank = |status: &Status| {
             let is_caught_up = !status.view.membership.members().is_empty();
             (status.view.epoch, status.leader == Some(status.node.member), is_caught_up, status.chosen)
         };
-        let (client, status) = answered.max_by_key(|(_, status)| rank(status)).ok_or_else(|| {
+        answered.max_by_key(|(_, status)| rank(status)).ok_or_else(|| {
             let reason = self.0.values().find_map(|seen| seen.log.clone().err()).unwrap_or_default();
             anyhow!("no log node answers ({reason}); if the cluster is stopped, `synod up` starts it")
-        })?;
-        let forced = client.credentials().forced();
-        ensure!(
-            !forced.is_forced_since(status.promised) && !status.view.has_outbid(forced),
-            "no log node that answers knows of the recovery that was forced in epoch {forced}: start the members that it kept"
-        );
-        Ok((client, status))
+        })
     }
 
     /// The epoch that that log node knows to be open.

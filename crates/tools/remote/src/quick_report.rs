@@ -22,7 +22,7 @@ impl Remote {
         let began = Instant::now();
         let ask = async {
             let leader = self.ask_leader().await?;
-            // It may have been removed or given up itself, and have removed the others since. Only they can tell.
+            // It may have been removed itself, and have removed the others since. Only they can tell.
             if self.peers.keys().any(|&id| leader.view.membership.get(id).is_none()) {
                 return None;
             }
@@ -46,10 +46,7 @@ impl Remote {
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
-            None => {
-                let poll = self.poll(limit.saturating_sub(began.elapsed())).await;
-                self.doubting(&poll, ClusterReport::of(&poll))
-            }
+            None => ClusterReport::of(&self.poll(limit.saturating_sub(began.elapsed())).await),
         }
     }
 

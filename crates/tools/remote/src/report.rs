@@ -167,7 +167,7 @@ impl Remote {
     pub async fn report(&self) -> ClusterReport {
         let began = Instant::now();
         let poll = self.poll(ANSWER_WITHIN).await;
-        let first = self.doubting(&poll, ClusterReport::of(&poll));
+        let first = ClusterReport::of(&poll);
         let first_took = began.elapsed();
         if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
             return first;
@@ -177,7 +177,7 @@ impl Remote {
         tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
         let poll = self.poll(SECOND_POLL).await;
-        self.doubting(&poll, ClusterReport::after(&first, between, &poll))
+        ClusterReport::after(&first, between, &poll)
     }
 }
 

@@ -11,7 +11,7 @@ use synod_telemetry::Health;
 use synod_types::{Addresses, Epoch, Identity, Member, MemberId, Revocations};
 use tokio::sync::watch;
 
-use crate::views::Views;
+use crate::views::{Views, Weighed};
 
 /// The newest epoch that a reachable log node knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub struct Route {
     pub logs: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
+    /// What an operator must do, if a member is in a later generation than this process.
+    pub advice: Option<String>,
 }
 
 impl Route {
@@ -49,7 +51,9 @@ impl Route {
     pub fn health(&self) -> Health {
         match &self.primary {
             Some((member, sql)) => Ok(format!("member {member} at {sql} is primary in epoch {}", self.epoch)),
-            None => Err("no reachable log node knows of a primary".into()),
+            None => {
+                Err(self.advice.clone().unwrap_or_else(|| "no reachable log node knows of a primary".into()))
+            }
         }
     }
 }
@@ -60,9 +64,12 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
     let mut views = Views::new(credentials.clone(), peers);
     loop {
         let mut route = Route::default();
-        if let Some((believed, highest)) = views.weigh() {
+        if let Some(Weighed { views: believed, highest, later }) = views.weigh() {
             credentials.revoke(&agreed_revocations(&believed));
-            route = Route { highest: Some(highest), ..directory.route(believed) };
+            let advice = later.map(|(member, later)| {
+                format!("at member {member}, {}", credentials.explain_generation(later))
+            });
+            route = Route { highest: Some(highest), advice, ..directory.route(believed) };
         }
         if publish.borrow().health() != route.health() {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
@@ -113,13 +120,13 @@ impl Directory {
             }
         }
         let primary = best.primary.and_then(|member| Some((member, self.dialled.get(&member)?.sql.clone())));
-        // A recovery from a log that had missed a removal still lists that member, though without a vote.
+        // Below level 4, a recovery from a log that had missed a removal still lists that member, though without a vote.
         let may_be_removed = |member: &Member| {
             member.vote.is_none()
                 && best.membership.revoked().oldest_valid(Identity::Member(member.id)).generation > 0
         };
         let logs = best.membership.members().iter().filter(|member| !may_be_removed(member));
         let logs = logs.map(|member| (member.id, self.dialled[&member.id].log.clone()));
-        Route { epoch: best.epoch, primary, logs: logs.collect(), highest: None }
+        Route { epoch: best.epoch, primary, logs: logs.collect(), ..Route::default() }
     }
 }

@@ -241,14 +241,7 @@ fn the_highest_epoch_wins_and_the_file_holds_until_a_member_moves() {
     let view = |epoch, primary, port| {
         let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
         let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
-        View {
-            epoch: Epoch(epoch),
-            primary: Some(primary),
-            membership,
-            lease,
-            last_recovery: None,
-            recovery_in_use: Epoch(0),
-        }
+        View { epoch: Epoch(epoch), primary: Some(primary), membership, lease }
     };
     let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
     let mut leads_to = |views| directory.route(views).primary.unwrap().1;
@@ -266,8 +259,6 @@ fn a_revocation_counts_once_two_log_nodes_report_it() {
         primary: None,
         membership: both.removing(member),
         lease: Duration::from_secs(1),
-        last_recovery: None,
-        recovery_in_use: Epoch(0),
     };
     assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());
     assert_eq!(&agreed_revocations(&[without(A), without(B), without(B)]), both.removing(B).revoked());

@@ -1,10 +1,8 @@
 //! What each log node says, and which of that counts.
 //!
-//! A view does not count if its sender [has been removed](Hearsay), or if its log lacks a forced recovery. Either is still
-//! known while those who told of it are away, since the last view of each is kept.
-//!
-//! Those who know of a removal may never have been heard. So a member that has been forced to vote alone counts only if the
-//! router has seen that happen, its files record it, or a second member is in that era too.
+//! A view does not count if its sender [has been removed](Hearsay). No view counts once a member that is believed has gone on
+//! to a later generation, since the others may have been given up. Either is still known while those who told of it are
+//! away, because the last word of each is kept.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,21 +12,34 @@ use std::time::Duration;
 
 use synod_client::{Client, Credentials, Identity, View};
 use synod_config::Peer;
-use synod_types::{Epoch, Hearsay, MemberId, Serial};
+use synod_types::{Epoch, Generation, Hearsay, MemberId, Revocations, Serial};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a router that has just started waits for silent members, if those that answer are no majority.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 
-/// A reload may bring the record of a recovery while no view changes.
-const WEIGH_EVERY: Duration = Duration::from_secs(1);
+/// The file that names the generation may change while no view does.
+const WEIGH_EVERY: Duration = Duration::from_millis(250);
 
 /// A member, and an address of its log node.
 type Place = (MemberId, String);
 
+/// What the log nodes say together.
+#[derive(Default)]
+pub(crate) struct Weighed {
+    /// The present views that count.
+    pub views: Vec<View>,
+    /// The highest epoch that their senders have ever reported.
+    pub highest: Epoch,
+    /// A member that is in a later generation, and that generation. Nothing else counts then.
+    pub later: Option<(MemberId, Generation)>,
+}
+
 pub(crate) struct Views {
     credentials: Credentials,
+    /// The generation in which the watches began.
+    generation: Generation,
     /// The places in the router's file stay watched, whatever a view says. Otherwise a removed member that answers first
     /// could give false addresses for all the others, and the router would never hear of its removal.
     filed: Vec<Place>,
@@ -42,8 +53,6 @@ struct Watch {
     current: watch::Receiver<Option<View>>,
     /// Whether the node has answered, or been found not to run.
     is_heard: bool,
-    /// The epoch of its first view.
-    first: Option<Epoch>,
     /// The view with the highest epoch that it has sent, and the certificate that it showed then.
     newest: Option<(View, Option<Serial>)>,
 }
@@ -52,7 +61,13 @@ impl Views {
     pub fn new(credentials: Credentials, peers: &[Peer]) -> Self {
         let filed = peers.iter().map(|peer| (peer.id, peer.log.clone())).collect();
         let waits_until = Some(Instant::now() + FIRST_WAIT);
-        let mut views = Self { credentials, filed, watches: BTreeMap::new(), waits_until };
+        let mut views = Self {
+            generation: credentials.generation(),
+            credentials,
+            filed,
+            watches: BTreeMap::new(),
+            waits_until,
+        };
         views.watch([]);
         views
     }
@@ -69,7 +84,7 @@ impl Views {
         for place in wanted {
             self.watches.entry(place).or_insert_with_key(|(member, log)| {
                 let client = Client::of_member(self.credentials.clone(), log, *member);
-                Watch { current: client.watch(), client, is_heard: false, first: None, newest: None }
+                Watch { current: client.watch(), client, is_heard: false, newest: None }
             });
         }
     }
@@ -91,41 +106,61 @@ impl Views {
         let _ = timeout_at(self.waits_until.unwrap_or(Instant::now() + WEIGH_EVERY), any).await;
     }
 
-    /// The present views that count, and the highest epoch that their senders have ever reported. Gives nothing while it is
-    /// too early to tell.
-    pub fn weigh(&mut self) -> Option<(Vec<View>, Epoch)> {
-        let (mut present, credentials) = (Vec::new(), &self.credentials);
-        for ((member, _), watch) in &mut self.watches {
+    /// Starts afresh if the router's file names a later generation by now. Members that have joined since the router's own
+    /// file was written stay watched.
+    fn follow_generation(&mut self) {
+        // If the file is unreadable, the members still tell of a later generation.
+        let _ = self.credentials.reload_generation();
+        if self.generation != self.credentials.generation() {
+            self.generation = self.credentials.generation();
+            let places = std::mem::take(&mut self.watches).into_keys();
+            self.watch(places);
+        }
+    }
+
+    /// Gives nothing while it is too early to tell.
+    pub fn weigh(&mut self) -> Option<Weighed> {
+        self.follow_generation();
+        let (revoked, nothing) = (self.credentials.revoked(), Revocations::default());
+        let is_removed = |member, shown: Option<Serial>| {
+            shown.is_some_and(|shown| {
+                shown.generation < revoked.oldest_valid(Identity::Member(member)).generation
+            })
+        };
+        let mut present = Vec::new();
+        for (&(member, _), watch) in &mut self.watches {
             let view = watch.current.borrow().clone();
             let is_newest = |view: &&View| watch.newest.as_ref().is_none_or(|(it, _)| it.epoch <= view.epoch);
             if let Some(view) = view.as_ref().filter(is_newest) {
                 watch.newest = Some((view.clone(), watch.client.shown()));
-                watch.first.get_or_insert(view.epoch);
             }
-            let generation = credentials.revoked().oldest_valid(Identity::Member(*member)).generation;
-            watch.newest.take_if(|(_, shown)| shown.is_some_and(|shown| shown.generation < generation));
+            watch.newest.take_if(|(_, shown)| is_removed(member, *shown));
             present.push(view);
         }
         let heard = self.watches.iter().zip(present).filter_map(|((&(member, _), watch), present)| {
+            let shown = watch.client.shown();
+            if let Some(later) = watch.client.later_generation().filter(|_| !is_removed(member, shown)) {
+                let revoked = watch.newest.as_ref().map_or(&nothing, |(view, _)| view.membership.revoked());
+                return Some((Hearsay { member, shown, revoked }, Err((member, later))));
+            }
             let (newest, shown) = watch.newest.as_ref()?;
             let hearsay = Hearsay { member, shown: *shown, revoked: newest.membership.revoked() };
-            let is_doubted = self.is_doubted(member, watch, newest);
-            Some((hearsay, (!is_doubted).then_some((newest, present.map(|view| (member, view))))))
+            Some((hearsay, Ok((newest.epoch, present.map(|view| (member, view))))))
         });
         let (hearsay, heard): (Vec<_>, Vec<_>) = heard.unzip();
-        let believed = heard.into_iter().zip(Hearsay::believed(&hearsay)).filter(|(_, is)| *is);
-        let (newest, present): (Vec<_>, Vec<_>) = believed.filter_map(|(it, _)| it).unzip();
-        // A member that has outbid a recovery may have joined it since, in a lower epoch. So each view is judged by itself.
-        let all = newest.into_iter().chain(present.iter().flatten().map(|(_, view)| view));
-        // The record may be of an election that has followed the recovery, and must not hide what the views say.
-        let recorded = Some(credentials.forced()).filter(|it| it.can_be_forced()).unwrap_or_default();
-        let recovery = all.clone().map(|view| view.recovery_in_use).fold(recorded, Epoch::max);
-        let highest =
-            all.filter(|view| !view.has_outbid(recovery)).map(|view| view.epoch).max().unwrap_or_default();
-
-        let latest = highest.max(credentials.forced());
-        let counts = |view: &View| !latest.is_forced_since(view.epoch) && !view.has_outbid(recovery);
-        let mut views: Vec<_> = present.into_iter().flatten().filter(|(_, view)| counts(view)).collect();
+        let believed =
+            heard.into_iter().zip(Hearsay::believed(&hearsay)).filter(|(_, is)| *is).map(|(it, _)| it);
+        let (epochs, present): (Vec<_>, Vec<_>) = match believed.collect() {
+            Ok(believed) => believed,
+            Err(later) => {
+                self.waits_until = None;
+                return Some(Weighed { later: Some(later), ..Weighed::default() });
+            }
+        };
+        let highest = epochs.into_iter().max().unwrap_or_default();
+        // A recovery below level 4 founded no generation, so the members that it gave up show only by their epochs.
+        let counts = |(_, view): &(_, View)| !highest.is_forced_since(view.epoch);
+        let mut views: Vec<_> = present.into_iter().flatten().filter(counts).collect();
         // A member that answers at two addresses is not two witnesses.
         views.sort_by_key(|(member, view)| (*member, Reverse(view.epoch)));
         views.dedup_by_key(|(member, _)| *member);
@@ -140,16 +175,6 @@ impl Views {
             }
             self.waits_until = None;
         }
-        Some((views.into_iter().map(|(_, view)| view).collect(), highest))
-    }
-
-    fn is_doubted(&self, member: MemberId, watch: &Watch, view: &View) -> bool {
-        let others = self.watches.iter().filter(|((other, _), _)| *other != member);
-        let mut epochs = others.filter_map(|(_, other)| Some(other.newest.as_ref()?.0.epoch));
-        watch.client.shown().is_some()
-            && self.filed.iter().any(|(other, _)| *other != member)
-            && view.is_lone_recovery(self.credentials.forced())
-            && watch.first.is_some_and(|first| !view.epoch.is_forced_since(first))
-            && !epochs.any(|epoch| !view.epoch.is_forced_since(epoch))
+        Some(Weighed { views: views.into_iter().map(|(_, view)| view).collect(), highest, later: None })
     }
 }

@@ -86,8 +86,7 @@ async fn a_position_that_a_forced_recovery_gave_up_is_refused_though_the_log_has
     let lost = end_of(&cluster, 0).await;
     cluster.others(survivor).into_iter().for_each(|member| cluster.kill_member(member));
     cluster.restart_member(survivor).await;
-    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
-    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes").await.code == Some(0)).await;
     insert(800..805).await;
 
     assert_refused(&cluster, &lost, "a forced recovery gave it up").await;
@@ -176,7 +175,7 @@ async fn a_raw_copy_has_the_transactions_and_none_of_the_padding() {
 }
 
 #[tokio::test]
-async fn no_record_is_taken_from_a_removed_member_that_a_forced_membership_still_lists() {
+async fn no_record_is_taken_from_a_removed_member_that_is_forced_in_its_turn() {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
     cluster.wait_until_settled().await;
@@ -187,10 +186,9 @@ async fn no_record_is_taken_from_a_removed_member_that_a_forced_membership_still
     let removal = [(Identity::Member(MemberId::new(3)), Serial::default().next_generation())];
     let ca = cluster.folder.tls_folder(Identity::Admin).join("ca.pem");
     synod::layout::record_revocations_beside(&ca, &removal.into_iter().collect()).unwrap();
-    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
-    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes").await.code == Some(0)).await;
     cluster.write("REPLACE INTO t VALUES (800)").await;
-    crate::promises::access::strays::take_over(&cluster, 3, &[]).await;
+    crate::promises::access::strays::take_over(&cluster, 3).await;
     cluster.connect(3).await.query("REPLACE INTO t VALUES (700)").await.unwrap();
 
     let printed = read(&cluster, &start).await.ok();

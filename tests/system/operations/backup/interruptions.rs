@@ -138,8 +138,7 @@ async fn an_archive_keeps_the_commits_that_a_forced_recovery_gave_up_and_takes_n
     cluster.kill_member(1);
     cluster.kill_member(2);
     cluster.restart_member(3).await;
-    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
-    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes").await.code == Some(0)).await;
     add_ballast(&cluster, 2..5).await;
 
     archiver.finish().await.fails(1, "the cluster has given up");
@@ -168,6 +167,15 @@ async fn an_archive_keeps_the_commits_that_a_forced_recovery_gave_up_and_takes_n
 
 #[tokio::test]
 async fn a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over() {
+    give_up_the_rows_of_a_backup(false).await;
+}
+
+#[tokio::test]
+async fn a_backup_whose_member_is_powered_off_and_given_up_starts_over() {
+    give_up_the_rows_of_a_backup(true).await;
+}
+
+async fn give_up_the_rows_of_a_backup(is_fenced: bool) {
     let (cluster, place) = (Cluster::start().await, Place::folder());
     add_ballast(&cluster, 0..1).await;
     cluster.wait_until_settled().await;
@@ -176,19 +184,18 @@ async fn a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over() {
     let backup = place.spawn(&format!("backup create --dir {} --to PLACE --rate 1MiB", cluster.folder));
     backup.wait_for_output("copying member").await;
     backup.signal(Signal::STOP);
-    // The stores stay up, so the checkpoint can still be read.
+    // Unless they are fenced, the stores stay up beyond the operator's reach, so the checkpoint can still be read.
     [1, 2].into_iter().for_each(|member| cluster.kill(log(member)));
+    [1, 2].into_iter().filter(|_| is_fenced).for_each(|member| cluster.kill(store(member)));
+    synod::layout::edit(&cluster.folder.admin_file(), |config: &mut synod_config::AdminConfig| {
+        config.peers[..2]
+            .iter_mut()
+            .for_each(|peer| (peer.store, peer.sql) = (peer.log.clone(), peer.log.clone()));
+    })
+    .unwrap();
     cluster.restart_member(3).await;
-    let force =
-        format!("member force --yes --give-up-rows --config {}", cluster.folder.admin_file().display());
-    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    wait_until("the recovery", async || cluster.force("--yes --give-up-rows").await.code == Some(0)).await;
     backup.signal(Signal::CONT);
-    let is_copied =
-        async || backup.output().contains("given up") || place.list().await["backups"][0]["whole"] == true;
-    wait_until("the end of the copy", is_copied).await;
-    for lost in [1, 2] {
-        cluster.synod(&format!("member remove {lost}")).await.ok();
-    }
     backup.finish().await.ok();
     assert_eq!(scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM ballast").await, "1");
 }

@@ -87,7 +87,7 @@ async fn a_place_is_refused_once_force_has_given_up_a_void_that_it_has() {
     // Member 3 has never heard of the ruling, so the record stands.
     [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
     cluster.restart(log(3)).await;
-    cluster.synod("member force --yes --give-up-rows").await.ok();
+    cluster.synod("member force --fenced 1,2 --yes --give-up-rows").await.ok();
     cluster.restart_member(3).await;
     assert_eq!(scalar(&cluster, "SELECT COUNT(*) FROM account").await, "3");
     for command in ["follow", "create"] {

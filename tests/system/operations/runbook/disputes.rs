@@ -129,7 +129,7 @@ async fn void_what_nobody_can_apply(setup: Setup, repeated: &str) {
     for member in [1, 2] {
         cluster.kill_member(member);
     }
-    cluster.synod("member force --yes").await.ok();
+    cluster.synod("member force --fenced 1,2 --yes").await.ok();
     cluster.restart_member(3).await;
     cluster.write("UPDATE account SET balance = 8 WHERE id = 1").await;
     assert_eq!(cluster.synod(&format!("txn {id}")).await.ok().trim(), "void");

@@ -47,11 +47,15 @@ impl Scene {
         self.finish(&[1, 2, 4]).await;
     }
 
-    /// Runs `synod member force`, first without the confirmation. Gives what it printed then.
+    /// Runs `synod member force`, first without the confirmation, and tells the router. Gives what it printed at first.
     async fn force(&self, section: &Section) -> String {
         let force = &section.inline("synod member force --dir")[0];
         let plan = self.site.attempt(Operator, force).await.fails(1, "nothing was changed").stdout;
         self.site.follow(Operator, &[format!("{force} --yes")]).await;
+        let (copy, [install]) =
+            (format!("cp ledger/generation-* {}", self.site.path(Router, "").display()), section.blocks());
+        self.site.follow(Operator, &[copy]).await;
+        self.site.follow(Router, &install).await;
         self.payments.wait_for_more(20).await;
         plan
     }
@@ -109,7 +113,7 @@ async fn a_power_cut_beside_a_member_that_is_dead_for_good_ends_with_vouching_an
 }
 
 #[tokio::test]
-async fn going_on_without_a_majority_and_bringing_the_members_back() {
+async fn going_on_without_a_majority_and_adding_a_member() {
     let (scene, section) = (Scene::of(3).await, Section::named("A lost majority"));
     let site = &scene.site;
     let mut session = site.cluster.connect_primary().await;
@@ -124,16 +128,11 @@ async fn going_on_without_a_majority_and_bringing_the_members_back() {
     let plan = scene.force(&section).await;
     assert!(plan.contains("Safe:") && plan.contains("May be lost:"), "{plan}");
 
-    // One comes back with its old folders, and the other with empty ones.
-    site.follow(Member(3), &[format!("rm -r {LEDGER}/log {LEDGER}/store")]).await;
-    for member in [2, 3] {
-        scene.boot(&[member]).await;
-        let [_, _, mut start] = Section::named("Stores that differ").blocks();
-        let wait = start.split_off(1);
-        site.follow(Member(member), &wait).await;
-    }
+    let [add, _] = Section::named(CHANGING_MEMBERS).blocks();
+    scene.add(4, &add).await;
+    site.cluster.wait_until_settled().await;
     site.follow(Operator, &section.inline("synod verify")).await;
     let txn = section.inline("synod txn")[0].replace("ID", &id);
     assert!(site.follow(Operator, &[txn]).await.contains("committed"));
-    scene.finish(&[1, 2, 3]).await;
+    scene.finish(&[1, 4]).await;
 }

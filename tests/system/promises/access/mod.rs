@@ -37,7 +37,8 @@ impl Purpose for StoreCall {
 /// The certificate in `folder` as it is now, whatever becomes of the files.
 fn credentials_in(cluster: &Cluster, identity: Identity, folder: impl AsRef<Path>) -> Credentials {
     let TlsFiles { ca, cert, key } = TlsFiles::in_folder(cluster.folder.path().join(folder));
-    Credentials::from_files(cluster.config(1).cluster, identity, &ca, &cert, &key).unwrap()
+    let id = cluster.folder.admin().unwrap().cluster;
+    Credentials::load(id, identity, Some([&ca, &cert, &key]), Some(cluster.folder.path())).unwrap()
 }
 
 /// The calls with which `caller` is let into either of a member's ports.

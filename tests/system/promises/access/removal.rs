@@ -94,10 +94,11 @@ async fn a_number_that_was_used_again_is_revoked_though_a_forced_recovery_undid_
     let second = credentials_in(&cluster, THREE, "m3/tls");
     (1..=4).for_each(|member| cluster.kill_member(member));
     cluster.restart_member(5).await;
-    cluster.synod("member force --yes").await.ok();
+    cluster.synod("member force --fenced 1,2,3,4 --yes").await.ok();
     cluster.write("CREATE DATABASE afterwards").await;
 
-    cluster.synod("member remove 3").await.ok();
+    // They are refused for their certificates, and not merely for their generation.
+    [&first, &second].into_iter().for_each(|it| it.advance_to(cluster.remote().credentials.generation()));
     wait_until_shut_out(&cluster, &second, &[5]).await;
     assert_refuses_only(&cluster, 5, &first).await;
     cluster.synod("member add 3").await.ok();

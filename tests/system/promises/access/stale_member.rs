@@ -116,7 +116,14 @@ async fn a_member_that_reaches_no_other_takes_a_removed_one_for_present() {
     let keep = vec![MemberId::new(5)];
     let refusals = [
         client.remove_member(MemberId::new(1)).await.err(),
-        client.ask(&Question::Force { keep, revoked: Default::default() }).await.err(),
+        client
+            .ask(&Question::Force {
+                generation: synod_types::Generation(9_000_011),
+                keep,
+                revoked: Default::default(),
+            })
+            .await
+            .err(),
     ];
     assert!(refusals.iter().all(|it| matches!(it, Some(Error::NotAdministrator(THREE)))), "{refusals:?}");
 

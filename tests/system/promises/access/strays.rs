@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use synod_client::Client;
 use synod_mysql_protocol::client::Connection;
-use synod_types::MemberId;
+use synod_types::{Epoch, Generation, MemberId};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
@@ -42,17 +42,19 @@ async fn pay(cluster: &Cluster, row: u32) -> String {
     .await
 }
 
-/// Whoever keeps that member's disk turns TLS off, forces it to lead alone, and has it remove `others`.
-pub async fn take_over(cluster: &Cluster, member: u8, others: &[u8]) {
+/// Whoever keeps that member's disk turns TLS off, and forces it to lead alone. That removes all other members.
+pub async fn take_over(cluster: &Cluster, member: u8) {
     let as_written = fs::read(cluster.folder.member_file(MemberId::new(member))).unwrap();
     cluster.edit(member, |config| config.tls = None);
     cluster.restart_member(member).await;
     let config = cluster.config(member);
-    let keeper = Client::new(Credentials::plaintext(config.cluster, Identity::Admin), config.store.log);
-    eventually("its recovery", async || keeper.force(vec![config.member]).await.ok()).await;
-    for other in others.iter().copied().map(MemberId::new) {
-        eventually("a removal", async || keeper.remove_member(other).await.ok()).await;
-    }
+    let keeper = Credentials::plaintext(config.cluster, Identity::Admin).across_generations();
+    let keeper = Client::new(keeper, config.store.log);
+    // It is later than any that the test has founded.
+    let since_1970 = std::time::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
+    let generation = Generation::after(Epoch(0), config.member, since_1970);
+    eventually("a new generation", async || keeper.enter(generation).await.ok()).await;
+    eventually("its recovery", async || keeper.force(generation, vec![config.member]).await.ok()).await;
     cluster.kill_member(member);
     fs::write(cluster.folder.member_file(config.member), as_written).unwrap();
     cluster.restart_member(member).await;
@@ -113,22 +115,21 @@ async fn a_removed_member_that_is_forced_and_removes_the_others_wins_no_router_a
     files.iter().zip(before).for_each(|(file, text)| fs::write(file, text).unwrap());
     let _ = fs::remove_file(cluster.folder.tls_folder(Identity::Admin).join("revocations"));
 
-    // A router that hears nobody else, and sees the recovery happen, cannot tell it from the operator's.
+    // The router hears nobody else, and sees the recovery happen.
     cluster.kill_member(1);
     [2, 4].into_iter().for_each(|member| cluster.freeze_member(member));
     cluster.restart(log(3)).await;
     cluster.restart(Process::Router).await;
     assert_no_route(&cluster).await;
-    take_over(&cluster, 3, &[1, 2]).await;
-    let mut session = cluster.connect_primary().await;
-
-    // One member's word against its own is enough to end that.
-    cluster.wake_member(2);
-    wait_until("the session to be closed", async || session.query("SELECT 1").await.is_err()).await;
+    take_over(&cluster, 3).await;
     assert_no_route(&cluster).await;
-    let believes_neither =
-        async || operator(&cluster, "txn 11-1").await.stderr.contains("no log node answers");
-    wait_until("a command to believe neither", believes_neither).await;
+    operator(&cluster, "txn 11-1").await.fails(1, "which a forced recovery has founded");
+
+    // One member's word is enough to disregard it, and is no majority.
+    cluster.wake_member(2);
+    assert_no_route(&cluster).await;
+    let knows_better = async || operator(&cluster, "status").await.stdout.contains("No writes: only 1 of 3");
+    wait_until("a command to believe member 2", knows_better).await;
 
     // Whoever comes later does not take its word, however long the others are silent.
     cluster.freeze_member(2);
@@ -157,7 +158,7 @@ async fn a_command_believes_the_members_that_tell_of_a_removal() {
     operator(&cluster, "member remove 3").await.ok();
     let _ = fs::remove_file(cluster.folder.tls_folder(Identity::Admin).join("revocations"));
     let id = pay(&cluster, 1).await;
-    take_over(&cluster, 3, &[1, 2]).await;
+    take_over(&cluster, 3).await;
 
     let outcome =
         async || Some(operator(&cluster, &format!("txn {id}")).await).filter(|it| it.code == Some(0));
@@ -171,7 +172,7 @@ async fn nobody_is_led_back_to_members_that_were_given_up() {
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
-    operator(&cluster, "member force --yes").await.ok();
+    cluster.force("--yes").await.ok();
     let id = pay(&cluster, 1).await;
 
     cluster.kill(log(1));
@@ -181,12 +182,9 @@ async fn nobody_is_led_back_to_members_that_were_given_up() {
     wait_until("a second cluster", async || is_primary(&cluster, 2).await || is_primary(&cluster, 3).await)
         .await;
     assert_no_route(&cluster).await;
-    operator(&cluster, &format!("txn {id}")).await.fails(1, "knows of the recovery");
+    operator(&cluster, &format!("txn {id}")).await.fails(1, "no log node answers");
 
     // A router that starts anew goes by the operator's record.
-    let [from, to] =
-        [Identity::Admin, Identity::Router].map(|it| cluster.folder.tls_folder(it).join("forced-epoch"));
-    fs::copy(from, to).unwrap();
     cluster.restart(Process::Router).await;
     assert_no_route(&cluster).await;
 
@@ -203,11 +201,12 @@ async fn a_force_from_a_log_that_missed_a_removal_keeps_that_member_out() {
     operator(&cluster, "member remove 3").await.ok();
     (1..=3).for_each(|member| cluster.kill_member(member));
     cluster.restart_member(4).await;
-    operator(&cluster, "member force --yes").await.ok();
+    cluster.force("--yes").await.ok();
     cluster.write(TABLE).await;
 
     let revoked = cluster.admin(4).status().await.unwrap().view.membership.revoked().clone();
-    assert_eq!(revoked.oldest_valid(THREE).generation, 1);
+    assert!(revoked.oldest_valid(THREE).generation >= 1);
+    former.advance_to(cluster.remote().credentials.generation());
     cluster.restart_member(4).await;
     wait_until_shut_out(&cluster, &former, &[4]).await;
 }
@@ -233,7 +232,7 @@ async fn readers_of_the_log_stay_off_a_removed_member_while_the_others_are_away(
         .wait_for("the archive", |report| report.archives.iter().any(|it| it.archived >= Some(head)))
         .await;
 
-    take_over(&cluster, 3, &[1, 2]).await;
+    take_over(&cluster, 3).await;
     [1, 2].into_iter().for_each(|member| cluster.kill(log(member)));
     tempt_readers(&cluster, 3).await;
     assert_eq!(archiver.try_wait().unwrap(), None, "the archiver has stopped");
@@ -258,7 +257,9 @@ async fn a_reader_that_has_followed_a_recovery_does_not_go_back() {
     [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
     let (_tail, output) = in_background("tail --follow", &stale);
     wait_until_printed(&output, &id).await;
-    operator(&cluster, "member force --yes").await.ok();
+    cluster.force("--yes").await.ok();
+    fs::copy(cluster.generation_file(), stale.with_file_name(cluster.generation_file().file_name().unwrap()))
+        .unwrap();
     // This makes it poll, perhaps before the log node shows the recovery again.
     cluster.kill(log(1));
     cluster.restart(log(1)).await;
@@ -284,7 +285,7 @@ async fn a_removed_member_does_not_speak_for_its_cluster_in_a_fleet() {
     let (_fleet, stale) = copy_of_admin_files(&cluster);
     cluster.kill_member(1);
     operator(&cluster, "member remove 1").await.ok();
-    take_over(&cluster, 1, &[2, 3]).await;
+    take_over(&cluster, 1).await;
 
     let line = format!("fleet status --dir {}", stale.parent().unwrap().parent().unwrap().display());
     let names_a_member = async || {
@@ -305,7 +306,7 @@ async fn status_does_not_take_a_removed_members_word_while_the_others_are_away()
     cluster.kill_member(3);
     operator(&cluster, "member remove 3").await.ok();
     [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
-    take_over(&cluster, 3, &[]).await;
+    take_over(&cluster, 3).await;
 
     for _ in 0..10 {
         let status = synod(&format!("status --config {}", stale.display())).await.stdout;
@@ -313,13 +314,15 @@ async fn status_does_not_take_a_removed_members_word_while_the_others_are_away()
     }
     let fleet = format!("fleet status --dir {}", stale.parent().unwrap().parent().unwrap().display());
     let status = format!("status --config {}", stale.display());
-    wait_until("the reason", async || synod(&status).await.stdout.contains("only member 3 says")).await;
+    wait_until("the reason", async || {
+        synod(&status).await.stdout.contains("which a forced recovery has founded")
+    })
+    .await;
     assert!(synod(&fleet).await.stdout.contains("1 unavailable"));
 }
 
-/// A known issue. It sees just what it would see in an operator's recovery.
+/// It sees just what it would see in an operator's recovery, but is given no file.
 #[tokio::test]
-#[should_panic(expected = "the router follows the removed member")]
 async fn a_router_that_sees_a_removed_member_being_forced_does_not_follow_it() {
     let cluster = Cluster::start().await;
     cluster.write(TABLE).await;
@@ -331,7 +334,7 @@ async fn a_router_that_sees_a_removed_member_being_forced_does_not_follow_it() {
     cluster.restart(log(3)).await;
     cluster.restart(Process::Router).await;
     assert_no_route(&cluster).await;
-    take_over(&cluster, 3, &[]).await;
+    take_over(&cluster, 3).await;
     for _ in 0..10 {
         let session = Connection::open(&cluster.router_options()).await;
         assert!(session.is_err(), "the router follows the removed member");

@@ -162,7 +162,8 @@ async fn only_an_administrator_gives_orders() {
             member.add_member(four, Default::default()).await,
             member.remove_member(three).await,
             member.switchover(Some(one)).await,
-            member.force(vec![one]).await,
+            member.enter(synod_types::Generation(9_000_011)).await,
+            member.force(synod_types::Generation(9_000_011), vec![one]).await,
         ] {
             assert!(answer.unwrap_err().to_string().contains("only an administrator"));
         }

@@ -113,7 +113,7 @@ impl<E: Engine> Recipient<'_, E> {
                 Err(Failure::Disk(error)) => return Err(error.into()),
                 Err(Failure::Unreachable(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
-                    may_have_rows |= !self.is_given_up(donor);
+                    may_have_rows = true;
                 }
                 Err(Failure::Declined(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
@@ -124,14 +124,6 @@ impl<E: Engine> Recipient<'_, E> {
         }
         *self.state.no_donor_at.lock() = Some(self.state.engine().position());
         Ok(if may_have_rows { Fetched::NotYet } else { Fetched::NobodyHasRows })
-    }
-
-    /// Whether `member` has no vote after a recovery that was forced since the rows' last transaction.
-    fn is_given_up(&self, member: MemberId) -> bool {
-        let last = self.state.engine().applied().id.epoch;
-        self.state.view.borrow().as_ref().is_some_and(|view| {
-            view.epoch.is_forced_since(last) && !view.membership.voters().any(|voter| voter.member == member)
-        })
     }
 
     async fn fetch_with_retries(&self, donor: MemberId, address: &str) -> Result<(), Failure> {

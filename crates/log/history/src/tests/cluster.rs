@@ -240,7 +240,12 @@ impl Cluster {
     /// peers, but does no work of its own, so its holes stay and it has no outcomes.
     pub fn add(&mut self, member: MemberId, holds: &[(u64, u64)]) -> Node {
         let (disk, founding) = (SimDisk::new(0), self.log.founding.clone());
-        let options = Options { cluster: ClusterId(1), member, segment_bytes: 4096 };
+        let options = Options {
+            cluster: ClusterId(1),
+            member,
+            segment_bytes: 4096,
+            generation: synod_types::Generation(0),
+        };
         Storage::create(Arc::new(disk.clone()), &options, founding.clone()).unwrap();
         let storage = Storage::open(Arc::new(disk.clone()), &options, Incarnation(2)).unwrap().storage;
         let members = founding.membership.members().iter().map(|member| member.id);

@@ -156,8 +156,6 @@ fn view_of(core: &Core, now: Time) -> View {
         primary: core.primary(now).map(|(_, member)| member),
         membership: core.base().membership.clone(),
         lease: core.config().lease,
-        last_recovery: Some(core.last_recovery()),
-        recovery_in_use: core.recovery_in_use(),
     }
 }
 

@@ -1,6 +1,7 @@
 //! A task for each connection that was let in. Who may call for what is settled by then: see
 //! [`Call`].
 
+mod force;
 mod orders;
 mod outcome;
 mod questions;

@@ -1,22 +1,20 @@
-//! Carrying out what only the leader can do: fences, switchovers and member changes. `vouch` and `force`
-//! are here too, for when there can be no leader.
+//! Carrying out what only the leader can do: fences, switchovers and member changes. `vouch` is
+//! here too, for when there can be no leader.
 //!
 //! An order that meets an election or another change is tried again, here or by whoever leads next.
 //! All orders are harmless to repeat.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
 
 use synod_client::Cause;
 use synod_client::Client;
 use synod_client::protocol::{Answer, Order, Question, Refusal};
 use synod_paxos::{Change, ChangeRefused};
-use synod_types::{Epoch, MemberId, NodeId, Revocations, Ruling, TxnId};
+use synod_types::{Epoch, MemberId, Ruling, TxnId};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use super::questions::confirm;
 use super::vetting;
 use crate::node::{Node, Shared};
 
@@ -99,7 +97,7 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
     }
 }
 
-fn done(node: &Shared) -> Answer {
+pub fn done(node: &Shared) -> Answer {
     Answer::Done(node.look(|state, now| state.status(now, node).view).into())
 }
 
@@ -206,58 +204,4 @@ pub fn vouch(node: &Shared) -> Answer {
     warn!("an operator says that this disk has not been rolled back");
     node.update(|node, _| node.core.vouch());
     done(node)
-}
-
-/// Makes the disks that now answer for `keep` the only voters.
-pub async fn force(
-    node: &Shared,
-    relay: &Relay,
-    keep: Vec<MemberId>,
-    revoked: Revocations,
-) -> Result<Answer, String> {
-    let lease = node.config.lease;
-    if timeout(lease * 2, confirm(node)).await.is_ok() {
-        return Err("the cluster has a majority, so nothing needs forcing; use `synod member remove`".into());
-    }
-    let mut voters = vec![node.look(|node, _| node.core.node())];
-    for member in keep.iter().filter(|&&member| member != node.config.member) {
-        voters.push(identify(node, relay, *member).await?);
-    }
-    voters.sort();
-    voters.dedup();
-    if !keep.contains(&node.config.member) {
-        return Err("ask one of the members that are to be kept".into());
-    }
-    if node.look(|node, _| voters.iter().any(|voter| node.core.membership().get(voter.member).is_none())) {
-        return Err(
-            "this node's log does not list all of those members; ask the one with the newest log".into()
-        );
-    }
-    warn!("an operator is forcing the membership: commits that only other members hold are lost");
-    // The forced membership counts only once it is chosen, and a removed member might call before that.
-    node.credentials.revoke(&revoked);
-    for _ in 0..TRY_PERIODS {
-        let before = node.update(|node, now| {
-            let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            node.core.force_revoking(now, voters.clone(), revoked.clone(), since_1970);
-            node.core.promised()
-        });
-        let forced = node.wait_for(lease * 2, |node, _| {
-            let base = node.core.base();
-            (base.epoch() > before && voters.iter().all(|&voter| base.membership.is_voter(voter)))
-                .then_some(())
-        });
-        if forced.await.is_some() {
-            return Ok(done(node));
-        }
-    }
-    Err("the members to be kept did not all agree; check that they can reach each other".into())
-}
-
-async fn identify(node: &Shared, relay: &Relay, member: MemberId) -> Result<NodeId, String> {
-    let client = relay.client(node, member).ok_or_else(|| format!("member {member} is not known here"))?;
-    let status = timeout(Duration::from_secs(2), client.status()).await.ok().and_then(Result::ok);
-    status
-        .map(|status| status.node)
-        .ok_or_else(|| format!("member {member} does not answer; start it, or leave it out"))
 }

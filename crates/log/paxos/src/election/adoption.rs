@@ -122,13 +122,8 @@ impl Core {
         }
         let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,
-            // A node that surveys hears no leader, so this is where it learns that it was given up or contradicted.
-            Err(Mismatch::Diverged) => return self.local.out.push(Output::Halt(self.divergence())),
-            Err(Mismatch::GivenUp) => return self.local.out.push(Output::Halt(self.given_up())),
-            Err(Mismatch::Rival) => {
-                self.rivals.insert(adoption.height.0);
-                return;
-            }
+            // A node that surveys hears no leader, so this is where it learns that it was contradicted.
+            Err(Mismatch::Diverged) => return self.local.out.push(Output::Halt(Halt::Diverged { chosen })),
             Err(Mismatch::Differs(slot)) => return self.local.out.push(Output::Halt(Halt::Differs { slot })),
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,

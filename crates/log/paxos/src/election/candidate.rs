@@ -4,9 +4,8 @@
 //! When a phase is over, it returns a [`Transition`] for the core to make.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Position, Symptom, Witness};
+use synod_types::{Epoch, MemberId, Membership, NodeId, Position, Symptom, Witness};
 
 use super::adoption::Adoption;
 use super::tally::{Count, Tally};
@@ -17,11 +16,10 @@ use crate::{Event, LogSummary, Message, Time};
 /// An operator's order to go on without a majority.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Forced {
-    /// These replace the log's voters.
+    /// These replace the log's members.
     pub voters: Vec<NodeId>,
     /// These stay revoked, though the log may have missed that.
     pub revoked: synod_types::Revocations,
-    pub since_1970: Duration,
 }
 
 /// The state of one attempt to become the leader.
@@ -199,10 +197,9 @@ impl Candidate {
         if !adoption.is_done(&local.log) || local.disk.durable().promised != local.promised {
             return None;
         }
-        let forced = self
-            .forced
-            .as_ref()
-            .map(|forced| with_only_voters(local.log.membership(), &forced.voters).revoking(&forced.revoked));
+        let forced = self.forced.as_ref().map(|forced| {
+            local.log.membership().revoking(&forced.revoked).forced(local.generation, &forced.voters)
+        });
         let has_primary = !self.vacant && local.store.progress(now).stands();
         Some(Transition::Lead { has_primary, forced })
     }
@@ -244,11 +241,4 @@ impl Candidate {
     pub fn is_needless(&self, now: Time, leader_lease: &LeaderLease) -> bool {
         now < leader_lease.expires_at(self.vacant)
     }
-}
-
-fn with_only_voters(membership: &Membership, voters: &[NodeId]) -> Membership {
-    let vote = |id: MemberId| voters.iter().find(|voter| voter.member == id).map(|voter| voter.incarnation);
-    membership.members().iter().fold(membership.clone(), |forced, member| {
-        forced.with(Member { vote: vote(member.id), ..member.clone() })
-    })
 }

@@ -99,9 +99,8 @@ impl Core {
         let highest = trusted.map(|from| from.reached.promised).fold(known, Epoch::max);
         let mut epoch = highest.next_for(self.local.member());
         let mut gives_up_at = self.election_timer.back_off(now, &self.local.config);
-        if let Some(Forced { voters, since_1970, .. }) = &forced {
-            epoch =
-                highest.max(self.election_timer.highest_of_all).forced_for(self.local.member(), *since_1970);
+        if let Some(Forced { voters, .. }) = &forced {
+            epoch = highest.max(self.local.generation.floor()).next_for(self.local.member());
             recipients = voters.iter().map(|voter| voter.member).collect();
             gives_up_at += self.local.config.lease;
         }

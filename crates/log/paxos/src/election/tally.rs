@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use synod_types::planted::{self, Bug};
-use synod_types::{MemberId, Membership, NodeId, Witness};
+use synod_types::{Generation, MemberId, Membership, NodeId, Witness};
 
 use crate::local::Local;
 use crate::{LogSummary, quorum};
@@ -18,6 +18,7 @@ pub(crate) struct Tally(Vec<(Witness, LogSummary)>);
 /// Who answered, this node included, and the highest log among them.
 pub(crate) struct Count {
     me: NodeId,
+    generation: Generation,
     others: Vec<NodeId>,
     pub holder: NodeId,
     /// The nonce of the boot in which the holder described that log.
@@ -72,6 +73,7 @@ impl Tally {
         let me = local.me.node;
         let mut count = Count {
             me,
+            generation: local.generation,
             others: Vec::new(),
             holder: me,
             holder_nonce: local.me.nonce,
@@ -101,9 +103,12 @@ impl Tally {
 }
 
 impl Count {
-    /// Whether these answers make this node the leader. The voters are those of the highest log.
+    /// Whether these answers make this node the leader. The voters are those of the highest log, unless they are
+    /// an earlier generation's: only a forced election founds a new one.
     pub fn elects(&self) -> bool {
-        self.best.membership.is_voter(self.me) && self.has_majority()
+        self.best.membership.generation() == self.generation
+            && self.best.membership.is_voter(self.me)
+            && self.has_majority()
     }
 
     /// Whether a majority of the voters has answered with disks that are beyond doubt. This node's own disk is

@@ -12,10 +12,8 @@ use crate::{Config, Core, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ElectionTimer {
-    /// The highest epoch that anyone is known to have promised or prepared, and that this node [may outbid](Core::hear_epoch).
+    /// The highest epoch that anyone is known to have promised or prepared.
     pub highest_seen: Epoch,
-    /// The same, of any era.
-    pub highest_of_all: Epoch,
     /// The chosen point at which this node last stood in place of a candidate that lacked much of its log.
     pub stood_in_at: Option<Slot>,
     not_before: Time,
@@ -31,10 +29,9 @@ pub(crate) struct ElectionTimer {
 
 impl ElectionTimer {
     pub fn new(not_before: Time) -> Self {
-        let (highest_seen, highest_of_all, chosen_elsewhere, wanted) = Default::default();
+        let (highest_seen, chosen_elsewhere, wanted) = Default::default();
         Self {
             highest_seen,
-            highest_of_all,
             stood_in_at: None,
             not_before,
             failures: 0,
@@ -42,6 +39,11 @@ impl ElectionTimer {
             wanted,
             yields_to_the_sick: false,
         }
+    }
+
+    /// Notes that a peer has promised `epoch`, so that this node's next candidacy goes above it.
+    pub fn hear(&mut self, epoch: Epoch) {
+        self.highest_seen = self.highest_seen.max(epoch);
     }
 
     /// Notes that this node begins to fetch a log of that height. That counts against it only until every member

@@ -13,8 +13,8 @@
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
-    Addresses, ArchiveState, Candidacy, Identity, Level, Member, MemberId, Membership, NodeId, Position,
-    Preference, Record, Ruling, Serial,
+    Addresses, ArchiveState, Candidacy, Epoch, Generation, Identity, Level, Member, MemberId, Membership,
+    NodeId, Position, Preference, Record, Ruling, Serial,
 };
 
 use super::Leader;
@@ -206,7 +206,10 @@ impl Leader {
         let removal = self.removal.map(|(member, _)| Due::removal(current.removing(member)));
         let present = self.peers.iter().filter(|peer| !peer.is_outdated());
         let votes = present.filter_map(move |peer| self.vote_due(local, now, peer.node()?));
-        self.may_change(local).then(|| removal.into_iter().chain(votes)).into_iter().flatten()
+        let given_up = current.members().iter().filter(|member| is_given_up(local, member));
+        let given_up = given_up
+            .map(|&Member { id, .. }| Due::vote(current.removing(id), Event::Removing { member: id }));
+        self.may_change(local).then(|| removal.into_iter().chain(given_up).chain(votes)).into_iter().flatten()
     }
 
     /// A disk that has caught up gets its member's vote in two steps: the former disk loses it first.
@@ -262,6 +265,20 @@ impl Leader {
             }
         }
     }
+}
+
+/// Whether `member` has been away since a recovery below level 4 gave it up. Such a recovery founded no generation, so only
+/// a removal keeps that member from the cluster. A number that was removed before belongs to a newcomer.
+fn is_given_up(local: &Local, member: &Member) -> bool {
+    let (membership, epoch) = (local.log.membership(), local.log.base().epoch());
+    let accounts = local.witnesses.0.iter().filter(|seen| seen.node.member == member.id);
+    member.vote.is_none()
+        && membership.level() < Generation::LEVEL
+        && membership.revoked().oldest_valid(Identity::Member(member.id)).generation == 0
+        && accounts
+            .map(|seen| seen.reached.promised)
+            .max()
+            .is_some_and(|last| last > Epoch(0) && epoch.is_forced_since(last))
 }
 
 /// `next`, unless that would remove one of two voters before it is drained.

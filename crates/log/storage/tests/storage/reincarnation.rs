@@ -297,7 +297,7 @@ fn a_vote_is_lost_once_for_each_cause_and_the_cause_is_named() {
     let causes: [(fn(&SimDisk), _); 3] = [
         (|disk| ["state-a", "state-b"].iter().for_each(|name| disk.delete(name)), Reincarnation::StateLost),
         (|disk| disk.delete("watermark"), Reincarnation::EndUnknown),
-        (|disk| Storage::revoke_vote(disk).unwrap(), Reincarnation::Revoked),
+        (|disk| drop(synod_segments::Folder::create(disk, "revoked").unwrap()), Reincarnation::Revoked),
     ];
     for (cause, named) in causes {
         let disk = Chain::through(9).on_disk(5);

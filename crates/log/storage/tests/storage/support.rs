@@ -7,7 +7,12 @@ use synod_storage::{Error, HistoryFiles, Opened, Options, Read, Storage};
 use synod_types::*;
 
 pub const MEMBER: MemberId = MemberId::new(1);
-pub const OPTIONS: Options = Options { cluster: ClusterId(77), member: MEMBER, segment_bytes: 3000 };
+pub const OPTIONS: Options = Options {
+    cluster: ClusterId(77),
+    member: MEMBER,
+    segment_bytes: 3000,
+    generation: synod_types::Generation(0),
+};
 pub const FRESH: Incarnation = Incarnation(99);
 
 pub fn founding() -> Base {

@@ -1,18 +1,23 @@
 //! Loses a majority for good, and forces the rest to go on.
 //!
 //! The operator here follows the runbook, and decides with the same [`Recovery::plan`] as the command.
-//! What that plan says is held against the true log and the true disks. Then the members that were
-//! given up come back one by one, most of them with their old data.
+//! What that plan says is held against the true log and the true disks. Meanwhile the members that were
+//! given up often run again, all at once and with their old data. In the end they are replaced.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use synod_segments::SimDisk;
-use synod_storage::Storage;
-use synod_types::{ForceRefused, MemberId, Position, Recovery, Slot, StoreState, Survivor};
+use synod_paxos::Change;
+use synod_storage::{Error, Storage};
+use synod_types::{
+    ForceRefused, Generation, Incarnation, MemberId, Position, Recovery, Revocations, Slot, StoreState,
+    Survivor,
+};
 
 use super::faults::{DiskFault, Fault};
+use super::machine::Machine;
 use super::plan::{LEASE, Plan, around};
 use super::world::{Step, World};
 use super::{RECOVERY_PERIODS, demand_progress};
@@ -56,17 +61,20 @@ impl World {
         let kept: Vec<_> = recovery.keep.iter().map(|node| node.member).collect();
         let source = best_log(&survivors).filter(|best| best.node.member == recovery.source);
         let source = source.ok_or("force goes on from a log that is not the best")?;
-        self.accept_the_loss(&recovery, source, &kept)?;
-        self.force(&recovery, &kept)?;
+        let generation = recovery.generation(&survivors, Generation(0), BEGAN + self.now);
+        self.accept_the_loss(&recovery, source, generation, &kept)?;
+        self.force(&recovery, generation, &kept)?;
         self.vouch_if_stranded(&kept)?;
         self.plan.loses_majority_of_disks = false;
         demand_progress(self, &kept, self.now + RECOVERY_PERIODS * LEASE)?;
 
-        let mut up = kept;
-        for &member in &recovery.give_up {
-            up.push(member);
-            self.bring_back(member, &up)?;
+        self.run_for(2 * LEASE)?;
+        let generation = self.oracle.base().membership.generation();
+        for member in self.members().into_iter().filter(|member| !kept.contains(member)) {
+            self.empty_machine(member, generation)?;
         }
+        self.heal(&self.members());
+        recovery.give_up.iter().try_for_each(|&member| self.add_again(member))?;
         self.counts.forces += 1;
         Ok(true)
     }
@@ -155,15 +163,21 @@ impl World {
 
     /// Removes from the true log what the source's log lacks, and checks that the operator was told the
     /// truth.
-    fn accept_the_loss(&mut self, recovery: &Recovery, source: &Survivor, kept: &[MemberId]) -> Verdict {
+    fn accept_the_loss(
+        &mut self,
+        recovery: &Recovery,
+        source: &Survivor,
+        generation: Generation,
+        kept: &[MemberId],
+    ) -> Verdict {
         for member in self.members().into_iter().filter(|member| !kept.contains(member)) {
             self.inject(member, Fault::PowerCut(FOR_GOOD))?;
-            // The forced log does not know of this member, so nobody would ever put it right.
-            if !recovery.give_up.contains(&member) {
-                self.inject(member, Fault::LoseDisk(DiskFault::Empty, FOR_GOOD))?;
-            }
+            let machine = self.machine(member);
+            machine.is_given_up = true;
+            // Its store is of no use to the new generation.
+            machine.lose_store();
         }
-        let (safe, left) = (recovery.safe, self.oracle.force(&source.log, recovery));
+        let (safe, left) = (recovery.safe, self.oracle.force(&source.log, recovery, generation));
         ensure!(safe <= left, "force calls position {safe} safe, and keeps only {left}");
 
         for member in self.members() {
@@ -171,7 +185,7 @@ impl World {
             // A real store finds this out from the epoch table.
             if machine.store.applied > left {
                 let is_named = recovery.stores_ahead.iter().any(|&(named, _)| named == member);
-                ensure!(is_named || !kept.contains(&member), "force counts on member {member}'s lost rows");
+                ensure!(is_named, "force counts on member {member}'s lost rows");
                 machine.lose_store();
             }
             machine.contents.lost_through = Some(source.log.tip.position);
@@ -181,16 +195,43 @@ impl World {
         Ok(())
     }
 
-    /// Gives the order until it has been carried out. A kept member may crash in the middle of that.
-    fn force(&mut self, recovery: &Recovery, kept: &[MemberId]) -> Verdict {
-        let (before, end) = (self.oracle.base().epoch(), self.now + RECOVERY_PERIODS * LEASE);
+    /// Starts the members that were given up. In half of the runs
+    /// they vote as if they had never been powered off, and so may go on by themselves.
+    fn wake_given_up(&mut self, kept: &[MemberId]) -> Verdict {
+        let is_fenced: bool = self.random.random();
+        self.heal(&self.members());
+        self.run_for(Duration::ZERO)?;
+        for member in self.members().into_iter().filter(|member| !is_fenced && !kept.contains(member)) {
+            let machine = self.machine(member);
+            if let Some(process) = machine.process.as_mut().filter(|_| !machine.has_lost_vote) {
+                process.core.vouch();
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the command until it has succeeded. A kept member may crash in the middle of that, and an attempt may be
+    /// broken off, so that the next finds the members in several generations.
+    fn force(&mut self, recovery: &Recovery, first: Generation, kept: &[MemberId]) -> Verdict {
+        let mut generation = first;
+        if self.random.random_bool(0.2) {
+            let some = self.random.random_range(1..=kept.len());
+            self.enter(generation, &kept[..some])?;
+            generation = recovery.generation(&self.survivors(kept), first, BEGAN + self.now);
+        }
+        self.enter(generation, kept)?;
+        self.wake_given_up(kept)?;
+        let pause = around(&mut self.random, LEASE);
+        self.run_for(pause)?;
+
+        let end = self.now + RECOVERY_PERIODS * LEASE;
         let mut crash = kept.choose(&mut self.random).copied().filter(|_| self.random.random_bool(0.3));
-        while !self.oracle.base().epoch().is_forced_since(before) {
+        while self.oracle.base().membership.generation() != generation {
             ensure!(self.now < end, "no progress: the kept members cannot be forced");
             let now = self.now;
             let machine = self.machine(recovery.source);
             if let Some(process) = &mut machine.process {
-                process.core.force(machine.clock.read(now), recovery.keep.clone(), BEGAN + now);
+                process.core.force(machine.clock.read(now), recovery.keep.clone(), Revocations::default());
                 self.poll(recovery.source)?;
             }
             if let Some(member) = crash.take() {
@@ -203,10 +244,31 @@ impl World {
         Ok(())
     }
 
-    /// If one voter is kept or an even number, one that has rebooted meanwhile cannot finish its survey without the
-    /// members that were given up. The operator has just taken its disk as it is, and says so.
+    /// Tells `members` to enter `generation` until all have started again in it. One may lose power as it saves that.
+    fn enter(&mut self, generation: Generation, members: &[MemberId]) -> Verdict {
+        let end = self.now + RECOVERY_PERIODS * LEASE;
+        let mut crash = members.choose(&mut self.random).copied().filter(|_| self.random.random_bool(0.2));
+        let has_entered =
+            |machine: &Machine| machine.process.is_some() && machine.options.generation == generation;
+        while !members.iter().all(|&member| has_entered(self.machine(member))) {
+            ensure!(self.now < end, "no progress: the kept members do not enter the new generation");
+            for &member in members {
+                let now = self.now;
+                let machine = self.machine(member);
+                if let Some(process) = &mut machine.process {
+                    process.core.enter(machine.clock.read(now), generation);
+                    self.poll(member)?;
+                }
+            }
+            crash.take().map_or(Ok(()), |member| self.inject(member, Fault::PowerCut(LEASE / 10)))?;
+            self.run_for(LEASE / 10)?;
+        }
+        Ok(())
+    }
+
+    /// A sole voter that has rebooted meanwhile cannot finish its survey. The operator has just taken its disk as it is, and says so.
     fn vouch_if_stranded(&mut self, kept: &[MemberId]) -> Verdict {
-        if kept.len() > 1 && !kept.len().is_multiple_of(2) {
+        if kept.len() > 1 {
             return Ok(());
         }
         for &member in kept {
@@ -218,51 +280,37 @@ impl World {
         Ok(())
     }
 
-    /// Starts a member that was given up, and waits for its vote. `up` are all that then run.
-    fn bring_back(&mut self, member: MemberId, up: &[MemberId]) -> Verdict {
-        if self.random.random_bool(0.2) {
-            self.inject(member, Fault::LoseDisk(DiskFault::Empty, FOR_GOOD))?;
-            self.machine(member).lose_store();
-        } else if self.random.random_bool(0.3) {
-            // The vote is revoked, as the command does for a folder that it can reach.
-            let machine = self.machine(member);
-            machine.disk.fail_after(u64::MAX / 2);
-            Storage::revoke_vote(&machine.disk).map_err(|error| error.to_string())?;
-            machine.is_tampered = true;
-        }
-        self.heal(up);
-        self.oracle.expect_stale(member);
-        // Its store would apply the old log, and then find that it has diverged.
-        self.machine(member).database_stopped_until = Duration::MAX;
-        // For a while the leader may not get through to it, while other members do.
-        if let Some(leader) = self.oracle.base().epoch().proposer() {
-            let time = around(&mut self.random, LEASE);
-            self.inject(leader, Fault::CutTo(member, time))?;
-        }
-        self.run_for(Duration::ZERO)?;
-        let has_lost_commits = self.survivor(member).is_some_and(|it| self.oracle.has_lost(it.log.tip.id));
-
-        let set_aside = self.counts.logs_set_aside;
-        self.run_until("a member to rejoin", RECOVERY_PERIODS * LEASE, |world| {
-            !world.oracle.is_stale(member)
-        })?;
-        ensure!(
-            !has_lost_commits || self.counts.logs_set_aside > set_aside,
-            "member {member} has cut commits that force gave up, and may have had the only copy"
-        );
-        self.machine(member).database_stopped_until = Duration::ZERO;
-        self.run_until("a member to get its vote back", RECOVERY_PERIODS * LEASE, |world| {
-            world.core(member).is_some_and(|core| world.oracle.base().membership.is_voter(core.node()))
-        })
+    /// Makes a machine that was left out fit for the new generation. Its old log must not open there.
+    fn empty_machine(&mut self, member: MemberId, generation: Generation) -> Verdict {
+        let has_log = self.core(member).is_some_and(|core| core.base().slot > Slot(0));
+        self.inject(member, Fault::Kill(FOR_GOOD))?;
+        let machine = self.machine(member);
+        machine.options.generation = generation;
+        let opened = Storage::open(Arc::new(machine.disk.clone()), &machine.options, Incarnation(2));
+        let is_refused = matches!(opened, Err(Error::EarlierGeneration { .. }));
+        ensure!(is_refused || !has_log, "member {member}'s old log opens in the new generation");
+        drop(opened);
+        self.inject(member, Fault::LoseDisk(DiskFault::Empty, FOR_GOOD))?;
+        self.machine(member).is_given_up = false;
+        Ok(())
     }
 
-    /// The log node has found that it was given up. It starts again with an empty folder.
-    pub(super) fn set_log_aside(&mut self, member: MemberId) -> Verdict {
-        self.inject(member, Fault::Kill(LEASE / 100))?;
-        let disk = SimDisk::new(self.random.random());
-        let machine = self.machine(member);
-        (machine.disk, machine.backup, machine.is_tampered) = (disk, None, true);
-        self.counts.logs_set_aside += 1;
+    /// Adds a member under the number of one that was given up, and waits for its vote.
+    fn add_again(&mut self, member: MemberId) -> Verdict {
+        let end = self.now + RECOVERY_PERIODS * LEASE;
+        while !self.core(member).is_some_and(|core| self.oracle.base().membership.is_voter(core.node())) {
+            ensure!(self.now < end, "no progress: member {member} does not get a vote again");
+            let (now, leader) = (self.now, self.oracle.base().epoch().proposer().expect("it was forced"));
+            let machine = self.machine(leader);
+            if let Some(process) = &mut machine.process {
+                // It is asked again until it has worked.
+                let _ = process
+                    .core
+                    .change_membership(machine.clock.read(now), Change::Add(member, Default::default()));
+                self.poll(leader)?;
+            }
+            self.run_for(LEASE / 10)?;
+        }
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use synod_storage::Opened;
 use synod_types::{Entry, MemberId};
 
 use super::host::{Call, Host, Reply};
+use super::network::talk;
 use super::plan::{LEASE, Plan, around};
 use super::world::{Input, Step, World};
 use crate::Verdict;
@@ -120,7 +121,8 @@ impl World {
         if Arc::strong_count(&call.connection) == 1 {
             return Ok(());
         }
-        let is_open = self.network.is_open(now, from, to);
+        let [ours, theirs] = [from, to].map(|member| self.machine(member).options.generation);
+        let is_open = self.network.is_open(now, from, to) && talk(ours, theirs);
         let machine = self.machine(to);
         let Some(process) = machine.process.as_ref().filter(|_| is_open && now >= machine.paused_until)
         else {
@@ -134,10 +136,10 @@ impl World {
         let mut connection = call.connection.lock();
         call.reply = Some(match (call.request.take(), &mut connection.session) {
             (None, session) => {
-                *session = Some((machine.generation, process.upkeep.history.session()));
+                *session = Some((machine.starts, process.upkeep.history.session()));
                 Reply::Connected
             }
-            (Some(request), Some((generation, session))) if *generation == machine.generation => {
+            (Some(request), Some((start, session))) if *start == machine.starts => {
                 session.answer(request).map_or(Reply::Reset, Reply::Answer)
             }
             (Some(_), _) => Reply::Reset,

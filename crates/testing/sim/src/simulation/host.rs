@@ -35,7 +35,7 @@ pub(super) struct Host {
 /// A connection from one node's history to another's. Like TCP, it loses and reorders nothing.
 pub(super) struct Connection {
     pub to: MemberId,
-    /// The answering end, and the generation of the peer that opened it.
+    /// The answering end, and the start of the peer that opened it.
     pub session: Option<(u64, Session)>,
     pub reply: Option<Reply>,
 }

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use synod_paxos::{Core, Time, WriteId};
 use synod_segments::SimDisk;
 use synod_storage::{Error, Options, Storage};
-use synod_types::{ClusterId, Incarnation, MemberId, NodeId, Write};
+use synod_types::{ClusterId, Generation, Incarnation, MemberId, NodeId, Write};
 
 use super::Plan;
 use super::copies::DiskContents;
@@ -77,12 +77,14 @@ pub(super) struct Machine {
     pub mending_as: Option<NodeId>,
     /// Its disk has been verified since it last lost power, so a start must not wait for peers.
     pub is_verified: bool,
+    /// A forced recovery has gone on without it. Its log node may still run, but has no database or clients.
+    pub is_given_up: bool,
     pub process: Option<Process>,
     pub store: Store,
     pub condition: Condition,
     pub contents: DiskContents,
     /// Counts starts, so that events meant for a dead process are dropped.
-    pub generation: u64,
+    pub starts: u64,
     pub down_until: Duration,
     pub paused_until: Duration,
     pub disk_slow_until: Duration,
@@ -93,7 +95,12 @@ impl Machine {
     pub fn new(member: MemberId, plan: &Plan, random: &mut SmallRng) -> Self {
         let rate = 1.0 + plan.drift * random.random_range(-1.0..1.0);
         Self {
-            options: Options { cluster: ClusterId(7), member, segment_bytes: plan.segment_bytes },
+            options: Options {
+                cluster: ClusterId(7),
+                member,
+                segment_bytes: plan.segment_bytes,
+                generation: Generation(0),
+            },
             clock: Clock {
                 rate,
                 read: Duration::from_secs(random.random_range(0..1000)),
@@ -105,11 +112,12 @@ impl Machine {
             has_lost_vote: false,
             mending_as: None,
             is_verified: true,
+            is_given_up: false,
             process: None,
             store: Store::default(),
             condition: Condition::default(),
             contents: DiskContents::default(),
-            generation: 0,
+            starts: 0,
             down_until: Duration::ZERO,
             paused_until: Duration::ZERO,
             disk_slow_until: Duration::ZERO,
@@ -121,8 +129,10 @@ impl Machine {
     pub fn start(&mut self, now: Duration, plan: &Plan, random: &mut SmallRng) -> Result<bool, Error> {
         let opened = Storage::open(Arc::new(self.disk.clone()), &self.options, Incarnation(random.random()))?;
         let upkeep = Upkeep::start(plan, &opened, self.clock.read(now))?;
+        // A log node writes its generation beside its configuration file.
+        self.options.generation = opened.recovered.durable.generation;
         self.contents.recover(&opened.recovered);
-        self.generation += 1;
+        self.starts += 1;
         self.process = Some(Process {
             core: Core::new(plan.config.clone(), opened.recovered, random.random(), self.clock.read(now)),
             storage: opened.storage,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use synod_paxos::{Envelope, Message};
-use synod_types::MemberId;
+use synod_types::planted::{self, Bug};
+use synod_types::{Generation, MemberId};
 
 use super::plan::{LEASE, Plan, around};
 
@@ -33,6 +34,11 @@ impl Network {
             matches!(envelope.message, Survey | Surveyed { .. } | Fetch { .. } | Fetched { .. });
         self.is_open(now, envelope.from.node.member, to) || (self.spares_surveys && is_of_survey)
     }
+}
+
+/// Whether processes of these generations accept each other's connections.
+pub(super) fn talk(one: Generation, other: Generation) -> bool {
+    one == other || planted::is_on(Bug::GenerationsTalk)
 }
 
 /// When each copy of one message arrives: there may be none, or two.

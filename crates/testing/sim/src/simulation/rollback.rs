@@ -133,7 +133,11 @@ impl World {
             {
                 self.ambushed = None;
                 let at = self.now + around(&mut self.random, 2 * (self.plan.latency + self.plan.fsync));
-                self.schedule(at, Step::Input(victim, None, Input::Deliver(envelope.clone().into())));
+                let generation = self.machine(member).options.generation;
+                self.schedule(
+                    at,
+                    Step::Input(victim, None, Input::Deliver(envelope.clone().into(), generation)),
+                );
                 self.inject(victim, Fault::LoseDisk(DiskFault::RolledBack, Duration::ZERO))
             }
             _ => Ok(()),

@@ -138,6 +138,7 @@ impl World {
         let machine = &self.machines[usize::from(donor.get() - 1)];
         let is_peer = self.core(recipient).is_some_and(|core| core.base().membership.get(donor).is_some());
         is_peer
+            && !machine.is_given_up
             && machine.store.has_caught_up
             && machine.store.applied >= at_least
             && self.now >= machine.database_stopped_until

@@ -8,12 +8,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
 use synod_storage::Storage;
-use synod_types::{Base, Batch, Epoch, Level, MemberId, Membership, Position};
+use synod_types::{Base, Batch, Epoch, Generation, Level, MemberId, Membership, Position};
 
 use super::archiver::with_archive;
+use super::faults::Fault;
 use super::host::Call;
 use super::machine::{Machine, Process};
-use super::network::{Network, delays};
+use super::network::{Network, delays, talk};
 use super::plan::{LEASE, Plan, around};
 use super::sickness::Sickness;
 use crate::oracle::ensure;
@@ -42,7 +43,7 @@ pub struct Counts {
     pub lookups: u64,
     pub forces: u64,
     pub forces_refused: u64,
-    pub logs_set_aside: u64,
+    pub stray_epochs: u64,
     pub surveys: u64,
     pub rollbacks: u64,
     pub candidacies: u64,
@@ -71,7 +72,7 @@ impl Counts {
         self.lookups += other.lookups;
         self.forces += other.forces;
         self.forces_refused += other.forces_refused;
-        self.logs_set_aside += other.logs_set_aside;
+        self.stray_epochs += other.stray_epochs;
         self.surveys += other.surveys;
         self.rollbacks += other.rollbacks;
         self.candidacies += other.candidacies;
@@ -84,7 +85,8 @@ impl Counts {
 #[derive(Debug)]
 pub(super) enum Input {
     Wake,
-    Deliver(Box<Envelope>),
+    /// A message, and the generation of its sender.
+    Deliver(Box<Envelope>, Generation),
     Synced(WriteId),
     PeerDown(MemberId),
     Report,
@@ -97,7 +99,7 @@ pub(super) enum Input {
 }
 
 pub(super) enum Step {
-    /// For whichever process is running, or (`Some`) for that generation alone.
+    /// For whichever process is running, or (`Some`) for that start alone.
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
@@ -255,8 +257,8 @@ impl World {
     }
 
     pub(super) fn input_in(&mut self, delay: Duration, member: MemberId, input: Input) {
-        let generation = self.machine(member).generation;
-        self.schedule(self.now + delay, Step::Input(member, Some(generation), input));
+        let start = self.machine(member).starts;
+        self.schedule(self.now + delay, Step::Input(member, Some(start), input));
     }
 
     pub(super) fn note(&self, what: impl FnOnce() -> String) {
@@ -279,15 +281,13 @@ impl World {
             Step::Starve(member) => self.starve(member),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
-            Step::Input(member, generation, input) => {
+            Step::Input(member, start, input) => {
                 let machine = self.machine(member);
                 let paused_until = machine.paused_until;
-                if machine.process.is_none()
-                    || generation.is_some_and(|generation| generation != machine.generation)
-                {
+                if machine.process.is_none() || start.is_some_and(|start| start != machine.starts) {
                     Ok(())
                 } else if now < paused_until {
-                    self.schedule(paused_until, Step::Input(member, generation, input));
+                    self.schedule(paused_until, Step::Input(member, start, input));
                     Ok(())
                 } else {
                     self.handle(member, input)
@@ -332,8 +332,9 @@ impl World {
                 return self.poll(member);
             }
             // A cut also takes what was on its way.
-            Input::Deliver(envelope) if !self.network.carries(self.now, &envelope, member) => {}
-            Input::Deliver(envelope) => core.handle_message(now, *envelope),
+            Input::Deliver(envelope, _) if !self.network.carries(self.now, &envelope, member) => {}
+            Input::Deliver(_, generation) if !talk(generation, machine.options.generation) => {}
+            Input::Deliver(envelope, _) => core.handle_message(now, *envelope),
             Input::PeerDown(peer) => core.handle_peer_down(now, peer),
             Input::Append(batch) => drop(core.append(now, batch)),
             Input::Release(epoch) if database_runs => core.release(now, epoch),
@@ -348,6 +349,7 @@ impl World {
                 machine.contents.sync();
             }
             Input::Upkeep => return self.run_upkeep(member),
+            Input::Report | Input::Work if machine.is_given_up => {}
             Input::Report => {
                 // A sole voter waits for an operator after every reboot. This one knows which disks have gone back.
                 if core.awaited() == Some(vec![member]) && !machine.has_lost_vote {
@@ -402,7 +404,8 @@ impl World {
         ensure!(timeout > now, "member {member} would spin: its next timeout has passed");
         self.oracle.observe(core, &outputs)?;
         if outputs.iter().any(|output| matches!(output, Output::Halt(_))) {
-            return self.set_log_aside(member);
+            // The oracle allows no other halt than that for a new generation.
+            return self.inject(member, Fault::Kill(LEASE / 100));
         }
         if let Some(database) = database {
             let (committed, refused) = database.answer(core, &self.oracle)?;
@@ -431,13 +434,14 @@ impl World {
         let process = machine.process.as_mut().expect("it was just polled");
         match output {
             Output::Send { to, envelope } if self.network.carries(self.now, &envelope, to) => {
+                let generation = machine.options.generation;
                 for delay in delays(&self.plan, &mut self.random) {
                     let now = self.now;
                     let condition = &mut self.machines[usize::from(member.get() - 1)].condition;
                     let delay = condition.delay(now, to, &envelope, delay, &mut self.random);
                     self.schedule(
                         now + delay,
-                        Step::Input(to, None, Input::Deliver(envelope.clone().into())),
+                        Step::Input(to, None, Input::Deliver(envelope.clone().into(), generation)),
                     );
                 }
             }
@@ -456,6 +460,7 @@ impl World {
             Output::Confirmed { .. } => self.counts.reads += 1,
             Output::Event(Event::Leading { .. }) => {
                 self.counts.epochs += 1;
+                self.counts.stray_epochs += u64::from(machine.is_given_up);
                 self.threaten_leader(member);
             }
             Output::Event(Event::Cut { .. }) => self.counts.cuts += 1,
@@ -517,7 +522,7 @@ fn describe(input: &Input) -> String {
         Input::Append(batch) => {
             format!("append {} to {}", batch.after().position.next(), batch.through().position)
         }
-        Input::Deliver(envelope) => {
+        Input::Deliver(envelope, _) => {
             let message = match &envelope.message {
                 Message::Accept(accept) => {
                     let (slice, base) =

@@ -1,98 +1,137 @@
-//! What members do when they learn of a forced recovery.
+//! A forced recovery founds a generation, and the members that it gave up never meet it.
 
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Event, Fork, Halt, Message, Output, Role};
-use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
-use synod_types::{Base, Epoch, MemberId, Position, Recovered, Recovery, Slot};
+use synod_paxos::{Config, Core, Event, Halt, Message, Output, Role};
+use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
+use synod_types::{Entry, Epoch, Generation, Member, MemberId, Position, Record, Recovered, Recovery};
 
 const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
 
-/// A has an entry that B lacks, and B is forced to go on alone.
-fn forced_without_a(has_rebooted: bool) -> Cluster {
-    let mut cluster = Cluster::led_by_a(3, Cluster::config());
-    for member in [A, B, C] {
-        cluster.machine(member).disk.verified = !has_rebooted;
-    }
-    cluster.append(A);
-    cluster.in_flight.clear();
-    cluster.restart(B);
-    force_b_alone(&mut cluster);
-    cluster
+/// The first step of a recovery, as the command takes it. The oracle is told what is lost.
+pub fn enter(cluster: &mut Cluster, kept: &[MemberId]) -> Generation {
+    let survivors = Vec::from_iter(kept.iter().map(|&member| cluster.core(member).survivor(Vec::new())));
+    let best = survivors.iter().max_by_key(|it| (it.log.epoch(), it.log.slot)).unwrap();
+    let (keep, in_doubt) = (survivors.iter().map(|it| it.node).collect(), best.unchosen.clone());
+    let (give_up, safe, flushed, stores_ahead) = Default::default();
+    let recovery = Recovery { source: kept[0], keep, in_doubt, give_up, safe, flushed, stores_ahead };
+    let generation = recovery.generation(&survivors, Generation(0), SINCE_1970);
+    cluster.oracle.force(&best.log, &recovery, generation);
+    kept.iter().for_each(|&member| cluster.enter(member, generation));
+    generation
 }
 
-fn force_b_alone(cluster: &mut Cluster) {
-    cluster.now += LEASE;
-    let survivor = cluster.core(B).survivor(Vec::new());
-    let recovery = Recovery::plan(std::slice::from_ref(&survivor)).unwrap();
-    cluster.oracle.force(&survivor.log, &recovery);
-    [A, C].into_iter().for_each(|member| cluster.oracle.expect_stale(member));
-    cluster.step(B, |core, now| core.force(now, recovery.keep, SINCE_1970));
-    assert!(cluster.core(B).has_joined_leader());
+/// A whole recovery, led by the first of `kept`.
+fn force(cluster: &mut Cluster, kept: &[MemberId]) {
+    let generation = enter(cluster, kept);
+    cluster.force(kept[0], kept);
+    cluster.settle(kept);
+    assert_eq!(cluster.core(kept[0]).base().membership.generation(), generation);
 }
 
-fn is_given_up(cluster: &mut Cluster, member: MemberId) -> bool {
-    cluster.machine(member).outputs.iter().any(|output| matches!(output, Output::Halt(Halt::GivenUp { .. })))
+fn has_lost_entries(cluster: &mut Cluster, member: MemberId) -> bool {
+    let is_loss = |it: &Output| {
+        matches!(it, Output::Event(Event::Cut { .. }) | Output::Skipped { .. } | Output::Halt(_))
+    };
+    cluster.machine(member).outputs.iter().any(is_loss)
 }
 
-/// That entry may be the only copy of an acknowledged commit.
+fn leader_among(cluster: &Cluster, members: &[MemberId]) -> Option<MemberId> {
+    members.iter().copied().find(|&member| cluster.role(member) == Role::Leader)
+}
+
 #[test]
-fn a_member_that_holds_more_than_was_kept_stops_and_cuts_nothing_and_the_others_join() {
-    for has_rebooted in [false, true] {
-        let mut cluster = forced_without_a(has_rebooted);
-        for member in [A, C] {
-            cluster.restart(member);
-            assert!(!cluster.core(member).has_joined_leader());
-            cluster.run_for(LEASE / 5, &[member, B]);
+fn a_recovery_removes_and_revokes_the_others_and_raises_the_level() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    force(&mut cluster, &[D, E]);
+    let forced = &cluster.core(D).base().membership;
+    assert_eq!(Vec::from_iter(forced.members().iter().map(|it| it.id)), [D, E]);
+    assert_eq!((forced.revoked().iter().count(), forced.level()), (3, Generation::LEVEL));
+}
+
+/// No member can prevent this: those that were given up see just what they would if the kept ones had died. Each side
+/// then has the only copies of commits that it has acknowledged.
+#[test]
+fn members_that_were_never_powered_off_go_on_apart_and_neither_side_loses_anything() {
+    for (size, kept, strays) in [(3, &[B][..], &[A, C][..]), (5, &[D, E], &[A, B, C])] {
+        for (restarts, has_rebooted) in [(false, false), (true, false), (true, true)] {
+            let case = format!("{kept:?} of {size}, restarts: {restarts}, reboots: {has_rebooted}");
+            let mut cluster = Cluster::led_by_a(size, Cluster::config());
+            force(&mut cluster, kept);
+            cluster.elect(kept[0], kept);
+            cluster.append(kept[0]);
+            cluster.settle(kept);
+            let (paid, everyone) = (cluster.core(kept[0]).base().tip, cluster.members());
+
+            // The others pay twice, so that their log is the longer.
+            cluster.sends_probes = true;
+            cluster.run_for(3 * LEASE, &everyone);
+            let stray = leader_among(&cluster, strays).expect(&case);
+            for _ in 0..2 {
+                cluster.append(stray);
+            }
+            for &member in kept.iter().filter(|_| restarts) {
+                cluster.machine(member).disk.verified = !has_rebooted;
+                cluster.restart(member);
+                cluster.machine(member).core.vouch();
+            }
+            cluster.run_for(5 * LEASE, &everyone);
+
+            assert_eq!(cluster.core(leader_among(&cluster, kept).expect(&case)).base().tip, paid, "{case}");
+            assert_eq!(cluster.oracle.former().unwrap().base().tip.position, Position(2), "{case}");
+            assert!(
+                strays.iter().all(|&member| paid.id.epoch.is_forced_since(cluster.core(member).promised()))
+            );
+            assert!(everyone.into_iter().all(|member| !has_lost_entries(&mut cluster, member)), "{case}");
         }
-        assert_eq!([A, C].map(|member| is_given_up(&mut cluster, member)), [true, false]);
-        assert_eq!([A, C].map(|member| cluster.core(member).has_joined_leader()), [false, true]);
-        assert_eq!(cluster.core(A).survivor(Vec::new()).log.tip.position, Position(1));
     }
 }
 
 #[test]
-fn a_member_that_was_given_up_cuts_nothing_even_once_the_recovery_has_left_the_epoch_table() {
-    let mut cluster = forced_without_a(false);
-    for _ in 0..=Base::EPOCHS_KEPT {
-        cluster.elect(B, &[B]);
+fn members_that_were_powered_off_wait_for_the_kept_ones_for_ever() {
+    for (size, kept, strays) in
+        [(3, &[B][..], &[A, C][..]), (5, &[D, E], &[A, B, C]), (5, &[E], &[A, B, C, D])]
+    {
+        let mut cluster = Cluster::led_by_a(size, Cluster::config());
+        force(&mut cluster, kept);
+        for &member in strays {
+            cluster.machine(member).disk.verified = false;
+            cluster.restart(member);
+        }
+        cluster.sends_probes = true;
+        cluster.run_for(10 * LEASE, &cluster.members());
+        assert!(strays.iter().all(|&member| cluster.core(member).awaited().as_deref() == Some(kept)));
     }
-    cluster.run_for(LEASE * 2, &[B]);
-    cluster.restart(B);
-    cluster.elect(B, &[B]);
-    cluster.restart(A);
-    cluster.run_for(LEASE / 5, &[A, B]);
-    assert!(is_given_up(&mut cluster, A));
 }
 
-/// Positions mean other transactions in the forced log, so what its stores have flushed says nothing of A's.
 #[test]
-fn a_member_that_was_given_up_takes_no_permission_to_trim_from_a_heartbeat() {
+fn a_member_says_nothing_more_once_it_is_told_to_enter_and_halts_only_when_that_is_saved() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
-    cluster.append(A);
-    cluster.run_for(LEASE / 2, &[A, C]);
-    force_b_alone(&mut cluster);
-    cluster.run_for(LEASE, &[B]);
-    let flushed = cluster.append(B);
-    cluster.machine(B).store.as_mut().unwrap().flushed = flushed;
-    cluster.run_for(LEASE / 2, &[B]);
-    assert_eq!(
-        (cluster.core(B).retention().flushed, cluster.core(A).base().tip.position),
-        (flushed, flushed)
-    );
-
-    // Heartbeats and entries travel on different connections.
-    cluster.now += LEASE / 5;
-    cluster.poll(B);
-    let mut heartbeats = cluster.intercept(B, A);
-    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
-    cluster.receive(A, heartbeats);
-    assert_eq!(cluster.core(A).promised(), cluster.core(B).promised());
-    assert_eq!(cluster.core(A).retention().flushed, Position(0));
+    let generation = Generation::after(cluster.core(B).promised(), B, SINCE_1970);
+    cluster.stall_disk(B, true);
+    cluster.machine(B).outputs.clear();
+    cluster.step(B, |core, now| core.enter(now, generation));
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert!(cluster.machine(B).outputs.iter().all(|it| matches!(it, Output::Write { .. })));
+    cluster.stall_disk(B, false);
+    assert_eq!(cluster.machine(B).outputs.last(), Some(&Output::Halt(Halt::NewGeneration(generation))));
+    cluster.restart(B);
+    assert_eq!(cluster.core(B).generation(), generation);
 }
 
-/// Only A holds a payment: B has been rolled back across a reboot, and C never had it. The operator
-/// is told that forcing has failed, and may well bring A back instead.
+/// Otherwise those of the kept members that lack the forced log could go on beside those that have it.
+#[test]
+fn a_majority_of_the_old_voters_wins_no_election_in_the_new_generation() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    enter(&mut cluster, &[B, C]);
+    cluster.sends_probes = true;
+    cluster.run_for(5 * LEASE, &[B, C]);
+    assert_eq!(leader_among(&cluster, &[B, C]), None);
+    force(&mut cluster, &[B, C]);
+}
+
+/// Only A holds a payment: B has been rolled back across a reboot, and C never had it. The operator is told that forcing
+/// has failed, and brings A back before trying again.
 #[test]
 fn a_force_that_fails_does_not_excuse_a_disk_from_its_survey() {
     for (source, other) in [(B, C), (C, B)] {
@@ -101,10 +140,10 @@ fn a_force_that_fails_does_not_excuse_a_disk_from_its_survey() {
         let payment = cluster.append(A);
         cluster.settle(&[A, B]);
         cluster.start_on(B, backup);
-        cluster.now += LEASE;
+        let whole = cluster.oracle.clone();
 
-        let kept = [B, C].map(|member| cluster.core(member).node());
-        cluster.step(source, |core, now| core.force(now, kept.into(), SINCE_1970));
+        enter(&mut cluster, &[B, C]);
+        cluster.force(source, &[B, C]);
         cluster.deliver(source, other);
         cluster.run_for(3 * LEASE, &[source]);
 
@@ -116,14 +155,22 @@ fn a_force_that_fails_does_not_excuse_a_disk_from_its_survey() {
             cluster.run_for(2 * LEASE, &[B, C]);
             assert_eq!(cluster.core(B).awaited(), Some(vec![A]));
         }
-        cluster.sends_probes = true;
-        cluster.run_for(5 * LEASE, &[A, B, C]);
+        // A may expose B's disk, which spoils one more attempt.
+        for _ in 0..2 {
+            if !cluster.core(A).has_joined_leader() || cluster.core(A).generation() == Generation(0) {
+                cluster.oracle = whole.clone();
+                enter(&mut cluster, &[A, B, C]);
+                cluster.force(A, &[A, B, C]);
+                cluster.settle(&[A, B, C]);
+            }
+        }
+        cluster.run_for(LEASE / 2, &[A, B, C]);
         assert!(cluster.core(C).has_joined_leader());
         assert_eq!(cluster.core(C).base().tip.position, payment);
     }
 }
 
-/// The operator took B's disk as it was. If C could still expose it, the only voter would give up its vote.
+/// The operator took B's disk as it was. If C could still expose it, one of two voters would give up its vote.
 #[test]
 fn what_a_member_remembers_from_before_the_recovery_does_not_expose_a_disk_that_was_kept() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
@@ -136,12 +183,13 @@ fn what_a_member_remembers_from_before_the_recovery_does_not_expose_a_disk_that_
     cluster.poll(A);
     cluster.deliver(A, C);
     cluster.in_flight.clear();
+    let remembered = cluster.core(C).clone();
 
     cluster.start_on(B, backup);
-    force_b_alone(&mut cluster);
-    cluster.run_for(LEASE / 2, &[B, C]);
+    assert!(remembered.would_distrust(cluster.core(B)));
+    force(&mut cluster, &[B]);
+    assert!(!remembered.would_distrust(cluster.core(B)));
     assert_eq!(cluster.core(B).node(), identity);
-    assert!(cluster.core(C).has_joined_leader());
 }
 
 #[test]
@@ -149,12 +197,11 @@ fn word_from_the_forced_leader_ends_a_kept_member_s_survey_once() {
     let mut cluster = Cluster::led_by_a(5, Cluster::config());
     cluster.machine(C).disk.verified = false;
     cluster.restart(C);
-    cluster.in_flight.clear();
     let survivors = [C, B].map(|member| cluster.core(member).survivor(Vec::new()));
     assert_eq!(survivors.each_ref().map(|survivor| survivor.is_waiting), [true, false]);
-    let recovery = Recovery::plan(&survivors).unwrap();
-    cluster.oracle.force(&survivors[1].log, &recovery);
-    cluster.step(B, |core, now| core.force(now, recovery.keep, SINCE_1970));
+    enter(&mut cluster, &[B, C]);
+    cluster.in_flight.clear();
+    cluster.force(B, &[B, C]);
     let prepare = cluster.intercept(B, C);
     cluster.receive(C, prepare.clone());
     cluster.deliver(C, B);
@@ -177,12 +224,7 @@ fn a_member_that_was_kept_rejoins_even_once_the_recovery_has_left_the_epoch_tabl
     for elections in 1..=4 {
         let mut cluster = Cluster::led_by_a(3, Config { epochs_kept: 3, ..Cluster::config() });
         cluster.run_for(LEASE, &[A, B, C]);
-        let (voters, now) = ([A, B, C].map(|member| cluster.core(member).node()), cluster.now);
-        for member in [A, B, C] {
-            cluster.step(member, |core, _| core.handle_peer_down(now, A));
-        }
-        cluster.step(B, |core, now| core.force(now, voters.into(), SINCE_1970));
-        cluster.settle(&[A, B, C]);
+        force(&mut cluster, &[B, A, C]);
         cluster.restart(C);
         let log = cluster.core(C).survivor(Vec::new()).log;
         assert!(log.epoch().is_forced_since(cluster.core(C).base().epoch()));
@@ -194,257 +236,77 @@ fn a_member_that_was_kept_rejoins_even_once_the_recovery_has_left_the_epoch_tabl
     }
 }
 
-/// A and B hold a transaction that was never chosen. C tries to force a recovery with D, whose answer is lost.
+/// A and B hold a transaction that is not yet chosen. C tries to force a recovery with D, whose answer is lost.
 #[test]
 fn a_force_that_fails_costs_nobody_its_log() {
     let mut cluster = Cluster::led_by_a(5, Cluster::config());
-    cluster.append(A);
+    let payment = cluster.append(A);
     cluster.settle(&[A, B]);
     cluster.now += LEASE;
-    let kept = [C, D].map(|member| cluster.core(member).node());
-    cluster.step(C, |core, now| core.force(now, kept.into(), SINCE_1970));
+    enter(&mut cluster, &[C, D]);
+    cluster.force(C, &[C, D]);
     cluster.deliver(C, D);
     cluster.run_for(3 * LEASE, &[C]);
 
     cluster.sends_probes = true;
-    cluster.run_for(3 * LEASE, &[C, D, E]);
-    assert!(cluster.core(E).has_joined_leader());
-    cluster.run_for(LEASE / 2, &[A, B, C, D, E]);
-    for member in [A, B] {
-        assert!(!is_given_up(&mut cluster, member) && cluster.core(member).has_joined_leader());
-    }
+    cluster.run_for(3 * LEASE, &[A, B, C, D, E]);
+    assert!([A, B, E].iter().all(|&member| cluster.core(member).base().tip.position == payment));
+    assert!(cluster.members().into_iter().all(|member| !has_lost_entries(&mut cluster, member)));
 }
 
-/// A and C have gone on by themselves. B comes back and deposes A, and its answers to the probes that follow are late.
-#[test]
-fn members_that_were_given_up_do_not_outbid_the_recovery_that_they_hear_of() {
-    let mut cluster = Cluster::led_by_a(3, Cluster::config());
-    force_b_alone(&mut cluster);
-    let forced = cluster.core(B).promised();
-    cluster.in_flight.clear();
-    // The oracle knows of only one cluster.
-    (cluster.sends_probes, cluster.has_liar) = (true, true);
-    cluster.poll(A);
-    cluster.round_trip(A, B);
-    assert!(!cluster.core(A).has_joined_leader());
-
-    cluster.run_for(3 * LEASE, &[A, C]);
-    for member in [A, C] {
-        assert!(cluster.core(member).promised() < forced, "member {member} outranks the recovery");
-    }
-    cluster.run_for(LEASE, &[A, B, C]);
-    assert!([A, C].iter().all(|&member| cluster.core(member).promised() >= forced));
-    assert_eq!(cluster.core(B).membership().voters().count(), 1);
-}
-
-/// D has promised the epoch of a force that failed, and its answers to probes come only after the others' have elected.
-#[test]
-fn a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late() {
-    let mut cluster = Cluster::led_by_a(5, Cluster::config());
-    cluster.now += LEASE;
-    let kept = [C, D].map(|member| cluster.core(member).node());
-    cluster.step(C, |core, now| core.force(now, kept.into(), SINCE_1970));
-    cluster.deliver(C, D);
-    cluster.in_flight.clear();
-    let tried = cluster.core(D).promised();
-
-    cluster.sends_probes = true;
-    for _ in 0..100 {
-        cluster.now += LEASE / 20;
-        for member in [A, B, E] {
-            let _ = cluster.step(member, |core, now| core.renew(now, core.promised()));
-        }
-        while !cluster.in_flight.is_empty() {
-            let next = cluster.in_flight.iter().position(|(_, sent)| sent.from.node.member != D);
-            let (to, envelope) = cluster.in_flight.remove(next.unwrap_or(0));
-            cluster.receive(to, (to != C).then_some(envelope));
-        }
-    }
-    assert!(cluster.core(A).promised() > tried && cluster.core(D).has_joined_leader());
-}
-
-/// The first of `kept` is forced, and commits a payment. `lagging` gets a heartbeat, and the log only if `has_log`. The
-/// members that hold the payment are then down for a while. Returns whether a leader has it once they are back.
-fn keeps_its_payment(size: u8, kept: &[MemberId], lagging: MemberId, has_log: bool) -> bool {
-    let mut cluster = Cluster::led_by_a(size, Cluster::config());
-    // The oracle knows of only one cluster.
-    cluster.has_liar = true;
-    cluster.now += LEASE;
-    let (source, voters) = (kept[0], kept.iter().map(|&member| cluster.core(member).node()).collect());
-    let holders: Vec<_> = kept.iter().copied().filter(|&member| member != lagging).collect();
-    cluster.step(source, |core, now| core.force(now, voters, SINCE_1970));
-    kept[1..].iter().for_each(|&member| cluster.round_trip(source, member));
-    cluster.settle(&holders);
-    cluster.elect(source, &holders);
-    let payment = cluster.append(source);
-    cluster.settle(&holders);
-    assert_eq!(cluster.core(source).base().tip.position, payment);
-    cluster.now += LEASE / 5;
-    cluster.poll(source);
-    let mut heartbeats = cluster.intercept(source, lagging);
-    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
-    cluster.receive(lagging, heartbeats);
-    assert_eq!(cluster.core(lagging).promised(), cluster.core(source).promised());
-    if has_log {
-        cluster.run_for(LEASE, &[holders.as_slice(), &[lagging]].concat());
-    }
-
-    cluster.sends_probes = true;
-    let everyone = cluster.members();
-    let others: Vec<_> = everyone.iter().copied().filter(|member| !holders.contains(member)).collect();
-    cluster.run_for(5 * LEASE, &others);
-    holders.iter().for_each(|&member| cluster.restart(member));
-    cluster.run_for(5 * LEASE, &everyone);
-    let has_payment = |member| cluster.core(member).base().tip.position == payment;
-    everyone.into_iter().any(|member| cluster.role(member) == Role::Leader && has_payment(member))
-}
-
-#[test]
-fn a_member_that_was_given_up_and_has_only_a_heartbeat_of_the_recovery_does_not_outbid_it() {
-    assert!(keeps_its_payment(3, &[B], C, true), "even with the log");
-    assert!(keeps_its_payment(3, &[B], C, false), "the recovery has lost its payment");
-}
-
+/// E has promised the forced epoch, and has got none of its log.
 #[test]
 fn a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it() {
-    assert!(keeps_its_payment(5, &[C, D, E], E, true), "even with the log");
-    assert!(keeps_its_payment(5, &[C, D, E], E, false), "the recovery has lost its payment");
-}
-
-/// The first of `kept` is forced, and commits a payment if `has_paid`. `lagging` gets only a heartbeat, and then elects a
-/// leader with the members that were given up, which commits one. Returns the holders of the forced log too.
-fn with_a_rival(size: u8, kept: &[MemberId], lagging: MemberId, has_paid: bool) -> (Cluster, Vec<MemberId>) {
-    let mut cluster = Cluster::led_by_a(size, Cluster::config());
-    // The oracle knows of only one cluster.
-    cluster.has_liar = true;
-    cluster.now += LEASE;
-    let (source, voters) = (kept[0], kept.iter().map(|&member| cluster.core(member).node()).collect());
-    let holders: Vec<_> = kept.iter().copied().filter(|&member| member != lagging).collect();
-    cluster.step(source, |core, now| core.force(now, voters, SINCE_1970));
-    kept[1..].iter().for_each(|&member| cluster.round_trip(source, member));
-    cluster.settle(&holders);
-    cluster.elect(source, &holders);
-    if has_paid {
-        cluster.append(source);
-        cluster.settle(&holders);
-    }
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    enter(&mut cluster, &[C, D, E]);
+    cluster.force(C, &[C, D, E]);
+    [D, E].into_iter().for_each(|member| cluster.round_trip(C, member));
+    cluster.settle(&[C, D]);
+    cluster.elect(C, &[C, D]);
+    let payment = cluster.append(C);
+    cluster.settle(&[C, D]);
     cluster.now += LEASE / 5;
-    cluster.poll(source);
-    let mut heartbeats = cluster.intercept(source, lagging);
+    cluster.poll(C);
+    let mut heartbeats = cluster.intercept(C, E);
     heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
-    cluster.receive(lagging, heartbeats);
+    cluster.receive(E, heartbeats);
+    assert_eq!(cluster.core(E).promised(), cluster.core(C).promised());
 
-    let others: Vec<_> = cluster.members().into_iter().filter(|member| !holders.contains(member)).collect();
-    cluster.now += LEASE;
-    cluster.elect(lagging, &others);
-    cluster.append(lagging);
-    cluster.run_for(LEASE, &others);
-    assert!(cluster.core(lagging).promised() > cluster.core(source).promised());
     cluster.sends_probes = true;
-    (cluster, holders)
+    cluster.run_for(5 * LEASE, &[A, B, E]);
+    assert_eq!(cluster.oracle.former().unwrap().base().tip.position, Position(0));
+    assert_eq!(leader_among(&cluster, &[B, E]), None);
+    [C, D].into_iter().for_each(|member| cluster.restart(member));
+    cluster.run_for(5 * LEASE, &[A, B, C, D, E]);
+    assert!([C, D, E].iter().all(|&member| cluster.core(member).base().tip.position == payment));
 }
 
-fn has_cut(cluster: &mut Cluster, member: MemberId) -> bool {
-    let is_cut =
-        |output: &Output| matches!(output, Output::Event(Event::Cut { .. }) | Output::Skipped { .. });
-    cluster.machine(member).outputs.iter().any(is_cut)
-}
-
-/// Each side has the only copies of commits that it has acknowledged.
+/// Below level 4 a recovery left the members that it gave up in the membership, without votes. A is still away, C has come
+/// back, and D has been added since and has yet to start.
 #[test]
-fn a_rival_of_the_recovery_is_given_up_and_neither_side_cuts_anything() {
-    for (size, kept, lagging) in [(3, &[B][..], C), (5, &[D, E], A), (5, &[C, D, E], E)] {
-        for (restarts, has_rebooted) in [(false, false), (true, false), (true, true)] {
-            let case = format!("{kept:?} of {size}, restarts: {restarts}, reboots: {has_rebooted}");
-            let (mut cluster, holders) = with_a_rival(size, kept, lagging, true);
-            let (paid, mut running) = (cluster.core(kept[0]).base().tip, cluster.members());
-            for &member in holders.iter().filter(|_| restarts) {
-                cluster.machine(member).disk.verified = !has_rebooted;
-                cluster.restart(member);
-                cluster.machine(member).core.vouch();
-            }
-            for _ in 0..10_000 {
-                cluster.run_for(TICK, &running);
-                running.retain(|&member| !is_given_up(&mut cluster, member));
-            }
-            assert_eq!(running, holders, "{case}");
-            assert!(cluster.members().into_iter().all(|member| !has_cut(&mut cluster, member)), "{case}");
-            let leader = holders.into_iter().find(|&member| cluster.role(member) == Role::Leader);
-            assert_eq!(cluster.core(leader.expect(&case)).base().tip, paid, "{case}");
-        }
+fn a_member_that_an_earlier_release_gave_up_is_removed_if_it_is_still_away() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.run_for(2 * LEASE, &[A, B, C]);
+    // The oracle knows nothing of these entries.
+    cluster.has_liar = true;
+    let Recovered { durable, entries, .. } = &mut cluster.machine(B).disk;
+    entries.drain(..).for_each(|entry| durable.base.advance(&entry));
+    let learner = |id| Member { id, vote: None, addresses: Default::default() };
+    let membership =
+        [A, C, D].into_iter().fold(durable.base.membership.clone(), |it, id| it.with(learner(id)));
+    assert!(membership.level() < Generation::LEVEL);
+    let epoch = Epoch(11).forced_for(B, SINCE_1970);
+    for record in [
+        Record::Epoch { previous: durable.base.epoch(), primary: None, nonce: 0 },
+        Record::Membership(membership),
+    ] {
+        durable.base.advance(&Entry { slot: durable.base.slot.next(), epoch, position: Position(0), record });
     }
-}
+    let witness = durable.witnesses.iter_mut().find(|seen| seen.node.member == C).unwrap();
+    witness.reached.promised = epoch;
 
-/// An open bug: whoever knows nothing of the recovery follows the higher epoch, sees a log that lacks the recovery's commits, and
-/// loses its own.
-#[test]
-#[should_panic(expected = "the rival has committed")]
-fn a_rival_commits_nothing_while_the_holders_of_the_recovery_are_down() {
-    let (cluster, _) = with_a_rival(3, &[B], C, true);
-    assert_eq!(cluster.core(C).base().tip.position, Position(0), "the rival has committed");
-}
-
-/// Such a build lists every epoch that has skipped eras as a fork.
-#[test]
-fn a_rival_of_an_earlier_build_does_not_stop_the_recovery() {
-    let (mut cluster, _) = with_a_rival(3, &[B], C, true);
-    let (skip, mut slices) = (Fork { epoch: cluster.core(C).promised(), from: (Epoch(11), Slot(2)) }, 0);
-    for _ in 0..5 {
-        cluster.now += LEASE / 5;
-        cluster.poll(C);
-        let mut sent = cluster.intercept(C, B);
-        for envelope in &mut sent {
-            if let Message::Accept(accept) = &mut envelope.message {
-                accept.slice.forks.push(skip);
-                slices += 1;
-            }
-        }
-        cluster.receive(B, sent);
-        cluster.deliver(B, C);
-    }
-    assert!(slices > 0);
-    assert!(!cluster.machine(B).outputs.iter().any(|output| matches!(output, Output::Halt(_))));
-    assert!(!has_cut(&mut cluster, B));
-}
-
-/// The operator has forced the rival while no holder answered. E has not saved that the first recovery's entries are chosen.
-#[test]
-fn a_holder_of_the_recovery_cuts_nothing_when_its_rival_is_forced() {
-    let (mut cluster, _) = with_a_rival(5, &[D, E], A, true);
-    cluster.restart(E);
-    assert_eq!(cluster.core(E).base().tip.position, Position(0));
-    cluster.now += LEASE;
-    let kept = vec![cluster.core(A).node()];
-    cluster.step(A, |core, now| core.force(now, kept, SINCE_1970));
-    for _ in 0..1000 {
-        if !is_given_up(&mut cluster, E) {
-            cluster.run_for(TICK, &[A, E]);
-        }
-    }
-    assert!(!has_cut(&mut cluster, E), "the only copy of a commit is gone");
-    assert!(is_given_up(&mut cluster, E));
-}
-
-/// The operator may have been told that this force had failed.
-#[test]
-fn a_recovery_that_has_committed_nothing_does_not_stop_its_rival() {
-    let (mut cluster, _) = with_a_rival(3, &[B], C, false);
     cluster.restart(B);
-    cluster.run_for(5 * LEASE, &[A, B, C]);
-    assert!([A, C].into_iter().all(|member| !is_given_up(&mut cluster, member)));
-    assert_eq!(cluster.role(C), Role::Leader);
-}
-
-#[test]
-fn a_holder_of_the_recovery_takes_no_permission_to_trim_from_a_rival_s_heartbeat() {
-    let (mut cluster, _) = with_a_rival(5, &[D, E], A, true);
-    cluster.now += LEASE / 5;
-    cluster.poll(A);
-    let mut heartbeats = cluster.intercept(A, D);
-    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
-    let Message::Heartbeat(heartbeat) = &mut heartbeats[0].message else { unreachable!() };
-    heartbeat.retention.flushed = Position(1);
-    cluster.receive(D, heartbeats);
-    assert_eq!(cluster.core(D).promised(), cluster.core(A).promised());
-    assert_eq!(cluster.core(D).retention().flushed, Position(0));
+    cluster.elect(B, &[B]);
+    cluster.run_for(2 * LEASE, &[B]);
+    assert_eq!(Vec::from_iter(cluster.core(B).base().membership.members().iter().map(|it| it.id)), [B, C, D]);
 }

@@ -80,9 +80,9 @@ fn a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote() {
     cluster.settle(&[A, C, D]);
     cluster.now += LEASE;
 
-    let since_1970 = std::time::Duration::from_secs(3_000_000_000);
     let kept = [B, C].map(|member| cluster.core(member).node());
-    cluster.step(B, |core, now| core.force(now, kept.into(), since_1970));
+    crate::forcing::enter(&mut cluster, &[B, C]);
+    cluster.force(B, &[B, C]);
     cluster.now += LEASE / 2;
     cluster.poll(B);
     assert_eq!(cluster.role(B), Role::Candidate);

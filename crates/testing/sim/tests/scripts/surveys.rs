@@ -174,3 +174,32 @@ fn every_survey_ends_after_a_power_cut_to_all() {
     }
     assert!(stuck.is_empty(), "{} stuck: {stuck:?}", stuck.len());
 }
+
+/// If C lacks the payment too, the disks are just those of a cluster that never made it, and such a cluster must go on.
+#[test]
+fn a_majority_of_restored_disks_waits_for_the_rest_and_loses_only_what_no_disk_holds() {
+    for holders in [&[A, B, C][..], &[A, B]] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        let (backups, unpaid) =
+            ([A, B].map(|member| cluster.machine(member).disk.clone()), cluster.oracle.clone());
+        let payment = cluster.append(A);
+        cluster.settle(holders);
+        assert_eq!(cluster.committed(), payment);
+        let survives = holders.contains(&C);
+        if !survives {
+            cluster.oracle = unpaid;
+        }
+        for (member, backup) in [A, B].into_iter().zip(backups) {
+            cluster.start_on(member, synod_types::Recovered { verified: false, ..backup });
+        }
+
+        cluster.sends_probes = true;
+        cluster.run_for(5 * LEASE, &[A, B]);
+        assert!([A, B].iter().all(|&member| cluster.core(member).awaited() == Some(vec![C])));
+        cluster.run_for(5 * LEASE, &[A, B, C]);
+        for member in [A, B, C] {
+            assert!(cluster.core(member).has_joined_leader());
+            assert_eq!(cluster.core(member).base().tip.position == payment, survives);
+        }
+    }
+}

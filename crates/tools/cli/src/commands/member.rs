@@ -86,10 +86,10 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Restore votes when no majority can form; acknowledged commits may be lost
+    /// Go on when no majority can form; acknowledged commits may be lost
     ///
     /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
-    /// log among the members that answer. It says what may be lost, and asks, before it changes anything.
+    /// log among the members that answer, and removes the others. It says what may be lost, and asks, before it changes anything.
     Force(force::Args),
 }
 
@@ -210,7 +210,12 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
     };
 
     let host = Host::of(&addresses.log);
-    let Some(folder) = folder else { return Ok((id, false)) };
+    let Some(folder) = folder else {
+        if let Some(file) = remote.credentials.generation_file().filter(|file| file.exists()) {
+            say!("It needs a copy of {} beside its synod.toml.", file.display());
+        }
+        return Ok((id, false));
+    };
     if host.is_loopback() && !newcomer.no_start {
         folder.start(&Process::of(id)).await?;
         return Ok((id, true));

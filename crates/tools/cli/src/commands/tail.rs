@@ -6,11 +6,11 @@ use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_config::EngineKind;
-use synod_types::{Batch, Epoch, MemberId, Position, Txn};
+use synod_types::{Batch, MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -52,7 +52,6 @@ pub async fn run(args: Args) -> Result<()> {
     let mut tail = Tail {
         start: printed,
         printed,
-        epoch: Epoch(0),
         end,
         may_skip: args.from.is_none(),
         voids: BTreeSet::new(),
@@ -84,17 +83,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         // The last log node is not simply tried again: it may have been removed since.
         log = loop {
-            // No poll need have shown the recovery whose commits it has printed.
-            let found = source(&remote, args.member).await.and_then(|(log, status)| {
-                ensure!(
-                    !tail.epoch.is_forced_since(status.promised),
-                    "no log node that answers knows of the recovery that led to epoch {}",
-                    tail.epoch
-                );
-                Ok(log)
-            });
-            match found {
-                Ok(better) => break better,
+            match source(&remote, args.member).await {
+                Ok((better, _)) => break better,
                 Err(error) if !args.follow => return Err(error),
                 Err(_) => sleep(RETRY_AFTER).await,
             }
@@ -113,8 +103,8 @@ async fn keep_track_of_members(remote: &Remote) -> Infallible {
 async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, Status)> {
     let Some(member) = member else {
         return remote
-            .poll_to_read()
-            .await?
+            .poll(ANSWER_WITHIN)
+            .await
             .best_log_node()
             .map(|(log, status)| (log.clone(), status.clone()));
     };
@@ -129,8 +119,6 @@ struct Tail {
     /// The position before the first that it prints.
     start: Position,
     printed: Position,
-    /// That of the last transaction printed.
-    epoch: Epoch,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
@@ -168,7 +156,7 @@ impl Tail {
                     None if self.may_skip => eprintln!("position {} is partly trimmed", txn.position),
                     None => return Err(Error::Trimmed { oldest: txn.position }.into()),
                 }
-                (self.printed, self.epoch) = (txn.position, txn.id.epoch);
+                self.printed = txn.position;
             }
             out.flush()?;
         }

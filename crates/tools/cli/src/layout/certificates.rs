@@ -2,7 +2,7 @@
 //!
 //! `tls/authority/` holds the key and certificate of the authority that issues, and in `ca.pem` all
 //! that are trusted. Each holder's folder has a copy of that file beside its own certificate and key,
-//! and copies of the list of revocations and of the epoch of the last forced recovery, once there are any.
+//! and a copy of the list of revocations, once there are any.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
 use synod_net::{Authority, Certificate, CertificateInfo, CertificateOptions, Identity, revocation_list};
-use synod_types::{ClusterId, Epoch, Revocations, Serial};
+use synod_types::{ClusterId, Revocations, Serial};
 
 use super::Folder;
 
@@ -80,22 +80,13 @@ impl Folder {
         Ok(revocation_list::read(&self.revocation_file(Identity::Admin))?)
     }
 
-    /// Adds to the recorded revocations, in the folder of every holder, and passes on the administrator's record of a forced
-    /// recovery. Returns all the revocations that there are now.
+    /// Adds to the recorded revocations, in the folder of every holder. Returns all the revocations that there are now.
     pub fn record_revocations(&self, revoked: &Revocations) -> Result<Revocations> {
         let all = self.revocations()?.union(revoked);
         for holder in self.holders().into_iter().filter(|&holder| self.has_certificate(holder)) {
             self.write_revocations(holder, &all)?;
-            record_forced_beside(&self.files_of(holder).ca, self.forced()?)?;
         }
         Ok(all)
-    }
-
-    /// A restored or adopted cluster begins in a new era, as a forced one does. Without a record of that, its last voter would be
-    /// taken for a removed member that has been forced.
-    pub(super) fn record_founding_era(&self, epoch: Epoch) -> Result<()> {
-        let mut holders = self.holders().into_iter().filter(|&holder| self.has_certificate(holder));
-        holders.try_for_each(|holder| record_forced_beside(&self.files_of(holder).ca, epoch))
     }
 
     /// Whether a certificate of `holder` is kept here.
@@ -159,13 +150,8 @@ impl Folder {
         if let Identity::Member(member) = holder {
             self.copy_named_files(member, to, member)?;
         }
-        record_forced_beside(&to.files_of(holder).ca, self.forced()?)?;
+        self.pass_on_generation(files(to)[0].parent().expect("it is inside the folder"))?;
         to.write_revocations(holder, &self.revocations()?)
-    }
-
-    /// The administrator's record of the last forced recovery.
-    fn forced(&self) -> Result<Epoch> {
-        Ok(revocation_list::read_forced(&revocation_list::forced_beside(&self.files_of(Identity::Admin).ca))?)
     }
 
     fn write_revocations(&self, holder: Identity, revoked: &Revocations) -> Result<()> {
@@ -192,14 +178,6 @@ impl Folder {
 pub fn record_revocations_beside(ca: &Path, revoked: &Revocations) -> Result<()> {
     let file = revocation_list::beside(ca);
     write_secret(&file, &revocation_list::format(&revocation_list::read(&file)?.union(revoked)))
-}
-
-/// Records beside one CA file that a recovery was forced in `epoch`, unless that is 0.
-pub fn record_forced_beside(ca: &Path, epoch: Epoch) -> Result<()> {
-    if epoch == Epoch(0) {
-        return Ok(());
-    }
-    write_secret(&revocation_list::forced_beside(ca), &format!("{epoch}\n"))
 }
 
 fn read(file: &Path) -> Result<String> {

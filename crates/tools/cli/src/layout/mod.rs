@@ -4,6 +4,7 @@
 //! admin.toml  router.toml  password  tls/{authority,admin,router}/  router.pid  router.out
 //! binlog.toml  tls/binlog/  binlog.pid  binlog.out                     (only on MariaDB)
 //! mN/  synod.toml  tls/  log/  store/  log.pid  store.pid  log.out  store.out
+//! generation-ID  mN/generation-ID                                     (only after a forced recovery)
 //! ```
 //!
 //! Each `mN` stands alone, so it can be copied to the machine that member N runs on.
@@ -23,11 +24,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use synod_config::{AdminConfig, Config, ConfigFile, EngineKind};
+use synod_net::generation;
 pub use synod_remote::Process;
 use synod_types::MemberId;
 
 pub use self::adoption::FoundingRows;
-pub use self::certificates::{record_forced_beside, record_revocations_beside};
+pub use self::certificates::record_revocations_beside;
 pub use self::pid_file::PidFile;
 pub use self::plan::{Draft, Host, Plan};
 pub use self::scratch::Scratch;
@@ -121,6 +123,13 @@ impl Folder {
     /// The operator's configuration.
     pub fn admin(&self) -> Result<AdminConfig> {
         Ok(AdminConfig::load(self.admin_file())?)
+    }
+
+    /// Records the generation that the operator's files name in `folder` too, which holds another configuration file.
+    pub fn pass_on_generation(&self, folder: &Path) -> Result<()> {
+        let cluster = self.admin()?.cluster;
+        let named = generation::read(&generation::file_in(&self.0, cluster))?;
+        Ok(generation::record(&generation::file_in(folder, cluster), named)?)
     }
 
     /// The authority to trust in an SQL login, if a member here insists on TLS.

@@ -32,6 +32,7 @@ impl Folder {
         template.log.dir = "log".into();
         template.store.dir = "store".into();
         self.write_member(template, id, host, &plan, authority.as_ref(), serial)?;
+        self.pass_on_generation(&self.member_folder(id))?;
         self.set_peer(id, Some(host.peer(id, plan.ports)))
     }
 

@@ -243,9 +243,6 @@ impl Folder {
 
         let (cluster, peers, tls) =
             (template.cluster, template.peers, certificate(Identity::Admin, "tls/admin")?);
-        if let Some(epoch) = template.founding_epoch {
-            self.record_founding_era(epoch)?;
-        }
 
         // This file is written last, because its presence says that the layout is complete.
         let admin = AdminConfig {
@@ -256,6 +253,7 @@ impl Folder {
             login: Some(login),
             peers,
             zones: plan.zones.clone(),
+            folder: None,
         };
         self.end_layout(begun, &admin)
     }

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use synod_mysql_protocol::client::Connection;
-use synod_types::{Identity, MemberId, Outcome, Position, TxnId};
+use synod_config::EngineKind;
+use synod_types::{Outcome, Position, TxnId};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -14,10 +14,35 @@ use crate::support::*;
 const MEMO_BYTES: usize = 16 << 10;
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY, memo LONGTEXT)";
 
-/// Runs the command as on an operator's own machine, where no member's folders are within its reach.
-async fn force(cluster: &Cluster, options: &str) -> Run {
-    synod(&format!("member force {options} --config {}", cluster.folder.admin_file().display())).await
+/// Makes a test for each engine of functions that take a cluster's setup by its size.
+macro_rules! on_both_engines {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn on_the_row_store() {
+                super::$test(crate::support::Cluster::of).await;
+            }
+
+            #[tokio::test]
+            async fn on_mariadb() {
+                super::$test(crate::mariadb::mariadb).await;
+            }
+        }
+    )*};
 }
+
+mod generations;
+
+on_both_engines!(
+    the_runbook_recovers_a_lost_majority_on_a_trimmed_log,
+    force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy,
+    a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log,
+    force_names_a_refused_transaction_that_it_would_commit,
+    force_ends_the_wait_of_members_that_have_rebooted,
+    a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again,
+);
+
+type Engine = fn(u8) -> Setup;
 
 /// Commits one row, and returns the transaction's ID.
 async fn commit(cluster: &Cluster, row: u32) -> TxnId {
@@ -34,7 +59,11 @@ async fn commit(cluster: &Cluster, row: u32) -> TxnId {
 
 async fn rows(cluster: &Cluster, member: u8) -> Vec<String> {
     eventually(&format!("member {member} to show its rows"), async || {
-        let reply = cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT id FROM t").await;
+        let strong = match cluster.config(member).engine {
+            EngineKind::MariaDb => "SET wsrep_sync_wait = 1",
+            _ => "SET synod_read = 'latest'",
+        };
+        let reply = cluster.connect(member).await.query(&format!("{strong}; SELECT id FROM t")).await;
         Some(reply.ok()?.text().concat())
     })
     .await
@@ -63,8 +92,8 @@ async fn wait_until_outcomes_are_saved(cluster: &Cluster, member: u8) {
 }
 
 /// Three members, whose logs have been trimmed, and what the payers were told.
-async fn with_a_trimmed_log() -> (Cluster, Ledger) {
-    let cluster = Cluster::of(3).trimming().start().await;
+async fn with_a_trimmed_log(engine: Engine) -> (Cluster, Ledger) {
+    let cluster = engine(3).trimming().start().await;
     cluster.write(TABLE).await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     payments.wait_for_more(200).await;
@@ -80,9 +109,8 @@ fn diverged(cluster: &Cluster, process: Process) -> Vec<PathBuf> {
 }
 
 /// Follows "A lost majority" in docs/operating/force.md, step by step.
-#[tokio::test]
-async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
-    let (cluster, ledger) = with_a_trimmed_log().await;
+async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
+    let (cluster, ledger) = with_a_trimmed_log(engine).await;
     let kept = commit(&cluster, 1).await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);
@@ -97,9 +125,9 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
     assert!(cluster.status().await.advice.concat().contains("synod member force"));
 
     // Steps 3 and 4.
-    let account = force(&cluster, "").await.fails(1, "nothing was changed").stdout;
+    let account = cluster.force("").await.fails(1, "nothing was changed").stdout;
     assert!(account.contains("Safe:") && account.contains("May be lost:"), "{account}");
-    force(&cluster, "--yes").await.ok();
+    cluster.force("--yes").await.ok();
     let new = commit(&cluster, 3).await;
     // The log moves on so far that member 2's rows can no longer be compared with it.
     let fill = format!("UPDATE synod.t SET memo = '{}' WHERE id = 3", "m".repeat(MEMO_BYTES));
@@ -111,18 +139,25 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
     wait_until("the new log to be trimmed", async || trimmed().await > Position(returning_at)).await;
 
     // Step 5: one machine has a new disk, and the other turns up with its old one.
-    for process in [log(1), store(1)] {
-        fs::remove_dir_all(cluster.data(process)).unwrap();
-    }
-    cluster.restart_member(1).await;
+    cluster.replace_given_up(1).await;
+    cluster.synod("member remove 2").await.ok();
+    cluster.synod("member add 2 --no-start").await.ok();
+    let (old_log, old_store) =
+        ["log", "store"].map(|it| cluster.folder.path().join("m2.removed-1").join(it)).into();
+    fs::rename(&old_log, cluster.data(log(2))).unwrap();
     cluster.spawn(log(2));
+    cluster.wait_for_output(log(2), "move it and the store's folder elsewhere").await;
+    cluster.kill(log(2));
+    fs::rename(cluster.data(log(2)), &old_log).unwrap();
+
+    // Its operator moves only the log away.
+    fs::rename(old_store, cluster.data(store(2))).unwrap();
+    cluster.restart(log(2)).await;
     assert_eq!(outcome(&cluster, 2, lost).await, Outcome::Aborted);
     cluster.wait_until_trimmed(Position(returning_at)).await;
     cluster.spawn(store(2));
     ledger.check(&cluster).await;
-    for process in [log(2), store(2)] {
-        assert!(!diverged(&cluster, process).is_empty(), "{process} has not kept the lost commit");
-    }
+    assert!(!diverged(&cluster, store(2)).is_empty(), "the store has not kept the lost commit");
 
     // Step 6.
     assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
@@ -134,9 +169,8 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
     }
 }
 
-#[tokio::test]
-async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy() {
-    let (cluster, ledger) = with_a_trimmed_log().await;
+async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy(engine: Engine) {
+    let (cluster, ledger) = with_a_trimmed_log(engine).await;
     cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
     fs::remove_dir_all(cluster.data(store(3))).unwrap();
     cluster.restart_member(3).await;
@@ -149,9 +183,8 @@ async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy() {
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log() {
-    let cluster = Cluster::start().await;
+async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log(engine: Engine) {
+    let cluster = engine(3).start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);
@@ -164,8 +197,8 @@ async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forc
     cluster.restart(log(2)).await;
     cluster.restart_member(3).await;
 
-    force(&cluster, "--yes").await.fails(1, "--give-up-rows");
-    force(&cluster, "--yes --give-up-rows").await.ok();
+    cluster.force("--yes").await.fails(1, "--give-up-rows");
+    cluster.force("--yes --give-up-rows").await.ok();
     let new = commit(&cluster, 2).await;
     for member in [2, 3] {
         assert_eq!(outcome(&cluster, member, new).await, Outcome::Committed, "on member {member}");
@@ -185,34 +218,34 @@ async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet(
     cluster.kill(store(3));
     let files = files_in(&cluster.data(log(3)));
     flip_a_bit(files.iter().filter(|file| file.extension().is_some_and(|it| it == "seg")).min().unwrap());
-    force(&cluster, "--yes").await.fails(1, "could never serve");
+    cluster.force("--yes").await.fails(1, "could never serve");
 }
 
-#[tokio::test]
-async fn force_names_a_refused_transaction_that_it_would_commit() {
+async fn force_names_a_refused_transaction_that_it_would_commit(engine: Engine) {
     // The lease outlasts the time that the commit takes to reach the primary's own log.
-    let cluster = Cluster::of(3).set("lease=3s").proxied().start().await;
+    let cluster = engine(3).set("lease=3s").proxied().start().await;
     let primary = cluster.primary().await;
     cluster.write(TABLE).await;
     let mut session = cluster.connect(primary).await;
     let refused: TxnId = session.scalar("SELECT synod_txn_id()").await.unwrap().to_string().parse().unwrap();
     cluster.isolate(primary);
-    session.query("SET synod_wait_ms = 100; INSERT INTO t VALUES (1, '')").await.unwrap_err();
+    let answer =
+        tokio::time::timeout(Duration::from_secs(1), session.query("INSERT INTO t VALUES (1, '')")).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "it was acknowledged");
     let others = cluster.others(primary);
     assert_eq!(outcome(&cluster, others[0], refused).await, Outcome::Aborted);
     others.into_iter().for_each(|member| cluster.kill_member(member));
 
-    let account = force(&cluster, "--yes").await.ok();
+    let account = cluster.force("--yes").await.ok();
     assert!(account.split_whitespace().any(|word| word == refused.to_string()), "{account}");
     assert_eq!(outcome(&cluster, primary, refused).await, Outcome::Committed);
     assert_eq!(rows(&cluster, primary).await, ["1"]);
 }
 
-#[tokio::test]
-async fn force_ends_the_wait_of_members_that_have_rebooted() {
+async fn force_ends_the_wait_of_members_that_have_rebooted(engine: Engine) {
     // Two of three are a majority, and yet each waits for the third.
     for size in [5, 3] {
-        let cluster = Cluster::of(size).start().await;
+        let cluster = engine(size).start().await;
         let ledger = cluster.pay().await.finish().await;
         cluster.wait_until_settled().await;
         cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
@@ -220,21 +253,21 @@ async fn force_ends_the_wait_of_members_that_have_rebooted() {
             cluster.clear_memory(member);
             cluster.restart_member(member).await;
         }
-        force(&cluster, "--yes").await.ok();
+        cluster.force("--yes").await.ok();
         for member in [1, 2] {
             ledger.check_member(&cluster, member).await;
         }
     }
 }
 
-#[tokio::test]
-async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again() {
-    let cluster = Cluster::start().await;
+/// Without TLS the first recovery revokes nothing, so that the operator can still reach the members that it gave up.
+async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again(engine: Engine) {
+    let cluster = engine(3).no_tls().start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
     cluster.wait_for("writes to stop", |report| report.primary.is_none()).await;
-    force(&cluster, "--yes").await.ok();
+    cluster.force("--yes").await.ok();
     for _ in 0..3 {
         commit(&cluster, 1).await;
         cluster.restart(store(1)).await;
@@ -243,12 +276,13 @@ async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again() 
     cluster.kill_member(1);
 
     cluster.restart_member(3).await;
-    force(&cluster, "--yes").await.ok();
+    cluster.force("--yes").await.ok();
     let new = commit(&cluster, 2).await;
     assert!(new.epoch > lost.epoch, "{new} comes after {lost}");
     cluster.restart_member(1).await;
-    assert_eq!(outcome(&cluster, 1, lost).await, Outcome::Aborted);
-    wait_until("the lost rows to go", async || rows(&cluster, 1).await == ["2"]).await;
+    assert_eq!(outcome(&cluster, 3, lost).await, Outcome::Aborted);
+    commit(&cluster, 3).await;
+    assert_eq!(rows(&cluster, 3).await, ["2", "3"]);
 }
 
 /// The address of a way to a log node without TLS, which closes the connections that peers open for entries.
@@ -306,157 +340,7 @@ async fn a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes()
     wait_until("another confirmation", is_told).await;
 
     [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
-    force(&cluster, "--yes").await.ok();
+    cluster.force("--yes").await.ok();
     commit(&cluster, 2).await;
     assert_eq!(rows(&cluster, 3).await, ["2"]);
-}
-
-/// The stores of the members that were given up keep running, and their rows end in the era in which the recovery goes on.
-#[tokio::test]
-async fn members_that_have_outbid_a_recovery_set_their_logs_and_rows_aside() {
-    let cluster = Cluster::of(3).no_tls().start().await;
-    cluster.write(TABLE).await;
-    cluster.wait_until_settled().await;
-    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
-    let direct = cluster.config(2).peers;
-    for (from, to) in [(2, 3), (3, 2)] {
-        let relay = link_without_entries(direct[to - 1].log.clone()).await;
-        cluster.edit(from, |config| config.peers[to - 1].log = relay);
-    }
-    cluster.restart_member(2).await;
-    force(&cluster, "--yes").await.ok();
-    let paid = commit(&cluster, 1).await;
-
-    // Member 3 promises the recovery's epoch, and gets none of its log.
-    cluster.restart_member(3).await;
-    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
-    wait_until("the promise", has_promised).await;
-    cluster.kill_member(2);
-    // Without TLS, a router that starts anew knows nothing of the recovery.
-    cluster.restart(Process::Router).await;
-    cluster.restart_member(1).await;
-    let lost = commit(&cluster, 2).await;
-    assert!(lost.epoch > paid.epoch);
-    for member in [1, 3] {
-        assert_eq!(rows(&cluster, member).await, ["2"]);
-    }
-
-    cluster.edit(2, |config| config.peers = direct);
-    cluster.restart_member(2).await;
-    for member in cluster.members() {
-        wait_until("the recovery to win", async || outcome(&cluster, member, lost).await == Outcome::Aborted)
-            .await;
-        assert_eq!(outcome(&cluster, member, paid).await, Outcome::Committed, "on member {member}");
-        assert_eq!(rows(&cluster, member).await, ["1"], "on member {member}");
-    }
-    for process in [log(1), store(1), log(3), store(3)] {
-        assert!(!diverged(&cluster, process).is_empty(), "{process} has not kept the lost commit");
-    }
-}
-
-#[tokio::test]
-async fn a_second_force_goes_on_from_the_holder_of_the_first_and_names_the_rival_s_rows() {
-    let cluster = Cluster::of(5).no_tls().start().await;
-    cluster.write(TABLE).await;
-    cluster.wait_until_settled().await;
-    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
-    let direct = cluster.config(2).peers;
-    for (from, to) in [(2, 3), (3, 2), (4, 3), (3, 4)] {
-        let relay = link_without_entries(direct[to - 1].log.clone()).await;
-        cluster.edit(from, |config| config.peers[to - 1].log = relay);
-    }
-    for member in [2, 4] {
-        cluster.restart_member(member).await;
-    }
-    force(&cluster, "--yes").await.ok();
-    let paid = commit(&cluster, 1).await;
-
-    // Member 3 promises the recovery's epoch, gets none of its log, and goes on with members 1 and 5.
-    cluster.restart_member(3).await;
-    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
-    wait_until("the promise", has_promised).await;
-    [2, 4].into_iter().for_each(|member| cluster.kill_member(member));
-    cluster.restart(Process::Router).await;
-    for member in [1, 5] {
-        cluster.restart_member(member).await;
-    }
-    let lost = commit(&cluster, 2).await;
-    assert_eq!(rows(&cluster, 3).await, ["2"]);
-
-    // One member of each side is left.
-    [1, 5].into_iter().for_each(|member| cluster.kill_member(member));
-    cluster.restart_member(2).await;
-    let refusal = force(&cluster, "--yes").await.fails(1, "member 3's store holds commits");
-    assert!(refusal.stdout.contains("from the log of member 2"), "{}", refusal.stdout);
-    force(&cluster, "--yes --give-up-rows").await.ok();
-    assert_eq!(outcome(&cluster, 2, paid).await, Outcome::Committed);
-    assert_eq!(outcome(&cluster, 2, lost).await, Outcome::Aborted);
-    assert_eq!(rows(&cluster, 2).await, ["1"]);
-}
-
-/// The address of a way to a log node, which closes each connection before it has carried a memo.
-async fn link_without_memos(target: String) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let relay = |caller: TcpStream, target: String| async move {
-        let (from_caller, mut to_caller) = caller.into_split();
-        let (from_target, mut to_target) = TcpStream::connect(target).await?.into_split();
-        // A log node also sends on the connections that its peers have opened.
-        let limit = MEMO_BYTES as u64 / 2;
-        tokio::spawn(async move { io::copy(&mut from_target.take(limit), &mut to_caller).await });
-        io::copy(&mut from_caller.take(limit), &mut to_target).await
-    };
-    tokio::spawn(async move {
-        while let Ok((caller, _)) = listener.accept().await {
-            tokio::spawn(relay(caller, target.clone()));
-        }
-    });
-    address
-}
-
-#[tokio::test]
-async fn whoever_knows_of_a_recovery_does_not_follow_members_that_have_outbid_it() {
-    let cluster = Cluster::start().await;
-    cluster.write(TABLE).await;
-    cluster.wait_until_settled().await;
-    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
-    let direct = cluster.config(2).peers;
-    for (from, to) in [(2, 3), (3, 2)] {
-        let relay = link_without_memos(direct[to - 1].log.clone()).await;
-        cluster.edit(from, |config| config.peers[to - 1].log = relay);
-    }
-    cluster.restart_member(2).await;
-    force(&cluster, "--yes").await.ok();
-    let paid = commit(&cluster, 1).await;
-    let memo: String = (0..MEMO_BYTES).map(|_| format!("{:02x}", rand::random::<u8>())).collect();
-    cluster.write(&format!("UPDATE synod.t SET memo = '{memo}' WHERE id = 1")).await;
-
-    // Member 3 promises the recovery's epoch, gets none of its log, and goes on with member 1.
-    cluster.restart_member(3).await;
-    let has_promised = async || cluster.client(3).status().await.is_ok_and(|it| it.promised >= paid.epoch);
-    wait_until("the promise", has_promised).await;
-    cluster.kill_member(2);
-    cluster.restart_member(1).await;
-    for member in [1, 3] {
-        assert!(rows(&cluster, member).await.is_empty());
-    }
-    let refusal = async || Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code());
-    assert_eq!(refusal().await, Some(1040), "a router that has seen the recovery");
-    // An operator, or an earlier build, may record an election that has followed the recovery.
-    let record = cluster.folder.tls_folder(Identity::Router).join("forced-epoch");
-    fs::write(record, paid.epoch.next_for(MemberId::new(2)).to_string()).unwrap();
-    cluster.folder.reload(Identity::Router).unwrap();
-    assert_eq!(refusal().await, Some(1040), "a router that has seen it, and has a record of a later epoch");
-    let txn = format!("txn {paid} --config {}", cluster.folder.admin_file().display());
-    synod(&txn).await.fails(1, "knows of the recovery");
-    let [from, to] =
-        [Identity::Admin, Identity::Router].map(|it| cluster.folder.tls_folder(it).join("forced-epoch"));
-    fs::copy(from, to).unwrap();
-    cluster.restart(Process::Router).await;
-    assert_eq!(refusal().await, Some(1040), "a router that has the operator's record");
-
-    cluster.edit(2, |config| config.peers = direct);
-    cluster.restart_member(2).await;
-    commit(&cluster, 2).await;
-    assert_eq!(synod(&txn).await.ok(), "committed\n");
 }
