@@ -36,7 +36,15 @@ const MAX_WAIT_FOR_MEMBER: Duration = Duration::from_secs(10 * 60);
 /// backup holds every commit that was acknowledged before this call.
 pub async fn create(remote: &Remote, place: Place, rate: u64) -> Result<Backup> {
     let archive = cluster::open_archive(remote, place).await?;
-    let mut job = Job { remote, archive, rate, advanced: Instant::now(), due: None, attempts: 0 };
+    let mut job = Job {
+        remote,
+        archive,
+        rate,
+        advanced: Instant::now(),
+        due: None,
+        attempts: 0,
+        generation: remote.credentials.generation(),
+    };
     let mut complaints = Complaints::default();
     loop {
         match job.attempt().await {
@@ -59,12 +67,19 @@ struct Job<'a> {
     due: Option<Position>,
     /// How often it has asked for a new checkpoint. The replicas take turns, in case one cannot make any.
     attempts: usize,
+    /// The generation in which the last attempt began.
+    generation: synod_types::Generation,
 }
 
 impl Job<'_> {
     async fn attempt(&mut self) -> Result<Backup> {
         let catalog = self.archive.catalog().await?;
         let poll = cluster::poll(self.remote).await?;
+        // A forced recovery may have given up the position that was due.
+        let generation = self.remote.credentials.generation();
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.due = None;
+        }
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         let catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
