@@ -75,6 +75,8 @@ the answer.
 
 ## Offsets without files
 
+This is the first design. [A later entry](binlog-coordinates.md) changed the names, and the offsets that readers other than replicas get.
+
 A true offset counts the bytes before it. That needs an index in the log, or a scan from the file's start, which may be trimmed
 though the wanted transaction is not. So each position gets a slot of 100,000, and offsets have holes. Replicas accept holes, since a real
 server makes them when it filters events. Slots that fit the largest transaction would mean a new file every 16 transactions.

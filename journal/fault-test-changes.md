@@ -2195,3 +2195,11 @@ See [the decision](force.md#generations). Every call of `member force` now names
 | `backup::interruptions::a_backup_whose_rows_are_given_up...` | The source's store stays up as before, at an address that the operator's file no longer has. A second test powers it off |
 
 *Check: pending*
+
+### The start of the file after a void record must be refused
+
+`tests/known-bugs/reader-by-offset-is-stopped-wrongly.py` demanded that a reader which never got a void record is served from the start of the next file. A reader that has applied the record sends the same bytes,
+so [no server can do that safely](bugs/binlog-reader-is-stopped-wrongly.md). The script is deleted. `mariadb::binlog::voids::the_start_of_the_file_after_a_void_record_is_refused_and_the_place_that_was_told_is_served`
+demands the refusal with no transaction sent. It keeps the script's control, which is the offset that the reader was told, and adds the GTID.
+
+*Check: pending*

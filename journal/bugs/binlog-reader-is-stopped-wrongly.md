@@ -15,7 +15,7 @@ of those rulings, and a reader that names that offset goes on. The same test has
 By reading, a reader is still stopped if it resumes at the start of a file or inside a transaction just after such a position, or if that position's transaction has filled its slot.
 
 **An attack** with `mariadb-binlog` found the slot's end refused, the short offset served, and an offset that claims a second ruling refused. It confirmed that the start of the next file is refused, and a ruling may bring a new file.
-That case is now the one in `tests/known-bugs/reader-by-offset-is-stopped-wrongly.py`.
+That case is a limit, for the reason below. `mariadb::binlog::voids::the_start_of_the_file_after_a_void_record_is_refused_and_the_place_that_was_told_is_served` tests the safe answer.
 
 **An attempt that failed.** The start of a file was taken to honour every ruling, and that script passed. Then its reader read the first file before the ruling, and so had the void record whole. It was served the next file too, with no error,
 and would keep a row that the cluster has not. The change was undone. Both readers send the same bytes: the new file exists only after the ruling, so both learn its name then, and 4 is the start of every file.

@@ -1,9 +1,9 @@
 //! How GTIDs, file names and offsets stand for places in the log.
 //!
 //! ```text
-//! GTID    1590861807-1000000022-40003              the cluster, the epoch, the position
-//! file    synod-00c0ffee00c0ffee.220000000001      the cluster, the epoch, (position - 1) / 40,000
-//! offset  300000 to 400000                         the transaction's slot in that file
+//! GTID    1590861807-1000000022-40003                  the cluster, the epoch, the position
+//! file    synod-00c0ffee00c0ffee.990000220000000002    the cluster, 99, the epoch, (position - 1) / 20,000
+//! offset  300000 to 400000                             the transaction's slot in that file
 //! ```
 //!
 //! No file exists, and an offset counts no bytes before its transaction. It could not, since the bytes before may
@@ -11,9 +11,11 @@
 //! Both forms name the epoch, so neither can be mistaken for a transaction that took the same position after a forced
 //! recovery.
 //!
-//! A transaction that is larger than its slot has offsets that later ones have too. While a replica reads it, the
-//! file's name therefore ends in a mark: `.220000000001-40003`. A replica orders files by the digits after the dot,
-//! and so takes that for the same file.
+//! Names rise with the log, both as text and by their numbers, and [`layout`](crate::layout) keeps each event's offset
+//! inside its slot. Only a replica's own count runs over a slot. While a replica reads such a transaction, the file's
+//! name ends in a mark, such as `-40003`. It orders files by the digits after the dot, and so takes that for the same file.
+//!
+//! Readers may have saved a *former* name, which has no 99 and no leading zeros, and stands for 40,000 positions.
 //!
 //! A transaction that rulings [cover](crate::voids) ends short of its slot's end, by ten for each that the stream knew.
 
@@ -22,10 +24,11 @@ use synod_types::{ClusterId, Epoch, Position, Rulings};
 
 use crate::error::Stranded;
 
-/// The size of a slot. A larger transaction runs over into the offsets of the next ones: see [`is_resumable`].
+/// The size of a slot.
 pub const SLOT_BYTES: u64 = 100_000;
-/// This leaves room below 2^32 for the largest transaction to run over from the last slot.
-const SLOTS_PER_FILE: u64 = 40_000;
+/// This keeps offsets below 2^31, since some readers hold them in a signed integer.
+const SLOTS_PER_FILE: u64 = 20_000;
+const SLOTS_PER_FORMER_FILE: u64 = 40_000;
 
 /// How far a transaction ends short of its slot's end for each ruling. It keeps the last digit.
 pub const RULING_BYTES: u64 = 10;
@@ -34,8 +37,10 @@ pub const RULING_BYTES: u64 = 10;
 const INDEXES: u64 = 10_000_000_000;
 /// The number has room for this many epochs. Higher digits, which only a forced recovery brings, go before the dot.
 const EPOCHS: u64 = 1_000_000;
+/// Numbers count from here. So they all have 18 digits, fit a signed integer, and sort above nearly all former ones as text.
+const FIRST_NUMBER: u64 = 99 * EPOCHS * INDEXES;
 
-/// The server ID of the binlog server itself. Those of events lie above it, so that no replica with an ordinary ID
+/// The server ID of events that belong to no transaction. Those of the others lie above it, so that no replica with an ordinary ID
 /// skips them as its own.
 pub const SERVER_ID: u32 = 1_000_000_000;
 /// A prime, so that the round epochs of forced recoveries get different IDs.
@@ -72,12 +77,12 @@ impl Point {
     }
 
     pub fn file(self) -> File {
-        File { epoch: self.epoch, index: self.position.previous().0 / SLOTS_PER_FILE }
+        File { epoch: self.epoch, index: self.position.previous().0 / SLOTS_PER_FILE, is_former: false }
     }
 
     /// The end of the transaction's slot.
     pub fn offset(self) -> u64 {
-        (self.position.0 - self.file().index * SLOTS_PER_FILE + 1) * SLOT_BYTES
+        self.file().offset_of(self)
     }
 }
 
@@ -86,6 +91,22 @@ impl Point {
 pub struct File {
     epoch: Epoch,
     index: u64,
+    pub is_former: bool,
+}
+
+impl File {
+    fn slots(self) -> u64 {
+        if self.is_former { SLOTS_PER_FORMER_FILE } else { SLOTS_PER_FILE }
+    }
+
+    pub fn holds(self, point: Point) -> bool {
+        point.epoch == self.epoch && point.position.previous().0 / self.slots() == self.index
+    }
+
+    /// The end of the slot of a transaction that it holds.
+    pub fn offset_of(self, point: Point) -> u64 {
+        (point.position.0 - self.index * self.slots() + 1) * SLOT_BYTES
+    }
 }
 
 /// The last point of each file that the log has some of, and of the newest file in any case.
@@ -100,9 +121,8 @@ pub fn file_ends(outline: &Outline) -> Vec<Point> {
     ends.chain((outline.head == Position(0)).then(Point::default)).collect()
 }
 
-/// Whether a reader can be served from `offset` without a mark. The last digit tells: 0 between transactions, and 2 between two events
-/// inside their slot. Events that run over end in neither, since their offsets would be taken for those of a later
-/// transaction.
+/// Whether a replica's `offset` lies in its own transaction's slot. The last digit tells: 0 between transactions, and 2 between two
+/// events inside their slot. Events that run over end in neither, and only the mark says whose they are.
 pub fn is_resumable(offset: u64) -> bool {
     matches!(offset % 10, 0 | 2)
 }
@@ -148,9 +168,11 @@ impl Names {
         }
     }
 
-    pub fn file(self, File { epoch: Epoch(epoch), index }: File) -> String {
-        let era = if epoch < EPOCHS { String::new() } else { format!("-{:010}", epoch / EPOCHS) };
-        format!("synod-{}{era}.{:06}", self.0, epoch % EPOCHS * INDEXES + index)
+    pub fn file(self, File { epoch: Epoch(epoch), index, is_former }: File) -> String {
+        // An underscore sorts above the dot, which a name without an era has in its place.
+        let (separator, first) = if is_former { ('-', 0) } else { ('_', FIRST_NUMBER) };
+        let era = if epoch < EPOCHS { String::new() } else { format!("{separator}{:010}", epoch / EPOCHS) };
+        format!("synod-{}{era}.{:06}", self.0, first + epoch % EPOCHS * INDEXES + index)
     }
 
     pub fn marked_file(self, file: File, mark: Option<Position>) -> String {
@@ -186,7 +208,7 @@ impl Names {
         }
         let foreign = || Stranded::Foreign(format!("{name}:{offset}"));
         let (file, mark) = self.parse_file(name).ok_or_else(foreign)?;
-        let before = Position(file.index * SLOTS_PER_FILE);
+        let before = Position(file.index * file.slots());
         let gap = offset.next_multiple_of(SLOT_BYTES) - offset;
         let is_short = offset > SLOT_BYTES
             && gap.is_multiple_of(RULING_BYTES)
@@ -198,19 +220,23 @@ impl Names {
             let own = outline.spans().find(|(epoch, _)| *epoch == file.epoch);
             let after = own.map_or(before, |(_, span)| before.max(span.start().previous()));
             (after, (after.since(before) + 1) * SLOT_BYTES)
-        } else if !is_resumable(offset) {
+        } else if !is_resumable(offset) && (mark.is_some() || file.is_former) {
             (mark.ok_or(Stranded::Inside(offset))?.previous(), offset)
-        } else if offset <= (SLOTS_PER_FILE + 1) * SLOT_BYTES {
+        } else if offset <= (file.slots() + 1) * SLOT_BYTES {
             // A mark counts for nothing here: a replica with parallel apply may keep an old one.
             (Position(before.0 + offset / SLOT_BYTES - 1), offset)
         } else {
             return Err(foreign());
         };
         let after = Point::at(after, outline)?;
-        let is_after_own = after.file() == file && offset == after.offset();
+        // A reader that compares names as text would take all that follows for the past.
+        if file.is_former && name > self.file(after.file()).as_str() {
+            return Err(Stranded::Renamed { file: self.file(after.file()), offset: after.offset() });
+        }
+        let is_after_own = file.holds(after) && offset == file.offset_of(after);
         let is_before_own = || {
             let next = Point::at(after.position.next(), outline);
-            next.is_ok_and(|next| next.file() == file)
+            next.is_ok_and(|next| file.holds(next))
         };
         (is_after_own || is_before_own())
             .then_some(Start { after, file, mark, offset, honoured, shortfall })
@@ -219,14 +245,14 @@ impl Names {
 
     fn parse_file(self, name: &str) -> Option<(File, Option<Position>)> {
         let (stem, number) = name.strip_prefix(&format!("synod-{}", self.0))?.split_once('.')?;
-        let era: u64 = if stem.is_empty() { 0 } else { stem.strip_prefix('-')?.parse().ok()? };
+        let era: u64 = if stem.is_empty() { 0 } else { stem.strip_prefix(['-', '_'])?.parse().ok()? };
         let (number, mark) = match number.split_once('-') {
             Some((number, mark)) => (number, Some(Position(mark.parse().ok()?))),
             None => (number, None),
         };
         let number: u64 = number.parse().ok()?;
-        let epoch = Epoch(era.checked_mul(EPOCHS)?.checked_add(number / INDEXES)?);
-        let file = File { epoch, index: number % INDEXES };
+        let epoch = Epoch(era.checked_mul(EPOCHS)?.checked_add(number / INDEXES % EPOCHS)?);
+        let file = File { epoch, index: number % INDEXES, is_former: number < FIRST_NUMBER };
         (self.marked_file(file, mark) == name).then_some((file, mark))
     }
 }
@@ -259,16 +285,18 @@ mod tests {
 
     #[test]
     fn both_forms_lead_back_to_every_point_and_rise_with_the_log() {
-        let log = outline(&[(11, 0), (22, 7), (33, 40_000), (FORCED, 80_003)], 80_010);
-        let mut last = (String::new(), 0, 0);
+        let widths = [(99, 9), (101, 10), (999, 11), (1001, 12), (999_999, 40_000), (1_000_001, 40_001)];
+        let log = outline(&[&[(11, 0), (22, 7)][..], &widths, &[(FORCED, 80_003)]].concat(), 80_010);
+        let (mut last, mut last_text) = ((String::new(), 0, 0), String::new());
         for position in 0..=log.head.0 {
             let point = Point::at(Position(position), &log).unwrap();
             assert_eq!(resumed(point, NAMES, &log), [Ok(point), Ok(point)]);
             let name = NAMES.file(point.file());
             let (stem, number) = name.split_once('.').unwrap();
-            let place = (stem.to_string(), number.parse::<u64>().unwrap(), point.offset());
-            assert!(place > last && place.2 < 4_001_000_000, "{place:?} follows {last:?}");
-            last = place;
+            let place = (stem.to_string(), number.parse::<i64>().unwrap(), point.offset());
+            assert!(place > last && place.2 < 1 << 31, "{place:?} follows {last:?}");
+            assert!(name >= last_text, "{name} follows {last_text}");
+            (last, last_text) = (place, name);
         }
     }
 
@@ -278,8 +306,28 @@ mod tests {
         let ends = file_ends(&log);
         let begins =
             |end: &Point| NAMES.start_by_file(&NAMES.file(end.file()), 4, &log).unwrap().after.position.0;
-        assert_eq!(Vec::from_iter(ends.iter().map(begins)), [0, 7, 40_000, 80_000]);
-        assert_eq!(Vec::from_iter(ends.iter().map(|end| end.position.0)), [7, 40_000, 80_000, 80_010]);
+        assert_eq!(Vec::from_iter(ends.iter().map(begins)), [0, 7, 20_000, 40_000, 60_000, 80_000]);
+        assert_eq!(
+            Vec::from_iter(ends.iter().map(|end| end.position.0)),
+            [7, 20_000, 40_000, 60_000, 80_000, 80_010]
+        );
+    }
+
+    #[test]
+    fn a_former_name_leads_to_its_point_unless_later_names_would_sort_below_it() {
+        let log = outline(&[(11, 0), (22, 7), (991, 80_000), (FORCED, 80_003)], 80_010);
+        let start = |end: &str, offset| {
+            NAMES
+                .start_by_file(&format!("synod-00c0ffee00c0ffee{end}"), offset, &log)
+                .map(|it| it.after.position.0)
+        };
+        assert_eq!(start(".110000000000", 4), Ok(0));
+        assert_eq!(start(".220000000000", 4_000_100_000), Ok(40_000));
+        assert_eq!(start(".220000000001", 3_000_000_052), Ok(69_999));
+        assert_eq!(start(".220000000001-40003", 900_001), Ok(40_002));
+        assert_eq!(start("-0031000000.120000000002", 600_000), Ok(80_005));
+        let file = "synod-00c0ffee00c0ffee.990009910000000004".into();
+        assert_eq!(start(".9910000000002", 300_000), Err(Stranded::Renamed { file, offset: 300_000 }));
     }
 
     #[test]

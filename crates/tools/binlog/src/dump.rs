@@ -25,6 +25,15 @@ const FLUSH_BYTES: usize = 1 << 20;
 
 const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(1);
 
+/// What a reader has done before its request, which shows what kind it is.
+#[derive(Clone, Copy, Default)]
+pub struct Signs {
+    /// Replicas do that, and so do many libraries.
+    pub has_registered: bool,
+    /// A replica does that as it connects, to tell how far it is behind.
+    pub has_read_clock: bool,
+}
+
 pub struct Request {
     server_id: u32,
     file: String,
@@ -46,7 +55,7 @@ impl Request {
         body: &[u8],
         variables: [Option<String>; 4],
         version: &str,
-        is_replica: bool,
+        signs: Signs,
     ) -> Result<Self, Error> {
         let [gtids, until, heartbeat, checksum] = variables;
         let mut body = Reader(body);
@@ -55,7 +64,8 @@ impl Request {
         let first_has_checksum = checksum.ok_or(Stranded::NoChecksums)?.eq_ignore_ascii_case("CRC32");
         // A reader without an ID is `mariadb-binlog`, which does not wait either.
         let is_blocking = flags & NON_BLOCKING == 0 && server_id != 0;
-        let may_stop_at_offset = !is_blocking && gtids.is_none() && !is_replica && !first_has_checksum;
+        let is_replica = signs.has_registered && signs.has_read_clock;
+        let is_tool_by_offset = gtids.is_none() && !signs.has_registered && !first_has_checksum;
         let options = Options {
             // The greeting has a prefix for the sake of old clients.
             version: version.trim_start_matches("5.5.5-").into(),
@@ -63,13 +73,14 @@ impl Request {
             // A reader made for MySQL ignores MariaDB's GTIDs, and without a `BEGIN` it would save positions from which
             // it loses rows. It does not say what it is, so this goes by what it is not: `mariadb-binlog` is the one
             // that wants no checksum at first.
-            spells_begin: gtids.is_none() && !is_replica && first_has_checksum,
+            spells_begin: gtids.is_none() && !signs.has_registered && first_has_checksum,
             annotates: flags & ANNOTATE != 0,
             counts_bytes: is_replica,
             // Other readers would take a marked name for another file.
             marks_files: is_replica && gtids.is_none(),
+            keeps_file: is_tool_by_offset,
             goes_by_offset: gtids.is_none(),
-            counts_from: may_stop_at_offset.then_some(offset.into()),
+            counts_from: (is_tool_by_offset && !is_blocking).then_some(offset.into()),
         };
         Ok(Self {
             server_id,

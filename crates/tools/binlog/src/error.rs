@@ -58,6 +58,8 @@ pub enum Stranded {
          whole transaction, or use GTIDs"
     )]
     Inside(u64),
+    #[error("Binlog files have new names, which sort below yours. Go on from {file} at offset {offset}")]
+    Renamed { file: String, offset: u64 },
     #[error("The transaction at position {0} is not one that this build can read as MariaDB's")]
     Unreadable(Position),
     #[error("Events have checksums here: run `SET @master_binlog_checksum = @@global.binlog_checksum` first")]

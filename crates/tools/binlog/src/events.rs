@@ -15,8 +15,9 @@ use synod_mariadb_server::Changes;
 use synod_mysql_protocol::Outbox;
 use synod_types::{Position, Timestamp, Txn, Voids};
 
-use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start, is_resumable};
+use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start};
 use crate::error::Stranded;
+use crate::layout::{OPENING_EVENTS, is_shared, lay_out, squeeze};
 use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
 
@@ -24,8 +25,9 @@ const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
 const FORMAT_DESCRIPTION: u8 = 15;
 const XID: u8 = 16;
+pub const TABLE_MAP: u8 = 19;
 const HEARTBEAT: u8 = 27;
-const ANNOTATE_ROWS: u8 = 160;
+pub const ANNOTATE_ROWS: u8 = 160;
 const GTID: u8 = 162;
 const GTID_LIST: u8 = 163;
 
@@ -82,6 +84,8 @@ pub struct Options {
     pub counts_bytes: bool,
     /// Whether to mark the file's name during a large transaction, so that the reader can resume inside it.
     pub marks_files: bool,
+    /// Whether the reader ends with the file that it has named, so that a former name must last as long as its file.
+    pub keeps_file: bool,
     /// Whether the reader resumes by its offset, which must then show the rulings that it was served by.
     pub goes_by_offset: bool,
     /// The offset from which the reader counts the bytes that it gets, if it takes that count for its offset. The holes are
@@ -321,23 +325,35 @@ impl Encoder {
 
     /// Sends the events of one position, less those that a reader which resumes inside them has already.
     fn group(&mut self, point: Point, group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
-        let (slot_end, slot_start) = (point.offset(), point.offset() - SLOT_BYTES);
-        let (ends, fits) = lay_out(slot_start, group);
+        // A reader leaves a former name behind at its first chance, which is between two transactions.
+        let is_inside = || self.offset != self.file.offset_of(point) - SLOT_BYTES;
+        let stays = self.file.holds(point) && (self.options.keeps_file || is_inside());
+        let file = if stays { self.file } else { point.file() };
+        let (slot_end, slot_start) = (file.offset_of(point), file.offset_of(point) - SLOT_BYTES);
+        let (mut ends, fits) = lay_out(slot_start, group);
+        let is_squeezed = !fits && !self.options.counts_bytes;
+        if is_squeezed {
+            squeeze(&mut ends, group);
+        }
         let honoured = covering(&self.voids, point.position).count();
         let server_id = point.server_id(honoured);
         let mark = (!fits && self.options.marks_files).then_some(point.position);
-        if point.file() != self.file || (self.offset == slot_start && mark != self.mark) {
-            self.rotate(point.file(), mark, slot_start, group[0].time, out);
+        if file != self.file || (self.offset == slot_start && mark != self.mark) {
+            self.rotate(file, mark, slot_start, group[0].time, out);
         }
         // A replica that has counted beyond the slot adds the last event's size, whatever end that event states.
         let counted_end = ends[ends.len() - 2] + sent_size(&group[group.len() - 1]);
         let shortfall = if self.options.goes_by_offset { honoured as u64 * RULING_BYTES } else { 0 };
-        let shortfall = if fits && counted_end + shortfall <= slot_end { shortfall } else { 0 };
+        let shortfall =
+            if is_squeezed || (fits && counted_end + shortfall <= slot_end) { shortfall } else { 0 };
+        // An offset that comes with a mark or a former name was not squeezed.
+        let is_foreign = self.mark.is_some() || file.is_former;
+        let is_ambiguous = |index| (is_foreign && index >= OPENING_EVENTS) || is_shared(&ends, group, index);
         let skipped = match ends.iter().position(|end| *end == self.offset) {
-            Some(index) => index + 1,
+            Some(index) if !(is_squeezed && is_ambiguous(index)) => index + 1,
             None if self.offset == slot_start => 0,
-            None if self.offset == counted_end && counted_end > slot_end => group.len(),
-            None => return Err(Stranded::Inside(self.offset)),
+            None if !is_squeezed && self.offset == counted_end && counted_end > slot_end => group.len(),
+            _ => return Err(Stranded::Inside(self.offset)),
         };
         for (event, end) in group.iter().zip(ends).skip(skipped) {
             let is_wanted = match event.kind {
@@ -450,31 +466,7 @@ impl Encoder {
     }
 }
 
-/// The offset at which each event of a group ends, and whether they fit their slot. The last ends with the slot.
-fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
-    // Each event is preceded by a hole of less than ten bytes, which gives its end the right last digit.
-    let fits = group.iter().map(|event| sent_size(event) + 9).sum::<u64>() < SLOT_BYTES;
-    let (mut ends, mut end, slot_end) =
-        (Vec::with_capacity(group.len()), slot_start, slot_start + SLOT_BYTES);
-    for pair in group.windows(2) {
-        end += sent_size(&pair[0]);
-        // A replica adds the size of the last event itself, so beyond the slot that sum must not look resumable either.
-        let has_room =
-            end + 9 + if ends.len() + 2 == group.len() { sent_size(&pair[1]) } else { 0 } < slot_end;
-        let suits = |end: u64| match has_room {
-            true => end % 10 == 2,
-            false => !is_resumable(end) && !is_resumable(end + sent_size(&pair[1])),
-        };
-        while !suits(end) {
-            end += 1;
-        }
-        ends.push(end);
-    }
-    ends.push(slot_end);
-    (ends, fits)
-}
-
-fn sent_size(event: &Event<'_>) -> u64 {
+pub fn sent_size(event: &Event<'_>) -> u64 {
     u64::from(HEADER_BYTES) + event.body.len() as u64 + CHECKSUM_BYTES
 }
 
@@ -515,6 +507,7 @@ mod tests {
     use synod_types::{Batch, BatchBuilder, ClusterId, Epoch, Tip};
 
     use super::*;
+    use crate::coordinates::is_resumable;
 
     /// A batch of write sets, each with row events of these sizes.
     fn batch(write_sets: &[&[usize]]) -> Batch {
@@ -539,13 +532,18 @@ mod tests {
 
     /// The end and the size of each event that belongs to a transaction.
     fn stream(batch: &Batch, offset: u64) -> Result<Vec<(u64, u64)>, Stranded> {
+        stream_to(true, batch, offset)
+    }
+
+    fn stream_to(is_replica: bool, batch: &Batch, offset: u64) -> Result<Vec<(u64, u64)>, Stranded> {
         let options = Options {
             version: String::new(),
             first_has_checksum: true,
             annotates: true,
             spells_begin: true,
-            counts_bytes: true,
-            marks_files: true,
+            counts_bytes: is_replica,
+            marks_files: is_replica,
+            keeps_file: false,
             goes_by_offset: true,
             counts_from: None,
         };
@@ -574,6 +572,23 @@ mod tests {
                 }
                 None => assert_eq!(stream(&batch, offset), Err(Stranded::Inside(offset))),
             }
+        }
+    }
+
+    #[test]
+    fn the_offsets_of_other_readers_stay_in_the_slot_and_never_fall() {
+        for (count, size) in [(1, 200_000), (30, 9000), (79_000, 1), (300_000, 1)] {
+            let batch = batch(&[&vec![size; count], &[9]]);
+            let whole = stream_to(false, &batch, SLOT_BYTES).unwrap();
+            assert!(whole.is_sorted_by(|a, b| a.0 < b.0 || (a.0 == b.0 && count > 79_000)), "{count}");
+            assert_eq!(whole[count + 2].0, 2 * SLOT_BYTES);
+            assert!(whole[count + 1].0 < 2 * SLOT_BYTES);
+
+            let [_, (begin_end, begin_size), (row_end, _), ..] = whole[..] else { panic!() };
+            assert_eq!(stream_to(false, &batch, begin_end - begin_size).unwrap(), whole[1..]);
+            let rest = if count > 79_000 { Err(Stranded::Inside(row_end)) } else { Ok(whole[3..].to_vec()) };
+            assert_eq!(stream_to(false, &batch, row_end), rest);
+            assert_eq!(stream_to(false, &batch, whole[count + 1].0).unwrap(), whole[count + 2..]);
         }
     }
 

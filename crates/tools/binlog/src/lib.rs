@@ -7,12 +7,13 @@
 //!
 //! `session` logs a reader in and relays its queries, of which `queries` rewrites those about the binlog. `dump`
 //! takes over when it asks for the stream: `coordinates` finds where to start, `source` reads the log from there,
-//! and `events` encodes it, with the text that `statement` gives for a schema change.
+//! and `events` encodes it, with the offsets of `layout` and the text that `statement` gives for a schema change.
 
 mod coordinates;
 mod dump;
 mod error;
 mod events;
+mod layout;
 mod link;
 mod places;
 mod queries;

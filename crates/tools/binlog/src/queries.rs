@@ -7,7 +7,7 @@ use regex::bytes::{Captures, Regex, RegexBuilder};
 use synod_client::Outline;
 use synod_types::Position;
 
-use crate::coordinates::{Names, Point, SERVER_ID, file_ends};
+use crate::coordinates::{Names, Point, file_ends};
 use crate::error::Stranded;
 
 /// What a query means to the binlog server.
@@ -17,6 +17,8 @@ pub enum Query {
     BeginSnapshot(&'static str),
     /// It ends any open transaction.
     EndSnapshot,
+    /// It asks for the time of day, in a replica's words.
+    Clock,
     /// It must be rewritten.
     Binlog(Question),
     Ordinary,
@@ -53,8 +55,8 @@ fn group(found: &Captures<'_>, index: usize) -> String {
 type Meaning = fn(&Captures<'_>) -> Query;
 
 /// Whole statements, as readers spell them.
-static MEANINGS: LazyLock<[(Regex, Meaning); 8]> = LazyLock::new(|| {
-    let meanings: [(&str, Meaning); 8] = [
+static MEANINGS: LazyLock<[(Regex, Meaning); 9]> = LazyLock::new(|| {
+    let meanings: [(&str, Meaning); 9] = [
         (r"START TRANSACTION ([^;]*WITH CONSISTENT SNAPSHOT[^;]*?)", |found| {
             let is_read_only = group(found, 1).to_ascii_uppercase().contains("ONLY");
             Query::BeginSnapshot(if is_read_only {
@@ -64,6 +66,7 @@ static MEANINGS: LazyLock<[(Regex, Meaning); 8]> = LazyLock::new(|| {
             })
         }),
         (r"(?:BEGIN|COMMIT|ROLLBACK)(?: WORK)?|START TRANSACTION\b.*", |_| Query::EndSnapshot),
+        (r"SELECT UNIX_TIMESTAMP\(\)", |_| Query::Clock),
         (r"SHOW (?:MASTER|BINLOG|BINARY LOG) STATUS", |_| Query::Binlog(Question::Status)),
         (r"SHOW (?:SESSION )?STATUS LIKE 'binlog\\?_snapshot\\?_?%'", |_| {
             Query::Binlog(Question::SnapshotStatus)
@@ -110,7 +113,8 @@ impl Question {
         // As `SHOW` gives it, and as a literal for `SELECT`.
         let value = |variable: &str| match variable {
             "log_bin" | "log_slave_updates" => ("ON".into(), "1".into()),
-            "server_id" => (SERVER_ID.to_string(), SERVER_ID.to_string()),
+            // Readers pick the GTID that has the server's own ID.
+            "server_id" => (end.server_id(0).to_string(), end.server_id(0).to_string()),
             "gtid_domain_id" => (names.domain().to_string(), names.domain().to_string()),
             _ => (names.gtid(end), format!("'{}'", names.gtid(end))),
         };

@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
-use crate::dump::{self, Request};
+use crate::dump::{self, Request, Signs};
 use crate::error::Error;
 use crate::link::Link;
 use crate::queries::Query;
@@ -54,7 +54,7 @@ struct Session<'a> {
     capabilities: u32,
     /// The position of the consistent snapshot that the session reads in.
     snapshot: Option<Position>,
-    has_registered: bool,
+    signs: Signs,
 }
 
 pub async fn serve(
@@ -81,7 +81,7 @@ pub async fn serve(
             primary,
             capabilities,
             snapshot: None,
-            has_registered: false,
+            signs: Signs::default(),
         };
         let request = tokio::select! {
             request = session.relay() => request?,
@@ -213,7 +213,7 @@ impl Session<'_> {
                     Err(error) => self.fail(error).await?,
                 },
                 _ => {
-                    self.has_registered |= command == command::REGISTER_SLAVE;
+                    self.signs.has_registered |= command == command::REGISTER_SLAVE;
                     self.snapshot.take_if(|_| command == command::RESET_CONNECTION);
                     self.primary.link.send_command(command, body).await?;
                 }
@@ -225,6 +225,10 @@ impl Session<'_> {
     async fn rewrite(&mut self, sql: &[u8]) -> Result<Option<String>, Error> {
         match Query::of(sql) {
             Query::Ordinary => Ok(None),
+            Query::Clock => {
+                self.signs.has_read_clock = true;
+                Ok(None)
+            }
             Query::EndSnapshot => {
                 self.snapshot = None;
                 Ok(None)
@@ -267,6 +271,6 @@ impl Session<'_> {
     async fn dump_request(mut self, body: &[u8]) -> Result<Request, Error> {
         let variables = self.primary.link.select(Request::VARIABLES, self.capabilities).await?;
         self.primary.link.send_command(command::QUIT, &[]).await?;
-        Request::decode(body, variables, &self.primary.greeting.version, self.has_registered)
+        Request::decode(body, variables, &self.primary.greeting.version, self.signs)
     }
 }

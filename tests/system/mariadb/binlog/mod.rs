@@ -5,6 +5,7 @@ mod positions;
 mod refusals;
 mod replicas;
 mod statements;
+mod tap;
 mod voids;
 
 use std::collections::HashMap;
@@ -170,7 +171,7 @@ async fn stock_readers_get_each_transaction_once_through_a_failover_and_a_change
     // The others resume wherever this finds them. `mariadb-binlog` never reconnects, so it begins afterwards.
     cluster.restart(Process::Binlog).await;
     let print = documented(&cluster, USER, "Other readers")
-        .replace("synod-00c0ffee00c0ffee.110000000000", &first_file);
+        .replace("synod-00c0ffee00c0ffee.990000110000000000", &first_file);
     let mut printer = spawn(&print);
     let mut printed = BufReader::new(printer.stdout.take().unwrap()).lines();
     while !printed.next_line().await.unwrap().expect("it has failed").contains("Start: binlog") {}

@@ -5,7 +5,7 @@ use std::fs;
 use synod_mysql_protocol::client::Connection;
 use tokio::time::timeout;
 
-use super::connect;
+use super::{Replica, connect};
 use crate::mariadb::{ask, mariadb};
 use crate::support::*;
 
@@ -53,4 +53,29 @@ async fn a_transaction_that_is_long_on_its_way_reaches_a_reader() {
     let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {name}");
     let read = timeout(PATIENCE, run("mariadb-binlog", &Vec::from_iter(line.split(' ')))).await;
     assert!(read.expect("it never got past the transaction").ok().contains("@1=1400"));
+}
+
+/// A former name has the epoch and the file's index, with nothing before them.
+#[tokio::test]
+async fn readers_go_on_from_a_former_name() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, text LONGTEXT)").await;
+    let mut replica = Replica::seed(&cluster, false).await;
+    let end = connect(&cluster).await.query("SHOW MASTER STATUS").await.unwrap().text().remove(0);
+    let (stem, number) = end[0].split_once(".99").unwrap();
+    let (former, offset) = (format!("{stem}.{}", number.trim_start_matches('0')), &end[1]);
+    replica.session.query("STOP SLAVE").await.unwrap();
+    cluster.write("INSERT t VALUES (101, REPEAT('x', 200000)); INSERT t VALUES (102, '')").await;
+
+    let start =
+        format!("CHANGE MASTER TO MASTER_LOG_FILE = '{former}', MASTER_LOG_POS = {offset}; START SLAVE");
+    replica.session.query(start).await.unwrap();
+    replica.catch_up(&cluster).await;
+    assert_eq!(ask(&mut replica.session, "SELECT GROUP_CONCAT(id) FROM t").await, "101,102");
+
+    // Without `--to-last-log` the tool ends at the first file of another name.
+    let port = cluster.ports.binlog().port();
+    let line = format!("--no-defaults -R -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} -j{offset} {former}");
+    let printed = run("mariadb-binlog", &Vec::from_iter(line.split(' '))).await.ok();
+    assert!(printed.contains("@1=101") && printed.contains("@1=102"));
 }

@@ -10,7 +10,7 @@ use crate::support::*;
 
 /// The end of the stream, or so many transactions beyond it, as the arguments of `mariadb-binlog`: by GTID, and by file
 /// and offset.
-async fn end_of(cluster: &Cluster, beyond: u64) -> [String; 2] {
+pub async fn end_of(cluster: &Cluster, beyond: u64) -> [String; 2] {
     let mut session = connect(cluster).await;
     let status = session.query("SHOW MASTER STATUS").await.unwrap().text().remove(0);
     let gtid = ask(&mut session, "SELECT @@gtid_binlog_pos").await;
@@ -20,13 +20,13 @@ async fn end_of(cluster: &Cluster, beyond: u64) -> [String; 2] {
         .map(|start| format!("--start-position={start} {}", status[0]))
 }
 
-async fn read(cluster: &Cluster, start: &str) -> Run {
+pub async fn read(cluster: &Cluster, start: &str) -> Run {
     let port = cluster.ports.binlog().port();
     let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {start}");
     run("mariadb-binlog", &Vec::from_iter(line.split(' '))).await
 }
 
-async fn assert_refused(cluster: &Cluster, starts: &[String], complaint: &str) {
+pub async fn assert_refused(cluster: &Cluster, starts: &[String], complaint: &str) {
     for start in starts {
         assert!(!read(cluster, start).await.fails(1, complaint).stdout.contains("gtid_seq_no"));
     }

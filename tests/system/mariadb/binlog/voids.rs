@@ -5,7 +5,8 @@ use std::process::Stdio;
 use synod_runtime::Verdict;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use super::Replica;
+use super::refusals::{assert_refused, end_of, read};
+use super::{Replica, connect};
 use crate::mariadb::{ask, mariadb};
 use crate::operations::runbook::disputes::{
     ACCOUNTS, OPENING, assert_balances, commit, plant, wait_for_dispute,
@@ -102,5 +103,39 @@ async fn on_an_idle_cluster_just_the_readers_that_had_a_void_record_are_stopped(
     for replica in [&mut late, &mut by_offset] {
         replica.catch_up(&cluster).await;
         assert_eq!(ask(&mut replica.session, BALANCES).await, "100,100,8");
+    }
+}
+
+/// A reader that has applied the record and one that never got it ask for that file with the same bytes, so both are stopped.
+#[tokio::test]
+async fn the_start_of_the_file_after_a_void_record_is_refused_and_the_place_that_was_told_is_served() {
+    let cluster = mariadb(2).not_comparing().options(&["--lease", "3s"]).start().await;
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [_, before] = end_of(&cluster, 0).await;
+    plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    assert!(read(&cluster, &before).await.ok().contains("@2=901"));
+    wait_for_dispute(&cluster, position, |it| it.verdict == Verdict::Deadlocked).await;
+    cluster.synod(&format!("dispute void {position} --yes")).await.ok();
+    assert_balances(&cluster, "100 100 100").await;
+
+    let printed = read(&cluster, &before).await.ok();
+    assert!(!printed.contains("@2=901"), "{printed}");
+    let word_after = |sign: &str| printed.rsplit_once(sign).unwrap().1.split_whitespace().next().unwrap();
+    let xid = printed.lines().rfind(|line| line.contains("Xid = ")).unwrap();
+    let offset = xid.split_once("end_log_pos ").unwrap().1.split(' ').next().unwrap();
+    let (gtid, file) = (word_after("\tGTID "), before.split_once(' ').unwrap().1);
+
+    cluster.restart(store(cluster.primary().await)).await;
+    cluster.write("UPDATE account SET balance = 8 WHERE id = 3").await;
+    let next = ask(&mut connect(&cluster).await, "SHOW MASTER STATUS").await;
+    assert_ne!(next, file);
+    assert_refused(&cluster, &[next], "has been voided").await;
+    for place in [gtid, offset] {
+        assert!(
+            read(&cluster, &format!("--start-position={place} {file}")).await.ok().contains("@2=8"),
+            "{place}"
+        );
     }
 }
