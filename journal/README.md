@@ -16,7 +16,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [old-disks](old-disks.md): members that come back with an empty or restored disk, and when a restart must wait
 - [rollbacks-across-changes](rollbacks-across-changes.md): four ways in which the survey failed when the voters changed, vouching, and logs that differ
 - [copies](copies.md): a vote is not a copy, and what a change of voters waits for
-- [force](force.md): going on without a majority, and members that come back afterwards
+- [force](force.md): going on without a majority, and generations that never talk
 - [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
 - [rounds](rounds.md): a round for each transaction, batches, or pipelined batches
 - [main-number](main-number.md): the main number, and the bottleneck as it moved
@@ -71,6 +71,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [text-results](text-results.md): making loadable functions return text
 - [mariadb-software](mariadb-software.md): stock software, keyless tables, and the count from MariaDB's Galera suite
 - [binlog](binlog.md): from the log or from the members' own binlogs; offsets without files; Debezium
+- [binlog-coordinates](binlog-coordinates.md): names and offsets that keep the order that real readers rely on
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress
