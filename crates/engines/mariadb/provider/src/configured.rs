@@ -32,7 +32,7 @@ const TABLES: [&str; 8] = [
     "roles_mapping",
 ];
 
-const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', autocommit = 1, sql_safe_updates = 0, \
+pub const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00', autocommit = 1, sql_safe_updates = 0, \
     sql_select_limit = 18446744073709551615";
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
@@ -54,7 +54,7 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> 
     look(member, read)
 }
 
-fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {
+pub fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {
     let mut lines = String::new();
     for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
         for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
@@ -134,6 +134,24 @@ impl Loan {
         });
         end_bars(member);
     }
+}
+
+/// Makes the configured users anew from their entries, and gives the `others` their `logged` rows. Those users cannot log in
+/// until [`end_bars`]. A restore has no entries of its own, and takes the users from the primary's next record.
+pub fn reset(member: &Member, logged: &[u8], others: BTreeSet<String>) {
+    let (logged, config) = (String::from_utf8_lossy(logged).into_owned(), member.config.clone());
+    let is_replaying = member.is_replaying;
+    run(member, move |sql| {
+        let configured = BTreeSet::from_iter(entries(sql)?.into_keys());
+        Member::get().logins.bar(configured.union(&others).map(|it| unhex(it)));
+        others.difference(&configured).try_for_each(|user| put_in_place(sql, user, &split(&logged)))?;
+        for user in configured.iter().filter(|_| !is_replaying) {
+            put_in_place(sql, user, &[])?;
+            sql.query("FLUSH PRIVILEGES")?;
+            reapply_entry(&config, &unhex(user)).iter().try_for_each(|it| sql.query(it).map(drop))?;
+        }
+        sql.query("FLUSH PRIVILEGES").map(drop)
+    });
 }
 
 /// The accounts are this member's own again. A new session has a higher ID than any connection that has seen them otherwise.

@@ -2,8 +2,8 @@
 //!
 //! Below format level 3 a statement is logged without [the users](crate::configured) that it met. `GRANT ... IDENTIFIED BY`
 //! makes an account that is missing, and nothing tells whether the primary made it too. If it was a configured user there, it
-//! may have been removed since. So such an account is in doubt until a primary lists its accounts, as one does once the upgrade
-//! is finished. A restore that ends before that locks it.
+//! may have been removed since. So such an account is in doubt until a primary lists its accounts, as the first one at
+//! level 3 does. A restore that ends before that locks it, and so does a cluster whose members are all in doubt.
 
 use std::collections::BTreeSet;
 
@@ -11,13 +11,17 @@ use parking_lot::Mutex;
 use synod_mariadb_server::{DOUBTFUL_USERS, tokens};
 use wsrep::{Sql, SqlError};
 
-use crate::configured::{entries, hex, run, unhex};
+use crate::configured::{self, entries, hex, run, unhex};
 use crate::context::split_settings;
 use crate::expressions::is_listed;
 use crate::member::Member;
+use crate::table_rules::look;
 
 /// Begins the line that lists a primary's accounts, after its configured users' rows.
 const LIST: &str = "accounts";
+
+/// Begins the line that lists the accounts which a reset locks, after their rows.
+const RESET: &str = "reset";
 
 /// Users' names, in hexadecimal.
 type Names = BTreeSet<String>;
@@ -73,9 +77,7 @@ impl Doubtful {
 
     /// Drops those that a primary's list lacks, and ends the doubt about the rest.
     pub fn settle(&self, member: &Member, logged: &[u8]) {
-        let logged = String::from_utf8_lossy(logged);
-        let Some(list) = logged.lines().find_map(|line| line.strip_prefix(LIST)) else { return };
-        let theirs = Names::from_iter(list.split(' ').skip(1).map(String::from));
+        let Some(theirs) = listed(logged, LIST) else { return };
         let names = &self.get(member) - &theirs;
         for account in for_each(member, names, |account| format!("DROP USER {account}")) {
             tracing::info!("dropping {account}, which was a configured user when a statement named it");
@@ -83,22 +85,61 @@ impl Doubtful {
         self.set(member, Names::new());
     }
 
+    /// The record of a primary that is in doubt, when no member knows better. It has the rows of the doubtful accounts.
+    pub fn describe_reset(&self, member: &Member) -> Option<Vec<u8>> {
+        let names = self.get(member);
+        look(member, move |sql| {
+            sql.query(configured::SESSION)?;
+            let names = &names & &unconfigured(sql)?;
+            Ok((configured::lines_of(sql, &Vec::from_iter(names.clone()))? + &line(RESET, names))
+                .into_bytes())
+        })
+    }
+
     /// Ends a replay.
     pub fn lock_out(&self, member: &Member) {
-        let names = self.get(member);
-        for account in for_each(member, names, |account| format!("ALTER USER {account} ACCOUNT LOCK")) {
-            tracing::warn!(
-                "{account} is locked in these rows: the log does not tell whether it was a configured user of the old \
-                 cluster. If it was not, run ALTER USER {account} ACCOUNT UNLOCK"
-            );
-        }
+        lock(member, self.get(member));
     }
+}
+
+/// Applies `logged` if it is a reset, and says whether it is. The configured users become what their entries say, and the
+/// doubtful accounts are locked.
+pub fn apply_reset(member: &Member, logged: &[u8]) -> bool {
+    let Some(names) = listed(logged, RESET) else { return false };
+    tracing::warn!(
+        "no member could tell which old statements about accounts still hold, so the configured users have only the passwords \
+         and rights of their entries; grant them anything else again"
+    );
+    configured::reset(member, logged, names.clone());
+    lock(member, names);
+    configured::end_bars(member);
+    crate::roster::note_reset(member);
+    true
+}
+
+fn lock(member: &Member, names: Names) {
+    for account in for_each(member, names, |account| format!("ALTER USER {account} ACCOUNT LOCK")) {
+        tracing::warn!(
+            "{account} is locked in these rows: the log does not tell whether it was a configured user that has been \
+             removed. If it was not, run ALTER USER {account} ACCOUNT UNLOCK"
+        );
+    }
+}
+
+fn line(label: &str, names: Names) -> String {
+    Vec::from_iter([label.to_owned()].into_iter().chain(names)).join(" ") + "\n"
+}
+
+/// Undoes [`line`], if `logged` has such a line.
+fn listed(logged: &[u8], label: &str) -> Option<Names> {
+    let logged = String::from_utf8_lossy(logged);
+    let list = logged.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(list.split(' ').skip(1).map(String::from).collect())
 }
 
 /// The line for [`Doubtful::settle`].
 pub fn list(sql: &mut Sql) -> Result<String, SqlError> {
-    let words = Vec::from_iter([LIST.to_owned()].into_iter().chain(unconfigured(sql)?));
-    Ok(words.join(" ") + "\n")
+    Ok(line(LIST, unconfigured(sql)?))
 }
 
 /// Runs a statement for each of `names` that is still an account and no configured user. Returns those accounts.

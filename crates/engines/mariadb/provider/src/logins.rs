@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -40,6 +42,8 @@ pub struct Logins {
     seats: Mutex<Seats>,
     /// The users that have had another password or other rights for a moment, and the first connection that may log in as each.
     barred: Mutex<HashMap<String, u64>>,
+    /// The same for all users, after this member has been [in doubt](crate::roster) of its accounts.
+    all_barred: AtomicU64,
     queues: Vec<Arc<Semaphore>>,
     hasher: RandomState,
     denied: Counter,
@@ -77,6 +81,7 @@ impl Logins {
         Self {
             seats: Mutex::default(),
             barred: Mutex::default(),
+            all_barred: 0.into(),
             queues: (0..QUEUES).map(|_| Semaphore::new(GUESSES).into()).collect(),
             hasher: RandomState::new(),
             denied: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
@@ -111,6 +116,11 @@ impl Logins {
         self.barred.lock().values_mut().filter(|it| **it == u64::MAX).for_each(|it| *it = connection);
     }
 
+    /// Keeps every connection before that one from logging in.
+    pub fn admit_all_from(&self, connection: u64) {
+        self.all_barred.store(connection, SeqCst);
+    }
+
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
     fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
         let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
@@ -118,6 +128,10 @@ impl Logins {
         let bars = |&first: &u64| {
             first == u64::MAX || (thread.connection() < first && first <= member.server.next_connection())
         };
+        if bars(&self.all_barred.load(SeqCst)) {
+            let why = "this member may have old passwords until a primary has logged its users; try again";
+            return Err(Failure::new(failure::UNAVAILABLE, why));
+        }
         // The empty name matches every other.
         let is_barred = |name| self.barred.lock().get(name).is_some_and(bars);
         if is_barred(name.as_str()) || is_barred("") {
@@ -169,7 +183,8 @@ impl Logins {
     /// stranger nothing. Nor does the wait give one a place for longer than a silent client has it.
     fn had_all_accounts(&self, member: &Member, thread: &Thread) -> bool {
         let is_primary = member.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
-        (is_primary || reads::confirm_within(member, thread, CROWDED_TIMEOUT).is_ok())
+        !member.schema.roster.is_in_doubt()
+            && (is_primary || reads::confirm_within(member, thread, CROWDED_TIMEOUT).is_ok())
             && thread.login_began().is_none_or(|began| *self.changed.lock() < Some(began))
     }
 

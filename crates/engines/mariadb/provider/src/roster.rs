@@ -1,10 +1,11 @@
-//! Logs the configured users once their entries have changed, or once the cluster's level allows it.
+//! Logs the configured users once their entries have changed, or the log has statements from below format level 3.
 //!
 //! A replay cannot tell a user that was removed and added again from one that has stayed, and would give it its former grants.
 //! Nor does an earlier build's log say under which entry a password was set. A later record with
-//! [the users' rows](crate::configured) mends both. It is the result of no schema change, so an earlier build passes over it.
+//! [the users' rows](crate::configured) mends both. It is the result of no schema change.
 //!
-//! A primary that is [in doubt](IN_DOUBT) leaves that record to its successor.
+//! A member that is [in doubt](IN_DOUBT) admits no client until that record comes. It becomes the primary only if all members
+//! are in doubt, and then logs a [reset](crate::doubtful::Doubtful::describe_reset) first.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -27,7 +28,7 @@ use crate::table_rules::look;
 const REPLAYED: &str = "replayed";
 
 /// The same, if its own entries or its rows are newer than the statement. Otherwise it has only done late what the others did at
-/// once. An operator who has checked its accounts may blank it.
+/// once.
 const IN_DOUBT: &str = "in doubt";
 
 #[derive(Default)]
@@ -53,7 +54,15 @@ impl Roster {
     pub fn read_doubts(&self, member: &Member) {
         let _reading = self.reading.lock();
         let logged = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
-        self.is_in_doubt.store(logged.is_none_or(|it| it == [IN_DOUBT]), SeqCst);
+        let is_in_doubt = logged.is_none_or(|it| it == [IN_DOUBT]);
+        if is_in_doubt != self.is_in_doubt() {
+            member.logins.admit_all_from(if is_in_doubt {
+                u64::MAX
+            } else {
+                member.server.next_connection()
+            });
+            self.is_in_doubt.store(is_in_doubt, SeqCst);
+        }
     }
 
     /// Call this now and then. It logs nothing while a schema change runs.
@@ -68,6 +77,9 @@ impl Roster {
             return;
         };
         if logged == [IN_DOUBT] {
+            if let Some(reset) = member.schema.doubtful.describe_reset(member) {
+                sequencer.log_users(&reset, before);
+            }
             return;
         }
         // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
@@ -102,6 +114,14 @@ pub fn note_old_change(member: &Member, replayed: Option<Timestamp>) {
     if replayed.is_some() {
         member.schema.roster.read_doubts(member);
     }
+}
+
+/// Notes that a reset has ended any doubt. The primary then logs its users, and every member takes those.
+pub fn note_reset(member: &Member) {
+    look(member, |sql| {
+        sql.query(&format!("REPLACE INTO {LOGGED_USERS} (id, entries) VALUES (1, '{REPLAYED}')"))
+    });
+    member.schema.roster.read_doubts(member);
 }
 
 /// Is true of `SET`, which is logged only for passwords and roles.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 
 use super::Target;
-use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport};
+use crate::remote::{ANSWER_WITHIN, ClusterReport};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -23,7 +23,6 @@ pub async fn run(args: Args) -> Result<()> {
     let (log, status) = poll.best_log_node()?;
     let report = ClusterReport::of(&poll);
     let wanted = report.newest_level().unwrap_or_default();
-    check_accounts(&poll, &report)?;
     if wanted <= status.view.membership.level() {
         say!("The cluster is at format level {} already.", status.view.membership.level());
         return Ok(());
@@ -42,19 +41,4 @@ pub async fn run(args: Args) -> Result<()> {
     raised.context("no answer in time; it is harmless to try again")??;
     say!("The cluster is at format level {wanted}.");
     Ok(())
-}
-
-/// The primary's accounts become everybody's. One that doubts its own does not log them, and so the upgrade would stay half done.
-fn check_accounts(poll: &ClusterPoll, report: &ClusterReport) -> Result<()> {
-    let doubts = |id| Some(poll.0.get(id)?.store.as_ref().ok()?.doubts_its_accounts);
-    let Some(primary) = report.primary.as_ref().filter(|id| doubts(id) == Some(true)) else { return Ok(()) };
-    let remedy = match poll.0.keys().find(|id| doubts(id) == Some(false)) {
-        Some(other) => format!("run `synod switchover --to {other}` first"),
-        None => "no other member that answers knows better, so check its accounts as the runbook says under \
-                 \"Finishing an upgrade\""
-            .into(),
-    };
-    bail!(
-        "the primary, member {primary}, has replayed statements about accounts, and may have old passwords: {remedy}"
-    )
 }
