@@ -75,6 +75,14 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
         format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
         format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
+    if config.founded_at.is_none() {
+        // New rows give `root` an empty list of further methods, which 4d1d0fb took away. A member that is rebuilt from the log
+        // has it, so all must. Removing it instead would set this build's members apart from those of 0f3f3aec in an upgrade.
+        statements.push(format!(
+            "UPDATE mysql.global_priv SET Priv = JSON_INSERT(Priv, '$.auth_or', JSON_ARRAY(JSON_OBJECT())) \
+             WHERE Host = 'localhost' AND User = 'root' AND User = {name}"
+        ));
+    }
     let entries = entries(config);
     statements.push(note_change(&entries));
     statements.extend(entries.iter().map(Entry::apply_if_changed));
