@@ -88,8 +88,6 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
             };
             assert_eq!((seen.len(), distinct), (wanted, wanted), "{table:?}: {seen:?}");
         }
-        let versioned = first_rows(&("the keys".into(), "versioned".into()), 100);
-        assert_eq!(snapshot(&server).digest(&versioned).unwrap().rows, 6, "earlier builds read no past rows");
         let injected = synod_types::codec::encode(&[Some(&b"0 OR SLEEP(9)"[..]), Some(b"1")][..]);
         assert!(rows.digest(&RowRange { after: Some(injected), ..first_rows(&tables[2], 1) }).is_err());
     };

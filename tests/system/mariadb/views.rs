@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use synod_mariadb_audit::{Client, tables_with_exact_keys};
-use synod_runtime::{RowRange, Snapshot, TableList};
+use synod_runtime::{Snapshot, TableList};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -104,23 +104,8 @@ async fn looking_a_server_over_opens_no_view() {
         assert_eq!(tables_with_exact_keys(&mut Client::open(&server.options()).unwrap()).unwrap().len(), 1);
         server
     };
-    let server = spawn_blocking(look).await.unwrap();
+    let _server = spawn_blocking(look).await.unwrap();
     assert_eq!(ask(&mut session, TRACE).await, "[]");
-
-    // Beside a store of an earlier build views are opened as that does, and one that is broken still stops nothing.
-    let broken =
-        "CREATE VIEW hinted AS SELECT * FROM t FORCE INDEX (PRIMARY); ALTER TABLE t DROP PRIMARY KEY";
-    session.query(broken).await.unwrap();
-    let look = move || {
-        let shown = |name: &str| {
-            let after = Some(format!("the definition of d.{name}").into());
-            let range = RowRange { after, is_as_stored: false, ..first_rows(&TableList::catalog(), 1) };
-            snapshot(&server).first_row(&range).unwrap().unwrap().row
-        };
-        assert!(shown("h").contains("doesn't exist"), "{}", shown("h"));
-        assert!(shown("s").starts_with("CREATE ALGORITHM=UNDEFINED"), "{}", shown("s"));
-    };
-    spawn_blocking(look).await.unwrap();
 }
 
 #[tokio::test]

@@ -46,25 +46,3 @@ async fn a_store_that_is_down_is_not_passed_over_in_silence() {
     cluster.kill(store(2));
     cluster.synod("verify").await.fails(1, "member 2");
 }
-
-#[tokio::test]
-async fn beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row() {
-    use crate::mariadb::{behind_the_logs_back, mariadb};
-
-    let cluster = mariadb(2).not_comparing().start().await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
-    cluster.wait_until_settled().await;
-    let remote = cluster.remote();
-    let poll = remote.poll(std::time::Duration::from_secs(30)).await;
-    let stores = Vec::from_iter(poll.members().map(|(id, seen)| (id, seen.addresses.store.clone())));
-    let difference = async |has_older_build| {
-        let comparison = synod_runtime::verify_builds(&remote.credentials, &stores, has_older_build).await;
-        comparison.unwrap().difference.map(|it| it.subject)
-    };
-    let bare = "UPDATE mysql.global_priv SET Priv = JSON_REMOVE(Priv, '$.account_locked') WHERE CONCAT(User, '@', Host) = CURRENT_USER";
-    behind_the_logs_back(&cluster, 2, bare).await;
-    assert!(difference(false).await.is_some_and(|it| it.starts_with("account ")));
-    assert_eq!(difference(true).await, None);
-    behind_the_logs_back(&cluster, 2, "INSERT t VALUES (1)").await;
-    assert_eq!(difference(true).await.unwrap(), "synod.t, row id = 1");
-}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
-use crate::{Level, Position, Timestamp};
+use crate::{Position, Timestamp};
 
 /// The state of one place that holds backups and a copy of the log, as `synod backup` last reported it.
 ///
@@ -22,7 +22,7 @@ pub struct ArchiveState {
     pub backed_up_at: Option<Timestamp>,
     /// The log was trimmed before it was archived, and no backup has been taken since.
     pub has_gap: bool,
-    /// How many void records its catalog lists. It is 0 below [`Self::COUNTS_VOIDS_FROM`].
+    /// How many void records its catalog lists.
     #[serde(default, with = "Added::<360, 3>")]
     pub voids: u32,
 }
@@ -32,9 +32,6 @@ impl ArchiveState {
     pub const MAX_ARCHIVES: usize = 8;
     /// The longest name of a place, for the same reason.
     pub const MAX_PLACE_BYTES: usize = 512;
-
-    /// The format level from which a cluster knows whether its archives have heard of its rulings.
-    pub const COUNTS_VOIDS_FROM: Level = Level(3);
 
     /// How long the oldest transaction that it lacks may have been waiting, in a log that ends at `chosen`.
     pub fn lag(&self, chosen: Position, now: Timestamp) -> Option<Duration> {

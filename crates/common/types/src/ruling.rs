@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Level, MemberId, Position, TxnId};
+use crate::{MemberId, Position, TxnId};
 
 /// What an operator can decide about a disputed record.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,9 +39,6 @@ pub struct Rulings {
 }
 
 impl Rulings {
-    /// The format level that brings them.
-    pub const LEVEL: Level = Level(2);
-
     /// The most void records that a large ruling may leave. Rulings travel in every membership, view and election.
     pub const MAX_RECORDS: usize = 2000;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_client::{Client, Confirmation, Credentials, PeerStore};
-use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
+use synod_types::{Batch, Epoch, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -110,15 +110,6 @@ impl<E: Engine> Runtime<E> {
     /// The newest epoch that the local log node is known to have seen chosen. All before it are closed.
     pub fn known_epoch(&self) -> Option<Epoch> {
         self.state.view.borrow().as_ref().map(|view| view.epoch)
-    }
-
-    /// The cluster's format level, if the local log node has been heard. It never falls.
-    pub fn level(&self) -> Option<Level> {
-        match &self.log {
-            Log::Node(_) => self.state.view.borrow().as_ref().map(|view| view.membership.level()),
-            #[cfg(feature = "solo")]
-            Log::Solo(_) => Some(Level::NEWEST),
-        }
     }
 
     /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.
@@ -241,7 +232,7 @@ impl<E: Engine> Runtime<E> {
         self.confirm_in_epoch().await.0
     }
 
-    /// The same, with the epoch whose leader has confirmed it. That is 0 if the log node is too old to say.
+    /// The same, with the epoch whose leader has confirmed it.
     pub async fn confirm_in_epoch(&self) -> (Position, Epoch) {
         match &self.log {
             Log::Node(client) => loop {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{ArchiveState, Level, MemberId, Position, Timestamp, Tip};
+use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
 
 use crate::standing::{Source, Standing};
 
@@ -128,15 +128,15 @@ impl Catalog {
         self.whole_backups().map(|backup| backup.witness).chain(self.log.iter().filter_map(|it| it.last))
     }
 
-    /// What a cluster at that format `level` is told.
-    pub(crate) fn state(&self, level: Level) -> ArchiveState {
+    /// What the cluster is told.
+    pub(crate) fn state(&self) -> ArchiveState {
         let last = self.log.iter().filter_map(|stretch| stretch.last).next_back();
         ArchiveState {
             archived: self.archived(),
             current_at: last.map(|last| last.time).unwrap_or_default(),
             backed_up_at: self.whole_backups().map(|backup| backup.taken_at).max(),
             has_gap: self.has_gap(),
-            voids: if level >= ArchiveState::COUNTS_VOIDS_FROM { self.voids.len() as u32 } else { 0 },
+            voids: self.voids.len() as u32,
         }
     }
 

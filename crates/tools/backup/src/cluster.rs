@@ -119,7 +119,7 @@ pub(crate) async fn report(remote: &Remote, archive: &Archive, catalog: &Catalog
     let report = remote.insist(ORDER_WITHIN, async |log| {
         let membership = log.status().await?.view.membership;
         let known = membership.archives().get(place).copied().unwrap_or_default();
-        let ArchiveState { backed_up_at, has_gap, voids, .. } = catalog.state(membership.level());
+        let ArchiveState { backed_up_at, has_gap, voids, .. } = catalog.state();
         log.set_archive(place, Some(ArchiveState { backed_up_at, has_gap, voids, ..known })).await
     });
     report.await.map(drop).map_err(Error::unreachable)

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use synod_client::{Client, Subscription};
 use synod_remote::{ClusterPoll, Remote};
-use synod_types::{ArchiveState, Batch, Level, Position, Timestamp, Tip};
+use synod_types::{ArchiveState, Batch, Position, Timestamp, Tip};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -42,15 +42,7 @@ pub async fn follow(
 ) -> Result<()> {
     let archive = cluster::open_archive(remote, place).await?;
     let (state, reported) = (watch::Sender::default(), watch::Sender::default());
-    let archiver = Archiver {
-        remote,
-        archive,
-        interval,
-        state,
-        reported,
-        level: watch::Sender::new(Level(1)),
-        is_stopping: SetOnce::new(),
-    };
+    let archiver = Archiver { remote, archive, interval, state, reported, is_stopping: SetOnce::new() };
     tokio::select! {
         Err(error) = archiver.archive() => Err(error),
         Err(error) = archiver.report() => Err(error),
@@ -66,8 +58,6 @@ struct Archiver<'a> {
     state: watch::Sender<ArchiveState>,
     /// The position that it has been told.
     reported: watch::Sender<Option<Position>>,
-    /// The cluster's format level when the session began.
-    level: watch::Sender<Level>,
     is_stopping: SetOnce<()>,
 }
 
@@ -97,7 +87,6 @@ impl Archiver<'_> {
         catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
         catalog = standing::note(&poll, &self.archive, catalog).await?;
         let (_, best) = cluster::best_log_node(&poll)?;
-        self.level.send_replace(best.view.membership.level());
         if catalog.log.is_empty() {
             let after = catalog.backups.iter().map(|it| it.position).min().unwrap_or(best.history.trimmed);
             catalog = self
@@ -215,7 +204,7 @@ impl Archiver<'_> {
             return Err(Error::Behind { place: self.archive.place.name().into(), reported });
         }
         self.state.send_if_modified(|state| {
-            let new = catalog.state(*self.level.borrow());
+            let new = catalog.state();
             let new =
                 ArchiveState { current_at: new.current_at.max(state.current_at).max(current_at), ..new };
             std::mem::replace(state, new) != new

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_client::Status;
-use synod_types::{ArchiveState, Position, Timestamp};
+use synod_types::{Position, Timestamp};
 
 /// These two are the same as in the alerts `SynodArchiveBehind` and `SynodBackupOld`.
 const BEHIND_SECONDS: u64 = 5 * 60;
@@ -26,9 +26,9 @@ pub struct ArchiveReport {
     pub lag_seconds: Option<u64>,
     /// Some of the log was trimmed before it was archived, and there has been no backup since.
     pub has_gap: bool,
-    /// It has not heard of a ruling, so a restore could have a void record. Below format level 3 that is unknown.
+    /// It has not heard of a ruling, so a restore could have a void record.
     #[serde(default)]
-    pub lacks_void: Option<bool>,
+    pub lacks_void: bool,
 }
 
 impl ArchiveReport {
@@ -36,7 +36,6 @@ impl ArchiveReport {
     pub fn all(status: &Status) -> Vec<Self> {
         let (now, membership) = (Timestamp::now(), &status.view.membership);
         let voids = membership.rulings().voids.len();
-        let is_counted = voids == 0 || membership.level() >= ArchiveState::COUNTS_VOIDS_FROM;
         let reports = membership.archives().iter().map(|(place, state)| Self {
             place: place.clone(),
             backup_age_seconds: state.backed_up_at.map(|time| now.since(time).as_secs()),
@@ -44,7 +43,7 @@ impl ArchiveReport {
             lag: state.archived.map(|archived| status.chosen.since(archived)),
             lag_seconds: state.lag(status.chosen, now).map(|lag| lag.as_secs()),
             has_gap: state.has_gap,
-            lacks_void: is_counted.then_some((state.voids as usize) < voids),
+            lacks_void: (state.voids as usize) < voids,
         });
         reports.collect()
     }
@@ -53,7 +52,7 @@ impl ArchiveReport {
     pub(crate) fn advice(&self) -> Option<String> {
         let place = &self.place;
         Some(match (self.lag_seconds, self.backup_age_seconds) {
-            _ if self.lacks_void == Some(true) => format!(
+            _ if self.lacks_void => format!(
                 "The archive in {place} has not heard that a record is void, and a restore would apply it. Start \
                  `synod backup follow`, or run `synod backup create`."
             ),

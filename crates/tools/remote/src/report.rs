@@ -322,7 +322,7 @@ impl MemberReport {
             applied: store.map(|store| store.applied),
             lag: store.map(|store| head.since(store.applied)),
             lag_ms: readiness.map(|it| it.lag.as_millis() as u64),
-            ready: role == Role::Replica && readiness.map_or_else(|| is_standby(id, poll), |it| it.is_ready),
+            ready: role == Role::Replica && readiness.is_some_and(|it| it.is_ready),
             holdup: primary.and_then(|store| store.holdup),
             is_paced: primary.is_some_and(|store| store.is_paced),
             is_changing_schema: store.is_some_and(|store| store.is_changing_schema),
@@ -385,11 +385,6 @@ impl MemberReport {
 fn readiness(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Option<Readiness> {
     let by_leader = poll.best_log_node().ok().and_then(|(_, status)| status.readiness_of(id));
     by_leader.or_else(|| seen.log.as_ref().ok()?.readiness_of(id))
-}
-
-/// This is all that log nodes of an earlier build say of readiness.
-fn is_standby(id: MemberId, poll: &ClusterPoll) -> bool {
-    poll.best_log_node().is_ok_and(|(_, status)| status.standbys.iter().any(|(member, _)| *member == id))
 }
 
 /// A deposed primary may not know it yet, so its word counts only in the highest epoch seen.

@@ -101,7 +101,7 @@ impl<E: Engine> Comparer<E> {
         view.iter().flat_map(|view| view.membership.voters()).map(|voter| voter.member).collect()
     }
 
-    /// Calls all stores, and exchanges notes with them. One that is down, recovering or of an earlier build is left out.
+    /// Calls all stores, and exchanges notes with them. One that is down or recovering is left out.
     async fn gather(&self, except: Option<MemberId>) -> Participants {
         let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
         let membership = membership.unwrap_or_default();
@@ -116,7 +116,7 @@ impl<E: Engine> Comparer<E> {
                 Some((member, connection, theirs))
             }));
         }
-        let mut participants = Participants::new(JOIN_WITHIN, membership.level());
+        let mut participants = Participants::new(JOIN_WITHIN);
         for (member, connection, theirs) in calls.join_all().await.into_iter().flatten().flatten() {
             self.state.comparison.merge(theirs);
             participants.add(member, connection);

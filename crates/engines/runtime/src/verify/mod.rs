@@ -15,13 +15,12 @@ use std::fmt;
 use std::time::Duration;
 
 use synod_net::Credentials;
-use synod_types::{Level, MemberId, Position};
+use synod_types::{MemberId, Position};
 
 pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
 pub use self::snapshot::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 pub(crate) use self::step::{Budget, Cursor, Found, Outcome};
-use crate::admin;
 
 /// How long [`verify`] lets a store be silent, or stay behind without advancing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -84,7 +83,7 @@ pub async fn verify(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
 ) -> Result<Comparison, VerifyError> {
-    verify_builds(credentials, stores, false).await
+    compare_all(credentials, stores, false).await
 }
 
 /// The same for what has come through the log. It passes over what comes from a member's own configuration, which rightly
@@ -93,35 +92,20 @@ pub async fn verify_logged(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
 ) -> Result<Comparison, VerifyError> {
-    compare_all(credentials, stores, false, true).await
-}
-
-/// The same as [`verify`]. If it `has_older_build`, it goes on as it does once a store turns out to be of a build from before the members
-/// compared themselves.
-pub async fn verify_builds(
-    credentials: &Credentials,
-    stores: &[(MemberId, String)],
-    has_older_build: bool,
-) -> Result<Comparison, VerifyError> {
-    compare_all(credentials, stores, has_older_build, false).await
+    compare_all(credentials, stores, true).await
 }
 
 async fn compare_all(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
-    has_older_build: bool,
     passes_over_local: bool,
 ) -> Result<Comparison, VerifyError> {
     assert!(!stores.is_empty(), "a cluster has at least one store");
-    let mut participants = Participants::new(PATIENCE, Level::NEWEST);
-    participants.has_older_build = has_older_build;
+    let mut participants = Participants::new(PATIENCE);
     for (member, address) in stores {
         let unreachable = |error| VerifyError { member: *member, why: format!("{address}: {error}") };
-        let status = tokio::time::timeout(PATIENCE, admin::status(credentials, address, *member)).await;
-        let status = status.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(unreachable)?;
-        participants.has_older_build |= status.comparison.is_none();
-        participants.level = participants.level.min(status.build.level);
-        let connection = call(credentials, *member, address).await.map_err(unreachable)?;
+        let connection = tokio::time::timeout(PATIENCE, call(credentials, *member, address)).await;
+        let connection = connection.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(unreachable)?;
         participants.add(*member, connection);
     }
     let position = participants.take_snapshots().await?;
@@ -143,13 +127,6 @@ async fn compare_all(
                 }
                 Outcome::Differs(Found { local_key: Some(key), .. }) if passes_over_local => {
                     cursor.after = Some(key)
-                }
-                // That build makes its own accounts otherwise, and anew at each start.
-                Outcome::Differs(Found { local_key: Some(key), difference, .. })
-                    if participants.has_older_build =>
-                {
-                    tracing::warn!("{} differs between the builds, and is passed over", difference.subject);
-                    cursor.after = Some(key);
                 }
                 Outcome::Differs(found) => {
                     comparison.rows += budget.rows;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
-use synod_types::{Level, MemberId, Position};
+use synod_types::{MemberId, Position};
 
 use super::VerifyError;
 use super::serve::{Request, SnapshotState, Taking};
@@ -24,10 +24,6 @@ pub(crate) struct Participants {
     margin: u64,
     /// The store that was furthest behind when they last said where they are.
     hindmost: Option<MemberId>,
-    /// One of them knows only the slower digest, so all must use that.
-    pub has_older_build: bool,
-    /// A level that all of them read.
-    pub level: Level,
     /// Those of the rows in the last snapshots.
     pub lineages: Lineages,
 }
@@ -41,16 +37,8 @@ pub(crate) async fn call(
 }
 
 impl Participants {
-    pub fn new(patience: Duration, level: Level) -> Self {
-        Self {
-            stores: BTreeMap::new(),
-            patience,
-            margin: 0,
-            hindmost: None,
-            has_older_build: false,
-            level,
-            lineages: Lineages::default(),
-        }
+    pub fn new(patience: Duration) -> Self {
+        Self { stores: BTreeMap::new(), patience, margin: 0, hindmost: None, lineages: Lineages::default() }
     }
 
     pub fn add(&mut self, member: MemberId, connection: Connection) {

@@ -33,7 +33,7 @@ pub(crate) enum Request {
     Digest(RowRange),
     /// Asks for the first of some rows, if any, as a [`Sample`](super::Sample).
     FirstRow(RowRange),
-    /// Like `Digest`, by the quicker [sum](Snapshot::sum). A store of an earlier build hangs up at this and what follows.
+    /// Like `Digest`, by the quicker [sum](Snapshot::sum).
     Sum(RowRange),
     /// Asks for the snapshot's [`Definitions`](super::Definitions).
     Definitions,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use synod_types::Level;
 use synod_types::codec::Added;
 
 use crate::Objects;
@@ -30,7 +29,7 @@ pub trait Snapshot: Clone + Send + Sync + 'static {
     /// Hashes the rows of `range`, or its first few if every store would stop at the same count. Blocks.
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest>;
 
-    /// Like [`digest`](Self::digest), for an engine that has a quicker way than stores of earlier builds know. It stops
+    /// Like [`digest`](Self::digest), for an engine that has a quicker way. It stops
     /// soon after [`RangeDigest::ENOUGH_BYTES`], and a table that does not exist has no rows. Blocks.
     fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
         self.digest(range)
@@ -58,15 +57,10 @@ pub struct RowRange {
     pub after: Option<Vec<u8>>,
     /// The most rows that the range holds.
     pub rows: usize,
-    /// Whether values, and definitions in the [catalog](TableList::catalog), are taken as they are stored, and not as the
-    /// engine would word them now. Whoever asks decides it, so that all stores answer alike.
+    /// Always true. A store of 0f3f3aec would otherwise take values and definitions as the engine words them now, and not as
+    /// they are stored.
     #[serde(default, with = "Added::<230, 3>")]
     pub is_as_stored: bool,
-}
-
-impl RowRange {
-    /// The level from which stores know [`is_as_stored`](Self::is_as_stored).
-    pub const AS_STORED: Level = Level(3);
 }
 
 /// The hash of a [`RowRange`].

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Level, MemberId};
+use synod_types::MemberId;
 
 use super::{
     Definitions, Difference, Participants, RangeDigest, Request, RowRange, Sample, TableList, VerifyError,
@@ -64,9 +64,8 @@ impl Cursor {
         }
     }
 
-    fn range(&self, rows: usize, level: Level) -> RowRange {
-        let is_as_stored = level >= RowRange::AS_STORED;
-        RowRange { table: self.table.clone(), after: self.after.clone(), rows, is_as_stored }
+    fn range(&self, rows: usize) -> RowRange {
+        RowRange { table: self.table.clone(), after: self.after.clone(), rows, is_as_stored: true }
     }
 }
 
@@ -111,12 +110,10 @@ impl Participants {
     ) -> Result<Outcome, VerifyError> {
         let mut rows = RANGE_ROWS;
         loop {
-            let range = cursor.range(rows, self.level);
-            let request = if self.has_older_build { Request::Digest(range) } else { Request::Sum(range) };
-            let mut digests: Vec<RangeDigest> = self.ask(&request).await?;
+            let mut digests: Vec<RangeDigest> = self.ask(&Request::Sum(cursor.range(rows))).await?;
             let groups = self.groups(&digests);
             if groups.len() > 1 && rows == 1 {
-                return self.describe(cursor.range(1, self.level), groups).await.map(Outcome::Differs);
+                return self.describe(cursor.range(1), groups).await.map(Outcome::Differs);
             }
             if groups.len() > 1 {
                 let most = digests.iter().map(|digest| digest.rows).max().unwrap_or_default();

@@ -79,9 +79,6 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
 
 /// A ruling is kept for good, so the leader checks that it is about records of its own `chosen` log.
 pub fn check_ruling(chosen: &Base, ruling: &Ruling) -> Result<(), String> {
-    if chosen.membership.level() < Rulings::LEVEL {
-        return Err(format!("a ruling needs format level {}: see `synod finish-upgrade`", Rulings::LEVEL));
-    }
     let ruled = chosen.membership.with_ruling(ruling, chosen.tip.position);
     match *ruling {
         Ruling::Void(ref records) => {

@@ -145,8 +145,7 @@ impl<'a> Replayer<'a> {
         let inventory = self.inventory;
         let plan = inventory.plan(backup, position)?;
         let engine = driver(self.template.engine);
-        let is_schema_change =
-            |txn: Txn<'_>| matches!(engine.kind_of(txn.payload), RecordKind::Announcement { .. });
+        let is_schema_change = |txn: Txn<'_>| engine.kind_of(txn.payload) == RecordKind::Announcement;
         if !engine.announces_schema_changes()
             || (position == backup.position && !is_a_limit)
             || inventory.look_at(position, is_schema_change).await? != Some(true)

@@ -79,14 +79,13 @@ async fn has_no_void_changes(log: &Client, position: Position) -> bool {
     })
 }
 
-/// A provisional schema change that is the last record of its epoch is void, unless the next primary has kept it.
+/// A schema change that is the last record of its epoch is void, unless the next primary has kept it.
 async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
     let status = log.status().await?;
     let end = if status.view.epoch > id.epoch { log.closed_at(id.epoch).await? } else { status.chosen };
     let batch = log.subscribe(end.previous()).await?.next().await?;
-    let is_provisional =
-        |payload| engines::kind_of(payload) == RecordKind::Announcement { is_provisional: true };
-    if !batch.txns().next().is_some_and(|last| last.id == id && is_provisional(last.payload)) {
+    let is_change = |payload| engines::kind_of(payload) == RecordKind::Announcement;
+    if !batch.txns().next().is_some_and(|last| last.id == id && is_change(last.payload)) {
         return Ok(Outcome::Committed);
     }
     if status.chosen <= end {

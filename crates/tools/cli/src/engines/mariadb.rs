@@ -152,7 +152,7 @@ impl Driver for MariaDbDriver {
 
     fn kind_of(&self, payload: &[u8]) -> RecordKind {
         match Record::decode(payload) {
-            Ok(Record::SchemaChange { is_provisional, .. }) => RecordKind::Announcement { is_provisional },
+            Ok(Record::SchemaChange { .. }) => RecordKind::Announcement,
             Ok(Record::SchemaResult { is_void: true, .. }) => RecordKind::VoidResult,
             _ => RecordKind::Other,
         }

@@ -163,10 +163,7 @@ pub trait Driver: Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordKind {
     /// A schema change that was logged before it ran. Only the next record, its result, tells whether to run it.
-    Announcement {
-        /// Whether it is void if its epoch ends before its result.
-        is_provisional: bool,
-    },
+    Announcement,
     /// The result that says that the schema change before it is void.
     VoidResult,
     /// Any other record, or one that cannot be read.

@@ -122,28 +122,24 @@ pub(super) struct Catalog {
 }
 
 impl Catalog {
-    /// `tables` has the database, the name and the type of every table and view. Views are opened unless `is_as_stored`,
-    /// since stores of earlier builds know no other way.
-    pub fn read(sql: &mut dyn Session, tables: &[[String; 3]], is_as_stored: bool) -> io::Result<Self> {
+    /// `tables` has the database, the name and the type of every table and view.
+    pub fn read(sql: &mut dyn Session, tables: &[[String; 3]]) -> io::Result<Self> {
         // A slow reader may have put into the cache what a database's file held before its last change.
         drop(sql.bypass_caches());
         let mut entries = BTreeMap::new();
-        for (kind, name, rest) in SOURCES.into_iter().chain(is_as_stored.then_some(VIEWS)) {
+        for (kind, name, rest) in SOURCES.into_iter().chain([VIEWS]) {
             for row in sql.query(&format!("SELECT {name}, {}", rest.replace("{theirs}", NOT_THE_SERVERS)))? {
                 let values: Vec<_> = row.iter().map(|value| text(value.as_deref())).collect();
                 entries.insert(format!("{kind} {}", values[0]).into(), values[1..].join(" | "));
             }
         }
-        let tables = Vec::from_iter(tables.iter().filter(|[.., kind]| kind != "VIEW" || !is_as_stored));
-        for ([database, name, kind], definition) in tables.iter().zip(definitions(sql, &tables)?) {
-            let is_lasting =
-                |code: &u32| if kind == "VIEW" { !PASSING.contains(code) } else { UNUSABLE.contains(code) };
+        let tables = Vec::from_iter(tables.iter().filter(|[.., kind]| kind != "VIEW"));
+        for ([database, name, _], definition) in tables.iter().zip(definitions(sql, &tables)?) {
             let definition = match definition {
-                Ok(definition) if is_as_stored => without_counter(&definition),
-                Ok(definition) => as_earlier_builds_cut_it(&definition),
+                Ok(definition) => without_counter(&definition),
                 // It was listed while a statement had it that has been refused since. The server has waited for that.
-                Err(error) if error.code == NO_SUCH_TABLE && is_as_stored => continue,
-                Err(error) if is_lasting(&error.code) => error.message,
+                Err(error) if error.code == NO_SUCH_TABLE => continue,
+                Err(error) if UNUSABLE.contains(&error.code) => error.message,
                 Err(error) => return Err(error.into()),
             };
             entries.insert(format!("the definition of {database}.{name}").into(), definition);
@@ -172,7 +168,7 @@ impl Catalog {
     }
 
     pub fn objects(sql: &mut dyn Session) -> io::Result<Objects> {
-        let mut catalog = Self::read(sql, &[], true)?;
+        let mut catalog = Self::read(sql, &[])?;
         for [name] in texts(sql, TO_DEFINERS)? {
             catalog.entries.remove(name.as_bytes());
         }
@@ -281,16 +277,4 @@ fn without_counter(definition: &str) -> String {
         }
     }
     definition.into()
-}
-
-/// The same for a comparison with those, which may cut something else.
-fn as_earlier_builds_cut_it(definition: &str) -> String {
-    let Some(options) = definition.rfind("\n) ENGINE=") else { return definition.into() };
-    let (columns, options) = definition.split_at(options);
-    match options.split_once(" AUTO_INCREMENT=") {
-        Some((before, after)) => {
-            [columns, before, after.trim_start_matches(|c: char| c.is_ascii_digit())].concat()
-        }
-        None => definition.into(),
-    }
 }

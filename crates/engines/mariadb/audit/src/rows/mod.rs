@@ -21,7 +21,7 @@ use synod_runtime::{Definitions, Objects, RangeDigest, RowRange, Sample, Snapsho
 
 use self::catalog::{Catalog, hashes_of_definitions};
 pub use self::sum::RowSum;
-use self::table::{Scope, Table};
+use self::table::Table;
 use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, texts};
 
 /// How soon an idle snapshot notices that it must end.
@@ -122,22 +122,18 @@ impl Reader<'_> {
         Ok(tables)
     }
 
-    /// The first question fixes how it is read.
-    fn catalog(&mut self, is_as_stored: bool) -> io::Result<&Catalog> {
+    fn catalog(&mut self) -> io::Result<&Catalog> {
         if self.catalog.is_none() {
             let listing = self.listing()?;
-            self.catalog = Some(Catalog::read(&mut self.sql, &listing, is_as_stored)?);
+            self.catalog = Some(Catalog::read(&mut self.sql, &listing)?);
         }
         Ok(self.catalog.as_ref().expect("it has just been read"))
     }
 
-    /// The first question about a table fixes its scope, so that a row is looked up by the keys that found it to differ.
-    fn table(&mut self, range: &RowRange, scope: Scope) -> io::Result<(&Table, &mut dyn Session)> {
+    fn table(&mut self, range: &RowRange) -> io::Result<(&Table, &mut dyn Session)> {
         let table = match self.tables.entry(range.table.clone()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => {
-                unknown.insert(Table::read(&mut self.sql, &range.table, scope, range.is_as_stored)?)
-            }
+            Entry::Vacant(unknown) => unknown.insert(Table::read(&mut self.sql, &range.table)?),
         };
         Ok((table, &mut self.sql))
     }
@@ -157,16 +153,15 @@ impl Rows {
     fn read<T: Default + Send + 'static>(
         &self,
         range: &RowRange,
-        scope: Scope,
         of_catalog: fn(&Catalog, &RowRange) -> T,
         of_table: fn(&Table, &mut dyn Session, &RowRange) -> io::Result<T>,
     ) -> io::Result<T> {
         let range = range.clone();
         self.ask(move |reader| {
             if range.table == TableList::catalog() {
-                return Ok(of_catalog(reader.catalog(range.is_as_stored)?, &range));
+                return Ok(of_catalog(reader.catalog()?, &range));
             }
-            let (table, sql) = reader.table(&range, scope)?;
+            let (table, sql) = reader.table(&range)?;
             if table.exists() { of_table(table, sql, &range) } else { Ok(T::default()) }
         })
     }
@@ -192,14 +187,14 @@ impl Snapshot for Rows {
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
-        self.read(range, Scope::AsEarlierBuilds, Catalog::digest, Table::digest)
+        self.read(range, Catalog::digest, Table::digest)
     }
 
     fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
-        self.read(range, Scope::Whole, Catalog::digest, Table::sum)
+        self.read(range, Catalog::digest, Table::sum)
     }
 
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>> {
-        self.read(range, Scope::Whole, Catalog::first_row, Table::first_row)
+        self.read(range, Catalog::first_row, Table::first_row)
     }
 }

@@ -26,15 +26,6 @@ const MAX_SOUGHT_COLUMNS: usize = 15;
 /// How much of each value is shown to the operator.
 const SHOWN_CHARACTERS: usize = 100;
 
-/// Which rows of a table are read, and by which keys.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Scope {
-    /// The past rows of a system-versioned table too. A key holds only what the index does, so it is always short.
-    Whole,
-    /// What stores of earlier builds read: the current rows, by the whole values of the key's columns.
-    AsEarlierBuilds,
-}
-
 pub(super) struct Table {
     /// Its quoted name.
     name: String,
@@ -63,13 +54,8 @@ struct Column {
 }
 
 impl Table {
-    /// Unless `is_as_stored`, keys are taken as stores of earlier builds take them, which passes over some rows.
-    pub fn read(
-        sql: &mut dyn Session,
-        (database, table): &(String, String),
-        scope: Scope,
-        is_as_stored: bool,
-    ) -> io::Result<Self> {
+    /// The past rows of a system-versioned table count too. A key holds only what the index does, so it is always short.
+    pub fn read(sql: &mut dyn Session, (database, table): &(String, String)) -> io::Result<Self> {
         let this = is_table(database, table);
         // Virtual columns are not stored, and may be computed from the time of day.
         let columns = format!(
@@ -85,8 +71,8 @@ impl Table {
                 row_start = Some(name.clone());
             }
             let choices = column_type.split("','").count();
-            let hides_century = is_as_stored && column_type == "year(2)";
-            let counts_spaces = is_as_stored && collation.contains("_nopad_");
+            let hides_century = column_type == "year(2)";
+            let counts_spaces = collation.contains("_nopad_");
             all.push(Column {
                 name,
                 data_type,
@@ -95,7 +81,7 @@ impl Table {
                 prefix: None,
                 hides_century,
                 counts_spaces,
-                is_collated: is_as_stored && !collation.is_empty(),
+                is_collated: !collation.is_empty(),
             });
         }
         // The index that serves as the primary key comes first, whatever its name.
@@ -107,7 +93,7 @@ impl Table {
             let Some(column) = all.iter().find(|it| it.name == name && keyed.contains(&name)) else {
                 continue;
             };
-            let prefix = prefix.parse().ok().filter(|_| scope == Scope::Whole);
+            let prefix = prefix.parse().ok();
             key.push((Column { prefix, ..column.clone() }, order == "D"));
         }
         let [schema, child] = [database, table].map(|name| literal("utf8mb3", name.as_bytes()));
@@ -118,7 +104,7 @@ impl Table {
         let name = format!("{}.{}", quote(database), quote(table));
         let mut table = Self { source: name.clone(), name, key, columns: all };
         let kind = texts(sql, &format!("SELECT table_type FROM information_schema.tables WHERE {this}"))?;
-        if scope == Scope::AsEarlierBuilds || kind != [["SYSTEM VERSIONED"]] {
+        if kind != [["SYSTEM VERSIONED"]] {
             return Ok(table);
         }
         // Earlier builds allowed a cascade into such a table, which each member dates by its own clock.
@@ -198,7 +184,7 @@ impl Table {
         self.columns.iter().any(Column::is_large)
     }
 
-    /// The slow way, row by row, which needs nothing of Synod in the server. Stores of earlier builds know no other.
+    /// The slow way, row by row, which needs nothing of Synod in the server.
     pub fn digest(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<RangeDigest> {
         let limit = if self.has_large_values() { MAX_LARGE_ROWS } else { usize::MAX };
         let rows = self.select(sql, range, range.rows.min(limit), &self.row_hash())?;

@@ -1,6 +1,6 @@
 //! Statements that change rows or the schema.
 
-use synod_transactions::{Catalog, Collation, Error as StoreError, SchemaChange};
+use synod_transactions::{Catalog, Error as StoreError, SchemaChange};
 use synod_types::Position;
 
 use super::transaction::{Open, State};
@@ -129,7 +129,7 @@ impl Session {
         Ok(match define {
             Define::CreateDatabase { name, if_not_exists, collation } => {
                 plan::check_database_name(name)?;
-                let collation = self.storable(collation.unwrap_or_default())?;
+                let collation = collation.unwrap_or_default();
                 (SchemaChange::CreateDatabase(name.to_string(), collation), *if_not_exists)
             }
             Define::DropDatabase { name, if_exists } => {
@@ -144,9 +144,6 @@ impl Session {
                         catalog.collation(&schema.database).unwrap_or_default(),
                         &mut schema,
                     )?;
-                    for column in &mut schema.columns {
-                        column.collation = self.storable(column.collation)?;
-                    }
                 }
                 (SchemaChange::CreateTable(schema), create.if_not_exists)
             }
@@ -154,17 +151,6 @@ impl Session {
                 (SchemaChange::DropTables(self.distinct(names)?), *if_exists)
             }
         })
-    }
-
-    /// An earlier build would stop at a collation, so until the upgrade is finished the log gets none.
-    fn storable(&self, collation: Collation) -> Result<Collation> {
-        match self.runtime.level() {
-            Some(level) if level >= Collation::LEVEL => Ok(collation),
-            None if collation != Collation::Bytes => {
-                Err(Error::not_primary("its log node has not been heard"))
-            }
-            _ => Ok(Collation::Bytes),
-        }
     }
 
     /// If `tolerant`, finding the schema already as the change would leave it is no error.

@@ -4,7 +4,6 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use synod_types::Level;
 use synod_types::codec::Added;
 
 /// The content of one column of one row.
@@ -107,11 +106,6 @@ pub enum Collation {
     /// As bytes.
     #[default]
     Bytes,
-}
-
-impl Collation {
-    /// The format level from which the catalog can hold any but the default.
-    pub const LEVEL: Level = Level(3);
 }
 
 /// One column of a table.

@@ -18,15 +18,14 @@ const POLL_EVERY: Duration = Duration::from_millis(250);
 pub async fn tell(remote: &Remote) -> Result<()> {
     let unsure = async || {
         let mut archives = ArchiveReport::all(remote.poll(ANSWER_WITHIN).await.best_log_node()?.1);
-        archives.retain(|it| it.lacks_void != Some(false));
+        archives.retain(|it| it.lacks_void);
         Ok::<_, anyhow::Error>(archives)
     };
     let mut missed = BTreeMap::new();
-    for ArchiveReport { place, lacks_void, .. } in unsure().await? {
+    for ArchiveReport { place, .. } in unsure().await? {
         let told = timeout(PATIENCE, synod_backup::tell_of_voids(remote, &place)).await;
         match told.map_or(Err("it is too slow".into()), |told| told.map_err(|error| error.to_string())) {
             Ok(()) => say!("The archive in {place} has the ruling."),
-            Err(why) if lacks_void.is_none() => eprintln!("warning: {}", complaint(&place, &why)),
             Err(why) => drop(missed.insert(place, why)),
         }
     }

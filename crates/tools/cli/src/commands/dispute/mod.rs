@@ -5,7 +5,7 @@ mod stakes;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use synod_runtime::{Dispute, Verdict};
 use synod_types::{MemberId, Position, Ruling, Rulings};
 use tokio::time::{Instant, sleep};
@@ -251,7 +251,6 @@ fn dispute_at(poll: &ClusterPoll, position: Position) -> Option<Dispute> {
 
 /// Has the log choose `ruling`, and waits until the log nodes that follow the leader answer by it.
 async fn order(remote: &Remote, ruling: Ruling) -> Result<()> {
-    raise_level(remote).await?;
     let view = remote.insist(TIMEOUT, async |log| log.rule(ruling.clone()).await).await?;
     let deadline = Instant::now() + ANSWER_WITHIN;
     while Instant::now() < deadline {
@@ -262,22 +261,5 @@ async fn order(remote: &Remote, ruling: Ruling) -> Result<()> {
         }
         sleep(POLL_EVERY).await;
     }
-    Ok(())
-}
-
-/// Unlike `synod finish-upgrade`, this cannot wait for members that are down. One that is too old stops when it is back.
-async fn raise_level(remote: &Remote) -> Result<()> {
-    let poll = remote.poll(ANSWER_WITHIN).await;
-    if poll.best_log_node()?.1.view.membership.level() >= Rulings::LEVEL {
-        return Ok(());
-    }
-    for (id, seen) in poll.members() {
-        let mut builds = seen.log.iter().map(|it| &it.build).chain(seen.store.iter().map(|it| &it.build));
-        if let Some(old) = builds.find(|build| build.level < Rulings::LEVEL) {
-            bail!("member {id} runs {}, which knows no rulings: upgrade it first", old.version);
-        }
-    }
-    remote.insist(TIMEOUT, async |log| log.raise_level(Rulings::LEVEL).await).await?;
-    say!("The cluster is now at format level {}, which a ruling needs.", Rulings::LEVEL);
     Ok(())
 }
