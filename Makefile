@@ -45,6 +45,12 @@ test: ## Run every test
 	scripts/next-release
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
 
+.PHONY: upgrade
+upgrade: build ## Upgrade from the released build under load, member by member, on both engines (needs the git history)
+	@scripts/packages test
+	old=$$(scripts/old-build 0f3f3aec) && \
+	  SYNOD_OLD_BUILD=$$old cargo test --release --workspace --test system -- --ignored --nocapture older_folders::rolling
+
 .PHONY: sim
 sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)
 	cargo run --release --package synod-sim -- run --seeds $(SIM_SEEDS)

@@ -45,6 +45,11 @@ impl Place {
         Self { name: dir.path().join("archive").display().to_string(), environment: Vec::new(), dir }
     }
 
+    /// A folder that holds an archive already.
+    pub fn at(folder: &std::path::Path) -> Self {
+        Self { name: folder.display().to_string(), ..Self::folder() }
+    }
+
     /// A prefix in an S3 server, which runs for as long as the second value is kept.
     async fn bucket() -> (Self, impl Sized) {
         let ports = PortBlock::claim(1);

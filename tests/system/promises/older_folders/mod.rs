@@ -1,4 +1,11 @@
-//! A member's folder that 5b3795b wrote is refused untouched, and the runbook's way forward keeps every row.
+//! What earlier releases have stored is never lost.
+//!
+//! A member's folder that 5b3795b wrote is refused untouched, and the runbook's way forward keeps every row. The folders of
+//! later releases open as they are.
+
+mod accounts;
+mod recorded;
+mod rolling;
 
 use std::path::Path;
 
@@ -8,6 +15,7 @@ use crate::operations::runbook::document::Section;
 use crate::support::*;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/system/promises/older_folders");
 /// Member 1 of a cluster with one table, as `synod down` left it. Only the processes' messages are left out.
 const FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/system/promises/older_folders/5b3795b");
