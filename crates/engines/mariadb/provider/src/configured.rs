@@ -36,7 +36,7 @@ pub const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00
     sql_select_limit = 18446744073709551615";
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
-/// Without a statement, the [names of its other accounts](crate::doubtful) follow.
+/// Without a statement, the [names of its other accounts](crate::doubtful) and its [local grants](crate::local_grants) follow.
 pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> {
     let read = move |sql: &mut Sql| {
         sql.query(SESSION)?;
@@ -48,7 +48,11 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> 
                 .filter(|name| statement.as_ref().is_some_and(|it| may_spell(it, name)))
                 .map(|it| hex(it.as_bytes())),
         );
-        let list = if statement.is_none() { crate::doubtful::list(sql)? } else { String::new() };
+        let list = if statement.is_none() {
+            crate::doubtful::list(sql)? + &crate::local_grants::describe(sql)?
+        } else {
+            String::new()
+        };
         Ok((lines_of(sql, &Vec::from_iter(users))? + &list).into_bytes())
     };
     look(member, read)
@@ -57,15 +61,26 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> 
 pub fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {
     let mut lines = String::new();
     for (user, table) in users.iter().flat_map(|user| TABLES.map(|table| (user, table))) {
-        for row in sql.query(&format!("SELECT * FROM {}", rows_of(table, user)))? {
-            let values = Vec::from_iter(row.iter().map(|value| value.as_deref().map_or("-".into(), hex)));
-            lines += &format!("{table} {user} {}\n", values.join(" "));
+        for values in values_of(sql, &rows_of(table, user))? {
+            lines += &format!("{table} {user} {values}\n");
         }
     }
     Ok(lines)
 }
 
-fn split(lines: &str) -> Vec<Vec<&str>> {
+/// The values of each of those `rows`, as a line has them.
+pub fn values_of(sql: &mut Sql, rows: &str) -> Result<Vec<String>, SqlError> {
+    let rows = sql.query(&format!("SELECT * FROM {rows}"))?;
+    let encode = |value: &Option<Vec<u8>>| value.as_deref().map_or("-".into(), hex);
+    Ok(rows.iter().map(|row| Vec::from_iter(row.iter().map(encode)).join(" ")).collect())
+}
+
+pub fn write_row(sql: &mut Sql, table: &str, values: &[&str]) -> Result<(), SqlError> {
+    let values = Vec::from_iter(values.iter().map(|value| literal(value)));
+    sql.query(&format!("REPLACE INTO mysql.{table} VALUES ({})", values.join(", "))).map(drop)
+}
+
+pub fn split(lines: &str) -> Vec<Vec<&str>> {
     lines.lines().map(|line| line.split(' ').collect()).collect()
 }
 
@@ -167,10 +182,7 @@ fn put_in_place(sql: &mut Sql, user: &str, rows: &[Vec<&str>]) -> Result<(), Sql
         if table != ENTRIES || rows.peek().is_none() {
             sql.query(&format!("DELETE FROM {}", rows_of(table, user)))?;
         }
-        for row in rows {
-            let values = Vec::from_iter(row[2..].iter().map(|value| literal(value)));
-            sql.query(&format!("REPLACE INTO mysql.{table} VALUES ({})", values.join(", ")))?;
-        }
+        rows.try_for_each(|row| write_row(sql, table, &row[2..]))?;
     }
     Ok(())
 }
