@@ -48,6 +48,7 @@ async fn upgrade(engine: &str) {
     .ok();
     cluster.folder.processes().into_iter().for_each(spawn_old);
     cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+    cluster.wait_until_settled().await;
     let payments = cluster.pay().await;
 
     // Each member in turn takes writes, a schema change and a new account. The commands of both builds compare the members.
