@@ -2111,10 +2111,10 @@ No store serves below level 3, so these tests could no longer set their clusters
 
 | test | what holds its line now |
 |---|---|
-| The ten tests of `configured_users` that began at level 2, `a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished`, and `text_compares_by_its_collation_before_the_upgrade_is_finished` | `promises::older_folders`, on folders that the older builds themselves wrote, with the same statements |
+| The ten tests of `configured_users` that began at level 2, `a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished`, and `text_compares_by_its_collation_before_the_upgrade_is_finished` | `promises::older_folders`, on folders that the older builds themselves wrote, with the same kinds of statement. Two cases have no successor: a `GRANT` that races the first logging of the users, and a member that catches up on old statements under unchanged entries |
 | `a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_finished` | The older digest is no longer written. `older_folders` rebuilds members from logs that have it |
 | `a_session_and_an_applier_name_the_same_error`, `no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, `a_lookup_right_after_a_refused_call_leaves_its_session_open`, and the second cluster of `a_replacement_that_no_replica_can_undo_waits_for_room` | Nothing: they tested behaviour that only a cluster below level 3 had |
-| `beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row`, and the second half of the test of views that asked with `is_as_stored` unset | Nothing: no store compares itself with those builds |
+| `beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row`, the second half of the test of views, which asked with `is_as_stored` unset, and the assertion in `mariadb::audit` that the slow digest reads no past rows | Nothing: no store compares itself with those builds |
 
 `a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log` now attaches its store before the first election, since that raises the level. Its three assertions are the same.
 

@@ -54,3 +54,7 @@ The mend has a flaw of its own, which the next reader reproduced. The server als
 replicas alone. We keep the mend, since that takes a trigger that is broken already, and the crash took only valid SQL. It should go if a child's kind is moved from `trg_event_map` to
 `slave_fk_event_map`, which follows foreign keys and no triggers. We have no hook at that point yet.
 Since then [the first option has won](bugs/broken-trigger-on-a-child-stops-writes.md), and the mend serves only tables from earlier builds.
+
+## Since then
+
+The hook in the crash handler is gone. It served only below format level 3, and [no store serves there any more](no-service-below-level-3.md). From that level on, no replica runs a change that has no result.

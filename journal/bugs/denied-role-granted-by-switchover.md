@@ -4,8 +4,8 @@ A user who sent `GRANT dba TO me`, or a trigger with another `DEFINER`, got it i
 after it has offered the statement to the log. If the denial never got there, all members ran the statement, and appliers have every privilege.
 Reviewers of schema changes and of security found it at da5c29de.
 
-From format level 3 on, the primary marks each schema change as provisional, and no applier runs such a change without a result that allows it. Old logs, and
-clusters whose upgrade is not finished, work as before, and so keep the bug until `synod finish-upgrade`.
+From format level 3 on, the primary marks each schema change as provisional, and no applier runs such a change without a result that allows it. Clusters
+below that level kept the bug for a while: see below.
 
 - The next primary stands one position short of the log's end, and logs a void result, unless its own rows hold the change. Rows that hold a void change stop, and one store
   that is past the result outvotes them.
@@ -36,10 +36,13 @@ No test holds that moment, so only that one shows it, and seldom.
 
 ## Before the upgrade is finished
 
-`mariadb::provisional::a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished` shows what is left, and is expected to fail. Nothing was built against it, for these reasons.
+0f3f3aec still had the bug below level 3, for these reasons.
 Below level 3 any member may run da5c29de. As the primary, that logs the statement before the server denies it, and as a replica it runs one that has no result. No newer member can keep it from either,
 and one that left the statement out would differ from it. A newer primary could only keep its own sessions' statements out of the log. For that it would have to copy the server's late checks of rights,
 or refuse every grant of a role and every `DEFINER` until the upgrade is finished, and dumps have those.
+
+[No store serves below level 3 any more](../no-service-below-level-3.md), and an old change that ends the log is treated as provisional. Each recorded MariaDB cluster in `promises::older_folders` ends with a denied
+`GRANT` that has no result. With 0f3f3aec in place of this build, the tests of levels 1 and 2 fail. An old denied statement that the old members have run already stays in effect, since it is part of the rows.
 
 ## The rebuild of the former primary
 

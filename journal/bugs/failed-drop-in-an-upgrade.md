@@ -14,3 +14,5 @@ A primary that still has the earlier build does as it did.
 
 **Attack.** 17 cases ran on da5c29de and on this build before `synod finish-upgrade`, among them a dump's `DROP DATABASE` and one with keys among its own tables. Two that had worked were refused: a
 `CREATE OR REPLACE DATABASE` whose child sorts before its parent, and a drop of a partitioned table that an unchecked key names. Now all 17 end alike. The test has the first.
+
+**Since removed.** [No store serves below level 3 any more](../no-service-below-level-3.md), so no member of da5c29de can run beside this build. The check and its test are gone.

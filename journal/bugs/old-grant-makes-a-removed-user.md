@@ -9,11 +9,13 @@ Who found it was not recorded.
 **Fix.** An applier notes each account that such a statement makes. A primary lists its accounts when it logs its users, as it does once the upgrade is finished. A noted account that the list lacks is then dropped,
 and the rest are cleared. A restore that ends before the list locks them all, and names each.
 
-**Test.** `mariadb::configured_users::a_log_without_the_users_rows_brings_no_old_user_into_a_restore`.
+**Test.** `promises::older_folders`, which restores and replays logs of 4d1d0fb and da5c29de with each of those statements.
 
 **Cost.** Such a restore also locks an account that a `GRANT` has rightly made since its backup, until an operator unlocks it. Below level 3 each such statement takes an applier two more looks at the accounts; not measured.
 
-**What is left.** A member has the account until it reaches the list, as it has [an old password](old-password-works-after-rebuild.md) or a former grant until the upgrade is finished. Those have tests that are expected to fail. As a primary, such a member makes no list.
+**Until the list comes,** a member has the account, and maybe [an old password](old-password-works-after-rebuild.md) or a former grant. In 0f3f3aec that lasted until `finish-upgrade`, and they could be used.
+[No store serves below level 3 any more](../no-service-below-level-3.md), so the list comes with the first primary, and such a member refuses all logins until then. If every member is in that state, the noted accounts are locked.
+The tests are in `older_folders::accounts`. Without the fix the removed user logged in, in both. The tests that the rest of this entry names began at level 2, and are gone.
 
 **An attempt that failed.** A member that had replayed a statement about accounts refused the login of each noted account, and of each configured user whose password was not its entry's.
 A tester of that fix found that it shut applications out of the primary in a rolling upgrade from da5c29de in which no user was ever removed: after a rebuild, and after a `GRANT` while a member was stopped.

@@ -38,3 +38,7 @@ The cost is that switchover or that check, also if the statement was harmless, a
 A tester of this fix found that one `GRANT` during each member's restart in a rolling upgrade put them all in doubt, so that `finish-upgrade` refused until an operator had edited a table, though no user had ever changed.
 A start now notes when it changes the users, as it does on new rows, and only an older statement raises a doubt. The test is `a_member_that_has_caught_up_ends_the_upgrade_unless_its_users_have_changed`. It costs one more local table.
 By reading, a member that applies a statement after its own users have changed, but before the primary's have, is in no doubt.
+
+All of that still left the old password usable until an operator ran `finish-upgrade`. [No store serves below level 3 any more](../no-service-below-level-3.md). A member in doubt now refuses logins and lets a surer one become the primary, and if all are in doubt the configured users are
+reset to their entries. So `finish-upgrade` checks nothing of this, and no operator edits a table. The tests above that began at level 2 have given way to `promises::older_folders::accounts`, on the folders of da5c29de itself.
+The cost is that a reset takes every password and right from the configured users that their entries do not give.

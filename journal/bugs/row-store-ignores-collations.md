@@ -17,9 +17,9 @@ It now gets 1049, or 1050 beside a `DROP TABLE`, as if it had come first. `a_tab
 **Cost.** Three added fields, at format level 3. In a database with `CHARSET=utf8mb4`, a new table with a key of text gets 1235 unless it says `COLLATE=utf8mb4_nopad_bin`. So does a comparison of columns of two collations,
 or of bytes that are not UTF-8 with a column that ignores case. Such a column's value is copied for each comparison. Speed was not measured.
 
-**Still open.** The log and the catalog have nothing of the clauses of older tables and databases, so no fix is possible for those. Nor can they get any while an earlier build may read them, until `synod finish-upgrade`.
+**A limit.** The log and the catalog have nothing of the clauses of tables and databases from below level 3, so no fix is possible for those. They go on comparing bytes on every member. [No store serves below level 3 any more](../no-service-below-level-3.md),
+so no new one can arise. `older_folders::recorded::a_row_store_table_from_below_level_3_goes_on_comparing_bytes_and_a_new_one_has_its_collation` shows both, and fails on the new table with 0f3f3aec.
 The order of a `CHAR` key in `utf8mb4_bin` was [mended later](padded-key-is-ordered-as-bytes.md).
-`sql::oracle::collations::text_compares_by_its_collation_before_the_upgrade_is_finished` shows the rest, and is expected to fail.
 
 **An attempt that failed** logged the collation below level 3 too, in fields that an earlier build passes over. One member of three ran it as the primary, beside two of da5c29de, and made a table with `CHARSET=utf8mb4`.
 `WHERE v = 'A'` then found `'a'` on that member alone, and `synod verify` said that the stores differ. The other two still missed the row once they were upgraded and the upgrade was finished, since they had stored
