@@ -1,5 +1,6 @@
 //! A query gives the same rows with an index as without, also where a stock server does not.
 
+use super::write_sets::play;
 use super::{ask, mariadb};
 
 /// The index pads a `CHAR` with blanks, and a comparison does not.
@@ -156,9 +157,8 @@ async fn a_union_with_an_index_in_both_directions_gives_no_row_twice() {
     assert_eq!(ask(&mut session, query).await, "178");
 }
 
-/// A known issue, which a stock server has too: it cuts the bound to a date.
+/// A stock server cuts the bound to a date.
 #[tokio::test]
-#[should_panic(expected = "the index gives another value")]
 async fn the_last_date_before_a_time_is_the_same_with_an_index() {
     let cluster = mariadb(1).start().await;
     cluster
@@ -168,4 +168,115 @@ async fn the_last_date_before_a_time_is_the_same_with_an_index() {
     let last = |hint| format!("SELECT DAY(MAX(d)) FROM t {hint} WHERE d < '2020-01-02 10:00:00'");
     assert_eq!(ask(&mut session, &last("IGNORE INDEX (PRIMARY)")).await, "2");
     assert_eq!(ask(&mut session, &last("")).await, "2", "the index gives another value");
+}
+
+/// Each type has its rows, and values that it cannot hold or that are compared with it in another order.
+const MISFITS: [(&str, &str, &[&str]); 13] = [
+    ("INT", "2, 3, 4", &["3.4", "3.6", "'3.6'", "36e-1", "7 / 2", "(SELECT 3.4 FROM one)"]),
+    ("TINYINT UNSIGNED", "0, 3, 255", &["-1", "256", "-0.4"]),
+    ("BIGINT", "2, 3, 9223372036854775807", &["2.5", "9223372036854775808"]),
+    ("DECIMAL(6, 2)", "1.25, 1.26, 2", &["1.251", "1.255", "'1.255'"]),
+    ("DOUBLE(6, 2)", "1.25, 1.5, 2", &["1.251", "1.499"]),
+    ("DATE", "20200101, 20200102", &["'2020-01-02 10:00:00'", "TIMESTAMP '2020-01-01 10:00:00'"]),
+    ("DATETIME", "20200101, 20200102", &["'2020-01-02 00:00:00.4'"]),
+    ("TIMESTAMP", "20200101, 20200102", &["'2020-01-02 00:00:00.4'"]),
+    ("YEAR", "2020, 2021", &["2020.4", "9999"]),
+    ("TIME", "100000, 100001", &["'10:00:00.4'"]),
+    ("CHAR(4) COLLATE utf8mb4_nopad_bin", "'a', 'b'", &["'a '"]),
+    ("VARCHAR(4)", "'10', '9', '09', 'B'", &["9", "'a' COLLATE utf8mb4_bin"]),
+    ("ENUM('c', 'a', 'b')", "'a', 'b', 'c'", &["'b'", "'bb'"]),
+];
+
+/// A stock server rounds the value into the index's key, and does not compare again.
+#[tokio::test]
+async fn an_index_matches_no_value_that_its_column_cannot_hold() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, "SET NAMES utf8mb4 | CREATE TABLE one (id INT PRIMARY KEY) | INSERT one VALUES (1)")
+        .await;
+    let mut wrong = Vec::new();
+    for (number, (kind, rows, values)) in MISFITS.into_iter().enumerate() {
+        let table = format!("t{number}");
+        let schema = format!(
+            "CREATE TABLE {table} (id INT AUTO_INCREMENT KEY, v {kind} NULL, KEY k (v)) | INSERT {table} (v) VALUES ({})",
+            rows.replace(", ", "), (")
+        );
+        play(&mut session, &schema).await;
+        for value in values {
+            let mut conditions =
+                Vec::from(["=", "<=>", "<", "<=", ">", ">="].map(|it| format!("v {it} {value}")));
+            conditions.extend([
+                format!("{value} > v"),
+                format!("v BETWEEN {value} AND {value}"),
+                "TRUE".into(),
+            ]);
+            let mut statements = Vec::new();
+            for condition in conditions {
+                let rows = format!("{table} $ WHERE {condition}");
+                statements.extend([
+                    format!("SELECT GROUP_CONCAT(id ORDER BY id) FROM {rows}"),
+                    format!("SELECT MIN(v) FROM {rows}"),
+                    format!("SELECT MAX(v) FROM {rows}"),
+                    format!("BEGIN; DELETE IGNORE {table} FROM {rows}; SELECT COUNT(*) FROM {table}"),
+                ]);
+            }
+            statements.extend([
+                // This value is a constant only once the first table has been read.
+                format!("SELECT COUNT(*) FROM one JOIN {table} $ ON v = IF(one.id = 1, {value}, NULL) WHERE one.id = 1"),
+                format!("SELECT COUNT(v) FROM one LEFT JOIN {table} $ ON v = {value}"),
+                format!("SELECT {value} IN (SELECT v FROM {table} $)"),
+                format!("SELECT IF(id = 1, {value}, NULL) NOT IN (SELECT v FROM {table} $ WHERE id > 0) FROM one"),
+                format!("SET @v = {value}; SELECT (@v, 1) IN (SELECT v, 1 FROM {table} $)"),
+                format!("SELECT COUNT(*) FROM one WHERE {value} IN (SELECT v FROM {table} $)"),
+                format!("SELECT COUNT(*) FROM one WHERE id = 0 OR {value} IN (SELECT v FROM {table} $)"),
+                format!("SET @v = {value}; EXECUTE IMMEDIATE 'SELECT MAX(v) FROM {table} $ WHERE v <= ?' USING @v"),
+                format!("SET @v = {value}; EXECUTE IMMEDIATE 'SELECT COUNT(*) FROM {table} $ WHERE v = ?' USING @v"),
+            ]);
+            for statement in statements {
+                let right = ask(&mut session, &statement.replace('$', "IGNORE INDEX (k)")).await;
+                play(&mut session, "ROLLBACK").await;
+                let found = ask(&mut session, &statement.replace('$', "")).await;
+                play(&mut session, "ROLLBACK").await;
+                wrong.extend(
+                    (found != right).then(|| format!("{kind}: {statement} gives {found}, not {right}")),
+                );
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} statements depend on the index:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// A stock server reads one row of each group, which has the rounded value and so fails the condition.
+#[tokio::test]
+async fn no_group_is_lost_to_a_value_that_its_column_cannot_hold() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, g INT, v DECIMAL(6, 2), KEY k (g, v));
+        INSERT t SELECT seq, seq % 3, ELT(seq % 4, 1, 1.25, 2) FROM seq_1_to_1000; ANALYZE TABLE t";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    for condition in ["v = 1.251 OR v IS NULL", "v = 1.251 OR v = 2.00"] {
+        let groups = format!("SELECT MIN(v) FROM t FORCE INDEX (k) WHERE {condition} GROUP BY g");
+        assert_eq!(session.query(&groups).await.unwrap().text().len(), 3, "{groups}");
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_its_column_can_hold_keeps_each_shortcut() {
+    let cluster = mariadb(1).start().await;
+    let schema =
+        "CREATE TABLE t (id INT PRIMARY KEY, d DATE, c VARCHAR(9), n DECIMAL(6, 2), KEY (d), KEY (c, n));
+        INSERT t SELECT seq, 20200101 + seq % 9, seq % 100, seq FROM seq_1_to_1000; ANALYZE TABLE t";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    for (query, shortcut) in [
+        ("MAX(id) FROM t", "optimized away"),
+        ("MAX(id) FROM t WHERE id < '500'", "optimized away"),
+        ("MIN(d) FROM t WHERE d BETWEEN '2020-01-03' AND '2020-01-05 00:00:00'", "optimized away"),
+        ("MAX(n) FROM t WHERE c = '7' AND n <= 500.5", "optimized away"),
+        ("* FROM t WHERE id = 7", r#""access_type": "const""#),
+        ("* FROM t WHERE c = '7' AND n = 7", r#""access_type": "ref""#),
+    ] {
+        let plan = ask(&mut session, &format!("EXPLAIN FORMAT = JSON SELECT {query}")).await;
+        assert!(plan.contains(shortcut), "{query}: {plan}");
+    }
 }

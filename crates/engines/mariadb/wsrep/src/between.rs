@@ -12,7 +12,7 @@ use crate::plans::column_classes;
 use crate::snapshot::{place_in, replace_method, words_of};
 
 /// The server's `add_key_fields` of a condition, and `binary` of a column.
-type AddKeys = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, u64, Opaque);
+pub(crate) type AddKeys = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, u64, Opaque);
 type IsBinary = unsafe extern "C" fn(Opaque) -> bool;
 
 static OWN: OnceLock<(AddKeys, IsBinary)> = OnceLock::new();

@@ -1,4 +1,6 @@
-//! Keeps the optimizer from taking `MIN()` or `MAX()` of a `CHAR` in a `NOPAD` collation from the end of an index, which pads it.
+//! Keeps the optimizer from taking `MIN()` or `MAX()` from the end of an index that has another order than they use.
+//!
+//! An index pads a `CHAR` in a `NOPAD` collation. And it orders an `ENUM` or a `SET` by number, while these compare its text.
 //!
 //! It knows these two functions by the kind that they give. So such a call gets a copy of its method table, with another kind.
 
@@ -24,6 +26,8 @@ struct Known {
     /// The addresses of the type `CHAR`, and of the collation that makes it `BINARY`.
     chars: usize,
     binary: usize,
+    /// Those of the types `ENUM` and `SET`.
+    lists: [usize; 2],
     /// The place of `sum_func`, and that of `BIT_AND()`, for which the optimizer has no shortcut.
     kind: (usize, usize),
 }
@@ -48,6 +52,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
             )?),
             chars: address("type_handler_string")?.addr(),
             binary: address("my_charset_bin")?.addr(),
+            lists: [address("type_handler_enum")?.addr(), address("type_handler_set")?.addr()],
             kind: (
                 place_in(least, "_ZNK12Item_sum_min8sum_funcEv")?,
                 address("_ZNK12Item_sum_bit8sum_funcEv")?.addr(),
@@ -66,9 +71,12 @@ unsafe extern "C" fn resolve<const CLASS: usize>(call: Opaque, thread: Opaque, h
         if (known.resolve)(call, thread, holder) {
             return true;
         }
+        crate::bounds::note_extreme(&crate::Thread::new(thread));
         let kind = (known.type_of)(call);
         let collation = (kind.addr() == known.chars).then(|| (known.collation_of)(kind, call));
-        if collation.is_some_and(|it| it.addr() != known.binary && is_nopad(it)) {
+        if known.lists.contains(&kind.addr())
+            || collation.is_some_and(|it| it.addr() != known.binary && is_nopad(it))
+        {
             let copy = COPIES[CLASS].get_or_init(|| {
                 let mut copy = known.classes[CLASS].to_vec();
                 copy[known.kind.0] = known.kind.1;

@@ -22,10 +22,10 @@ const COLLATION_FLAGS: usize = 12;
 const NOPAD: c_uint = 0x20000;
 
 /// The last of the two values of `scalar_comparison_op` that stand for `=` and `<=>`.
-const LAST_EQUALITY: c_uint = 1;
+pub(crate) const LAST_EQUALITY: c_uint = 1;
 
 /// The server's `get_mm_leaf`, which gives the interval in which a column meets a comparison, or null for all of its values.
-type Interval = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, c_uint, Opaque) -> Opaque;
+pub(crate) type Interval = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, c_uint, Opaque) -> Opaque;
 
 /// What is known of the class of `CHAR` and `BINARY` columns.
 struct Chars {

@@ -10,14 +10,14 @@
 //! And it drops a loose scan over an interval that has both `NULL` and values, which would take `NULL` for the least of those.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_uint, c_ulong};
+use std::ffi::{c_int, c_uint};
 use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
 use crate::definition::field;
-use crate::snapshot::{HEADER, place_in, replace_method, words_of};
+use crate::snapshot::{methods_of_engine, place_in, replace_method, words_of};
 use crate::symbols::symbols;
 use crate::{Sql, Thread, guarded};
 
@@ -76,21 +76,12 @@ thread_local! {
 /// # Safety
 /// The server must have started its engines, and have no thread that opens tables yet. Nothing may stand in for an engine yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let base = words_of("_ZTV7handler")?;
     let name = "_ZN7handler27multi_range_read_info_constEjP15st_range_seq_ifPvjPjS3_P13Cost_estimate";
-    let place = place_in(base, name)?;
-    // This is more than a `MEM_ROOT` takes. It keeps one handler of each engine, which is made only to show its methods.
-    let memory: Opaque = vec![0usize; 64].leak().as_mut_ptr().cast();
-    // SAFETY: the server makes a handler without a table in the same way. Its first word points past the header of its method
-    // table, which begins as that of all engines does. The mangled name vouches for the method's arguments.
+    let place = place_in(words_of("_ZTV7handler")?, name)?;
+    // SAFETY: the caller vouches for the engines, and the mangled names for the methods' arguments.
     unsafe {
-        (symbols().init_alloc_root)(0, memory, 4096, 0, 0 as c_ulong);
         for ((number, ours), own) in ENGINES.into_iter().zip(&OWN) {
-            let engine = (symbols().find_engine)(null_mut(), number);
-            let Some(make) = engine.as_ref().and_then(|it| it.open_table) else { continue };
-            let handler = make(engine, null_mut(), memory).cast::<*const usize>();
-            let methods = handler.as_ref().ok_or("one of its engines cannot open tables")?.sub(HEADER);
-            let table = std::slice::from_raw_parts(methods, base.len());
+            let Some(table) = methods_of_engine(number)? else { continue };
             own.set(transmute::<usize, Estimate>(table[place])).map_err(|_| "it is loaded already")?;
             replace_method(table, place, ours as usize)?;
         }
@@ -244,6 +235,9 @@ unsafe extern "C" fn list_loosely(plan: Opaque, search: Opaque, reads_rows: bool
                 && field::<[u8; 2]>(it, OPEN_ENDS) == [0, NO_UPPER_END]
                 && is_null(it, field(it, ENDS))
         };
+        if crate::bounds::has_rounded() {
+            return null_mut();
+        }
         let start: Opaque = field(plan, LOOSE_START);
         if !start.is_null() && (has_all(start) || !first_links(start, |_, next| has_all(next)).is_empty()) {
             return null_mut();
