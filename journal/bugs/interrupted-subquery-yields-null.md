@@ -19,6 +19,11 @@ So did `SHOW ... WHERE`, and a `DO` whose subquery was interrupted midway. A `SE
 Now a subquery raises the interruption itself, and so does the end of a `SELECT ... INTO` variables, of an `INSERT ... SELECT` and of a temporary table's `CREATE ... SELECT`. A `SET` needs no check at its end any more.
 The test is `mariadb::dropped_errors::nothing_goes_on_with_the_value_of_an_interrupted_subquery`. Each run of a subquery leads through the library, which was not measured.
 
-**Still open.** As on a stock server, an interrupted `DELETE` from a temporary table that is not InnoDB's can say OK with some or all of its rows left. The server calls nothing of ours between that OK and forgetting the interruption.
+**One case was left.** As on a stock server, an interrupted `DELETE` from a temporary table that is not InnoDB's could say OK with some or all of its rows left. The server calls nothing of ours between that OK and forgetting the interruption.
 We built a check as the server cleans up the statement's columns, which asked what InnoDB had been told. It gave 1969 in a session that had used InnoDB, and still OK in any other, since InnoDB is told nothing of those.
-It would also have run for each column of every statement, so it was undone. `mariadb::dropped_errors::an_interrupted_deletion_from_a_temporary_table_in_memory_fails` is expected to fail.
+It would also have run for each column of every statement, so it was undone.
+
+**Fix of that.** A client's temporary table must be InnoDB's, and any other gets 1235 as its engine is asked to make it (`wsrep/src/temporary.rs`). The server's own tables for sorting are made in another way, and stay as they are.
+The plan was to require `enforce_storage_engine`. But its refusal is 1290, which tells a client to try another member for ever. It also applies to lasting tables and to appliers, and in a trial it made Synod's own Aria tables InnoDB's.
+The cost is that `ENGINE = MEMORY` must go from a program's text, and that `CREATE OR REPLACE TEMPORARY TABLE` with such an engine has dropped the session's old table when it is refused.
+`mariadb::dropped_errors::an_interrupted_deletion_from_a_temporary_table_fails` failed without the fix, at the first such table.

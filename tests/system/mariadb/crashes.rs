@@ -259,11 +259,13 @@ async fn a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server() {
     let cluster = mariadb(1).not_comparing().start().await;
     let (columns, key) = (list(" INT DEFAULT 0", ", "), list("", ", "));
     let mut session = cluster.connect_primary().await;
-    for engine in ["InnoDB", "Aria", "MyISAM", "MEMORY"] {
-        let table = format!("wide ({columns}, n INT, PRIMARY KEY USING BTREE ({key}, n)) ENGINE = {engine}");
-        play(&mut session, &format!("CREATE OR REPLACE TEMPORARY TABLE {table}")).await;
-        assert_ranges_work(&mut session).await;
+    let create =
+        format!("CREATE TEMPORARY TABLE wide ({columns}, n INT, PRIMARY KEY USING BTREE ({key}, n))");
+    for engine in ["Aria", "MyISAM", "MEMORY"] {
+        play(&mut session, &format!("1235 {create} ENGINE = {engine}")).await;
     }
+    play(&mut session, &create).await;
+    assert_ranges_work(&mut session).await;
     let script = format!(
         "CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN SET optimizer_trace = 'enabled=off'; RETURN 5; END
         | SET optimizer_trace = 'enabled=on' | 1235 SELECT COUNT(*) FROM wide WHERE {0} AND n > f()
@@ -279,7 +281,7 @@ async fn a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown
     let cluster = mariadb(1).not_comparing().start().await;
     let script = "CREATE TABLE t (id INT PRIMARY KEY) | INSERT t VALUES (1)
         | CREATE FUNCTION f() RETURNS INT BEGIN CREATE TEMPORARY TABLE IF NOT EXISTS s (id INT) ENGINE = InnoDB; RETURN 1; END
-        | CREATE FUNCTION h() RETURNS INT BEGIN CREATE OR REPLACE TEMPORARY TABLE a ENGINE = Aria SELECT 1; RETURN 1; END
+        | CREATE FUNCTION h() RETURNS INT BEGIN CREATE OR REPLACE TEMPORARY TABLE a SELECT 1; RETURN 1; END
         | CREATE FUNCTION i() RETURNS INT BEGIN DECLARE CONTINUE HANDLER FOR 1235 DO 0; DO f(); RETURN 1; END
         | SHOW TABLES WHERE i()";
     let mut session = cluster.connect_primary().await;

@@ -53,14 +53,14 @@ async fn an_insert_whose_returning_fails_changes_nothing() {
 const WAIT: &str = "IFNULL(GET_LOCK('held', 999), 0)";
 const LIMITED: &str = "1969 SET STATEMENT max_statement_time = 0.05 FOR";
 const TOTAL: &str = "(SELECT SUM(n) FROM t)";
-const MEMORY: &str = "CREATE TEMPORARY TABLE m ENGINE = MEMORY SELECT 1 AS n UNION SELECT 2";
+const TEMPORARY: &str = "CREATE TEMPORARY TABLE m SELECT 1 AS n UNION SELECT 2";
 
 #[tokio::test]
 async fn an_interrupted_statement_fails_and_changes_nothing() {
     let (cluster, mut session) = start().await;
     let (mut killer, id) = (cluster.connect_primary().await, session.greeting().connection_id);
     play(&mut killer, "DO GET_LOCK('held', 0)").await;
-    play(&mut session, MEMORY).await;
+    play(&mut session, TEMPORARY).await;
     let insert = format!("INSERT u VALUES ({WAIT}, {TOTAL})");
     for sql in [
         &insert,
@@ -100,7 +100,7 @@ async fn nothing_goes_on_with_the_value_of_an_interrupted_subquery() {
     let (cluster, mut session) = start().await;
     let mut holder = cluster.connect_primary().await;
     play(&mut holder, "DO GET_LOCK('held', 0)").await;
-    play(&mut session, &format!("{MEMORY} | CREATE TEMPORARY TABLE copy LIKE m | SET @kept = 7")).await;
+    play(&mut session, &format!("{TEMPORARY} | CREATE TEMPORARY TABLE copy LIKE m | SET @kept = 7")).await;
     for sql in [
         format!("SET @kept = {WAIT} + {OTHER}"),
         format!("SET @kept = {WAIT} + EXISTS (SELECT * FROM m)"),
@@ -127,19 +127,36 @@ async fn nothing_goes_on_with_the_value_of_an_interrupted_subquery() {
     assert_eq!(ask(&mut session, "SELECT @kept + @@autocommit").await, "7");
 }
 
-/// A known issue, which a stock server has too: nothing hears of the end of a `DELETE` that does not use InnoDB.
+/// In another engine's table, a stock server says OK with rows left.
 #[tokio::test]
-#[should_panic(expected = "it said OK")]
-async fn an_interrupted_deletion_from_a_temporary_table_in_memory_fails() {
+async fn an_interrupted_deletion_from_a_temporary_table_fails() {
     let (cluster, mut session) = start().await;
     let mut holder = cluster.connect_primary().await;
     play(&mut holder, "DO GET_LOCK('held', 0)").await;
-    play(&mut session, MEMORY).await;
+    play(&mut session, TEMPORARY).await;
+    for engine in ["MEMORY", "MyISAM", "Aria", "CSV", "MERGE"] {
+        let script = format!(
+            "1235 CREATE TEMPORARY TABLE other (n INT NOT NULL) ENGINE = {engine}
+            | 1235 SET STATEMENT sql_mode = '' FOR CREATE TEMPORARY TABLE other ENGINE = {engine} SELECT 1 AS n
+            | SET default_tmp_storage_engine = {engine} | 1235 CREATE TEMPORARY TABLE other (n INT NOT NULL)
+            | 4165 ALTER TABLE m ENGINE = {engine} | 1146 SELECT * FROM other"
+        );
+        play(&mut session, &script).await;
+    }
+    play(&mut session, "1235 CREATE TEMPORARY TABLE other LIKE information_schema.ENGINES").await;
+    // The server's own temporary tables are in memory, or else Aria's.
+    for size in ["DEFAULT", "0"] {
+        let groups = format!(
+            "SET tmp_memory_table_size = {size}; SELECT COUNT(*) FROM (SELECT DISTINCT n FROM t) AS d"
+        );
+        assert_eq!(ask(&mut session, &groups).await, "1");
+    }
     // On a slow machine the limit can run out before the first row.
     let sql = format!("SET STATEMENT max_statement_time = 0.05 FOR DELETE IGNORE FROM m WHERE n > {WAIT}");
     for _ in 0..100 {
         assert!(session.query(&sql).await.is_err(), "it said OK");
     }
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM m").await, "2");
 }
 
 #[tokio::test]

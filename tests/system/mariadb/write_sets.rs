@@ -59,7 +59,7 @@ async fn savepoints_undo_the_same_rows_on_every_member() {
         "BEGIN | SELECT * FROM t",
         "DELETE FROM u | SET autocommit = 0",
         "INSERT u VALUES (90) | DELETE FROM u | DELETE FROM t | BEGIN | CREATE TEMPORARY TABLE scratch (i INT) | INSERT scratch VALUES (1)",
-        "BEGIN | CREATE TEMPORARY TABLE scratch (i INT) ENGINE = MEMORY | INSERT scratch VALUES (1)",
+        "BEGIN | 1235 CREATE TEMPORARY TABLE scratch (i INT) ENGINE = MEMORY | SELECT * FROM information_schema.ENGINES",
     ];
     for (script, rows) in [
         ("SAVEPOINT s | INSERT t VALUES (1) | ROLLBACK TO s", ""),

@@ -179,7 +179,6 @@ async fn copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refu
         CREATE TEMPORARY TABLE keyless SELECT id FROM t; BEGIN; DELETE FROM keyless; ROLLBACK;
         INSERT INTO copy SELECT id FROM keyless;
         CREATE TEMPORARY TABLE keyed LIKE t; CREATE TABLE kept LIKE keyed;
-        CREATE TEMPORARY TABLE volatile (id INT PRIMARY KEY) ENGINE = MEMORY;
         ALTER TABLE t ADD n INT NOT NULL, DROP PRIMARY KEY, ADD PRIMARY KEY (id, n)";
     session.query(accepted).await.unwrap();
     for (statement, error) in [
@@ -187,7 +186,7 @@ async fn copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refu
         ("EXECUTE IMMEDIATE CONCAT('CREATE TABLE u ', '(id INT)')", 1173),
         ("CREATE TABLE u LIKE keyless", 1173),
         ("ALTER TABLE t DROP PRIMARY KEY", 1173),
-        ("CREATE TABLE u LIKE volatile", 1235),
+        ("CREATE TEMPORARY TABLE volatile (id INT PRIMARY KEY) ENGINE = MEMORY", 1235),
         ("CREATE TABLE u LIKE `information_schema`.ENGINES", 1235),
         ("USE information_schema; CREATE TABLE synod.u (LIKE ENGINES)", 1235),
     ] {
