@@ -2203,3 +2203,18 @@ so [no server can do that safely](bugs/binlog-reader-is-stopped-wrongly.md). The
 demands the refusal with no transaction sent. It keeps the script's control, which is the offset that the reader was told, and adds the GTID.
 
 *Check: pending*
+
+### Tests that needed overlapping documents, other engines' temporary tables, or a prepared default from a sequence
+
+Each of these now waits or is refused, so the tests that used them have changed.
+
+- `mariadb::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too` and `tests/known-bugs/fulltext-hides-rows-after-a-crash.py` had a second writer commit while the first was open, which would now wait for ever.
+  `mariadb::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving` has the script's six tables, rows and kill. The first writer commits once InnoDB has saved, or after a second if the other still waits.
+  The expected failure about a phrase has become `a_phrase_is_found_in_a_row_whose_transaction_was_open_beside_a_later_one` in the same way.
+- In `mariadb::dropped_errors`, the temporary table `m` is InnoDB's and no longer in memory. The expected failure has become `an_interrupted_deletion_from_a_temporary_table_fails`, with the same 100 deletions. It also demands 1235 for five engines.
+- `mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server` demands 1235 for three engines in place of their ranges, and the function `h()` of the test after it makes an InnoDB table.
+  One opening of `mariadb::write_sets::savepoints_undo_the_same_rows_on_every_member` and one line of `mariadb::software::copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refused` demand that refusal too.
+- The fuzzer's `scratch_engine` is InnoDB in three cases of four, where it was in one, so that as many temporary tables exist.
+- The expected failure `mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` has become a test that the `PREPARE` is refused, as are the other ways to run such a write again.
+
+*Check: pending*

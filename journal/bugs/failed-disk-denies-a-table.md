@@ -4,12 +4,20 @@ The check of the promises found it, 3 ms into a power cut: an `UPDATE` of a tabl
 
 **Cause.** The server takes any failure to open a table's definition for a missing table.
 
-**Fix.** The library already sees each file that is opened. If a client's statement has failed to open a definition, for any cause but its absence, it gets 1040 in place of 1146.
-A schema change that is under way keeps the server's error, since that is logged and compared.
+**The first fix** put 1040 in place of 1146, if the statement had failed to open a definition. But `DESCRIBE` and `SHOW INDEX` still said 1146, a view said 1356, and `information_schema` and `SHOW TRIGGERS` left the table out and said OK.
+Synod did the like itself: while it could not read the foreign keys, rows passed [its rules](inherited-unfit-key-wakes-at-a-restart.md) unjudged. And if it could not read a definition, it kept "no rules" until the next schema change.
 
-**Test.** `mariadb::failing_disks::a_table_whose_definition_cannot_be_opened_is_not_called_missing` fails without the fix.
+**Fix.** A failed read is never "nothing there".
 
-**What is left.** A tester of this fix found that `DESCRIBE`, `SHOW COLUMNS`, `SHOW INDEX` and `CREATE TABLE ... LIKE` still say 1146, a view of the table says 1356, and `information_schema` leaves it out.
-`nor_is_it_when_its_columns_are_listed` is expected to fail. No second fix has been tried.
+- If the server cannot open, look up, list or read a definition or a database's folder, for any cause but its absence, a client's statement is interrupted. Whichever error comes of that becomes 1040 (`wsrep/src/unread.rs`).
+  A schema change that is under way keeps the server's error, since that is logged and compared.
+- Synod's rules read definitions through one function, which notes a failure. A verdict that rests on one becomes 1040, and is not kept (`provider/src/definitions.rs`).
+  An applier that needs a definition for a `FULLTEXT` index restarts instead, since a refusal there would count as a difference.
 
-**Cost.** Like any 1040, that error keeps an open transaction from committing.
+**Options.** The plan was to replace the answer as it is sent. That would miss `INSERT ... SELECT FROM information_schema`, and a program's handler for 1146, both of which commit first. An interruption reaches those.
+We then replaced the error in the audit plugin, and `DESCRIBE` still said 1146: a plugin does not hear of the errors that `information_schema` handles itself. So the library now stands in for the server's function that raises all errors.
+
+**Tests,** in `mariadb::failing_disks`. Each of `nor_is_it_when_its_columns_are_listed`, `no_trigger_and_no_database_that_cannot_be_looked_up_is_called_missing` and `no_row_passes_unjudged_while_the_foreign_keys_cannot_be_read` failed without the fix.
+
+**Cost.** Like any 1040, that error keeps an open transaction from committing. One definition that cannot be read fails each listing that includes it, and the first writes after a schema change if it has a foreign key.
+A definition that can be read but is damaged still gives the server's own 1033, or a warning in a listing.

@@ -4,14 +4,15 @@
 
 **Cause.** A row gets its number when it is written, and its words are cached when it commits. InnoDB saves the cache now and then, with the highest number. A start reads only the rows above that.
 
-**Fix, of a part.** A commit that adds a document at or below the saved number has InnoDB begin to save. No function does that, so it changes the size with which InnoDB compares its cache.
-The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
+**Fix.** [One transaction at a time adds documents](../fulltext-turns.md), so none is ever below the saved number. The test is `mariadb::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving`.
+The rest of this page is about what came before, all of which is gone.
 
-**Test.** `mariadb::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too`.
+**The first fix, of a part.** A commit that adds a document at or below the saved number has InnoDB begin to save. No function does that, so it changes the size with which InnoDB compares its cache.
+The same load then lost 18 of 30,740 rows, and in another run none of 28,610.
 
 **Cost.** InnoDB saves more often while transactions overlap. That load committed as much as before, but it pauses. A search could miss rows during a saving, which [has since been mended](search-misses-words-that-are-being-saved.md).
 
-**Still open,** with `tests/known-bugs/fulltext-hides-rows-after-a-crash.py`. The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
+**What that left open.** The saving runs in the background, from the commit's first document on. It can end before the last, and a crash can come before it ends.
 One way to close that was tried on a stock server, with a debugger: a saving recorded a number below the open transaction's, so that a start read from there. The late row was found after a kill.
 But the start had also read rows that were saved, and **each later saving failed** with "(Duplicate key) writing word node".
 

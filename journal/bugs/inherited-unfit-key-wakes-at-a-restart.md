@@ -12,10 +12,9 @@ We did not make `synod finish-upgrade` wait for such tables. That would mend not
 Tests: `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica` and `only_the_harmful_writes_are_refused_until_the_table_is_mended`.
 
 Cost: [those refusals](../../docs/using/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
-and each row costs a look-up. Neither was measured. If the keys cannot be read, rows pass unjudged for a second.
+and each row costs a look-up. Neither was measured. If the keys could not be read, rows passed unjudged for a second, which [has been mended](failed-disk-denies-a-table.md).
 
-A default from a sequence is not covered: the server does its harm before any row comes to us. A cascade into a system-versioned table [was refused later](cascade-dates-history-otherwise.md).
-`mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` shows the default's harm, and is expected to fail.
+A default from a sequence [needed a refusal of its own](inherited-sequence-default-corrupts-memory.md): the server does its harm before any row comes to us. A cascade into a system-versioned table [was refused later](cascade-dates-history-otherwise.md).
 
 An attack found that sound keys were taken for unfit. While a parent's column was renamed, InnoDB's list and the definition differed for a moment, and valid children got 1452 until that change had ended.
 A refusal now counts only if no schema change was under way. Such a row waits for up to 2 s, and then gets 1205 (`a_key_is_not_taken_for_unfit_while_its_column_is_renamed`).

@@ -3,6 +3,8 @@
 use synod_cluster::{Knob, Process, Shim};
 use synod_mysql_protocol::client::Connection;
 
+use super::foreign_keys::inherit;
+use super::write_sets::play;
 use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, eventually, store};
 
@@ -148,17 +150,76 @@ async fn a_table_whose_definition_cannot_be_opened_is_not_called_missing() {
     assert_eq!(ask(&mut session, "SELECT id FROM t").await, "1");
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "it was called missing")]
 async fn nor_is_it_when_its_columns_are_listed() {
     let cluster = mariadb(1).not_comparing().start().await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE names (name VARCHAR(64) PRIMARY KEY);
+        CREATE VIEW v AS SELECT id FROM t";
+    cluster.write(schema).await;
     let mut session = cluster.connect(1).await;
     let put_back = hide(&cluster, "t.frm").await;
-    let error = error_of(&mut session, "DESCRIBE t").await;
+    let mut wrong = Vec::new();
+    for sql in [
+        "DESCRIBE t",
+        "SHOW INDEX FROM t",
+        "SHOW CREATE TABLE t",
+        "SHOW TABLE STATUS",
+        "SELECT * FROM v",
+        "PREPARE s FROM 'SELECT * FROM v'",
+        "CREATE TEMPORARY TABLE copy LIKE t",
+        "SELECT * FROM information_schema.TABLES WHERE TABLE_SCHEMA = 'synod' AND TABLE_NAME = 't'",
+        "SELECT COUNT(*) FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'synod'",
+        "INSERT names SELECT DISTINCT TABLE_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'synod'",
+        "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1146 INSERT names VALUES ('missing'); DO (SELECT id FROM t); END",
+    ] {
+        let error = session.query(sql).await.err().and_then(|it| it.code());
+        wrong.extend((error != Some(1040)).then_some((sql, error)));
+    }
     put_back();
-    assert_ne!(error, Some(1146), "it was called missing");
+    assert_eq!(wrong, []);
+    assert_eq!(ask(&mut session, "DESCRIBE t").await, "id");
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM names").await, "0");
+}
+
+#[tokio::test]
+async fn no_trigger_and_no_database_that_cannot_be_looked_up_is_called_missing() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster
+        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW DO 0")
+        .await;
+    let mut session = cluster.connect(1).await;
+    let put_back = hide(&cluster, "t.TRG").await;
+    play(&mut session, "1040 SHOW TRIGGERS").await;
+    put_back();
+    assert_eq!(ask(&mut session, "SHOW TRIGGERS").await, "g");
+
+    let folder = cluster.data(store(1)).join("engine/lost");
+    std::os::unix::fs::symlink("lost", &folder).unwrap();
+    play(&mut session, "1040 SELECT * FROM information_schema.TABLES WHERE TABLE_SCHEMA = 'lost'").await;
+    play(&mut session, "1040 USE lost | 1040 SHOW TABLES FROM lost | 1049 USE missing").await;
+    std::fs::remove_file(folder).unwrap();
+}
+
+/// The deletion would take the child's row out of its index.
+#[tokio::test]
+async fn no_row_passes_unjudged_while_the_foreign_keys_cannot_be_read() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let schema = "CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY); INSERT tag VALUES ('word');
+        CREATE TABLE t (id INT PRIMARY KEY, tag VARCHAR(9) REFERENCES tag (name) ON DELETE SET NULL, KEY (tag), FULLTEXT words (tag));
+        INSERT t VALUES (1, 'word')";
+    inherit(&cluster, schema).await;
+    let mut session = cluster.connect(1).await;
+    let put_back = hide(&cluster, "t.frm").await;
+    play(&mut session, "1040 INSERT tag VALUES ('other')").await;
+    put_back();
+    play(&mut session, "1235 DELETE FROM tag | CREATE VIEW v AS SELECT 1").await;
+
+    // A new session, such as the one that lists the keys, can then read no list.
+    as_owner(&cluster, 1, "SET GLOBAL max_join_size = 1").await.ok();
+    let answer = session.query("DELETE FROM tag").await;
+    as_owner(&cluster, 1, "SET GLOBAL max_join_size = DEFAULT").await.ok();
+    assert_eq!(answer.err().and_then(|it| it.code()), Some(1040));
+    play(&mut cluster.connect_primary().await, "1235 DELETE FROM tag").await;
 }
 
 #[tokio::test]

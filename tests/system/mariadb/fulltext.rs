@@ -250,33 +250,6 @@ async fn a_table_that_gets_an_index_again_after_a_start_hides_no_row() {
     super::schema::assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
 
-/// A start reads only the rows that are numbered above all whose words InnoDB has saved.
-#[tokio::test]
-async fn a_row_that_commits_after_later_ones_were_saved_is_saved_too() {
-    let cluster = mariadb(1).not_comparing().start().await;
-    cluster.write("CREATE TABLE a (id INT AUTO_INCREMENT KEY, t MEDIUMTEXT, FULLTEXT (t))").await;
-    let mut late = cluster.connect_primary().await;
-    play(&mut late, "BEGIN | INSERT a (t) VALUES ('fresh')").await;
-    cluster.write("INSERT a (t) SELECT GROUP_CONCAT(MD5(seq)) FROM seq_1_to_10000").await;
-    let is_true = async |question: &str| {
-        let sql = format!("SET GLOBAL innodb_ft_aux_table = 'synod/a'; SELECT {question}");
-        as_owner(&cluster, 1, &sql).await.ok().trim() == "1"
-    };
-    let has_saved = "VALUE > 0 FROM information_schema.INNODB_FT_CONFIG WHERE `KEY` = 'synced_doc_id'";
-    wait_until("InnoDB to save", async || is_true(has_saved).await).await;
-    play(&mut late, "COMMIT").await;
-    wait_until("it to save the late row", async || {
-        // If it was still ending the first saving, it begins the next at another row.
-        cluster.write("INSERT a (t) VALUES ('')").await;
-        is_true("COUNT(*) FROM information_schema.INNODB_FT_INDEX_TABLE WHERE WORD = 'fresh'").await
-    })
-    .await;
-    as_owner(&cluster, 1, "FLUSH LOCAL ENGINE LOGS").await.ok();
-    cluster.restart(store(1)).await;
-    cluster.wait_until_settled().await;
-    assert_eq!(ask(&mut cluster.connect_primary().await, FRESH).await, "1");
-}
-
 /// A saving empties InnoDB's cache of words before it commits them.
 #[tokio::test]
 async fn no_search_misses_a_row_whose_words_are_being_saved() {
@@ -312,20 +285,6 @@ async fn no_search_misses_a_row_whose_words_are_being_saved() {
         }
     };
     tokio::join!(write, search(), search(), search(), search());
-}
-
-/// A known issue, which a stock server has too.
-#[tokio::test]
-#[should_panic(expected = "the phrase is not found")]
-async fn a_phrase_is_found_in_a_row_that_has_committed_after_a_later_one() {
-    let cluster = mariadb(1).not_comparing().start().await;
-    cluster.write("CREATE TABLE a (id INT KEY, t TEXT, FULLTEXT (t))").await;
-    let mut late = cluster.connect_primary().await;
-    play(&mut late, "BEGIN | INSERT a VALUES (1, 'common fresh')").await;
-    cluster.write("INSERT a VALUES (2, 'common other')").await;
-    play(&mut late, "COMMIT").await;
-    let phrase = FRESH.replace("'fresh'", r#"'"common fresh"' IN BOOLEAN MODE"#);
-    assert_eq!(ask(&mut late, &phrase).await, "1", "the phrase is not found");
 }
 
 /// A stock server crashes if the search that gives the rows is not the statement's last.

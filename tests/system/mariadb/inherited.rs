@@ -5,7 +5,7 @@ use std::cell::Cell;
 use super::foreign_keys::inherit;
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
-use crate::support::{store, wait_until};
+use crate::support::store;
 
 #[tokio::test]
 async fn a_cascade_into_a_virtual_index_crashes_no_server() {
@@ -119,7 +119,7 @@ async fn only_the_harmful_writes_are_refused_until_the_table_is_mended() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// Plain inserts are safe. Those that are run again, as in a prepared statement, are a known issue.
+/// Plain inserts are safe. Those that may be run again are refused.
 #[tokio::test]
 async fn a_default_from_a_sequence_gives_each_insert_its_own_number() {
     let cluster = mariadb(3).not_comparing().start().await;
@@ -250,30 +250,41 @@ async fn a_cascade_leaves_the_same_history_on_all_members() {
     assert_eq!(first, ask(&mut cluster.connect(2).await, history).await, "the history differs");
 }
 
-/// A known issue. The second run points the table that the first has used, and that another session has now, at its own sequence.
+/// On a stock server, a second run points the table that the first has used, and that another session has now, at its own sequence.
 #[tokio::test]
-#[should_panic(expected = "the other insert has failed")]
-async fn a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session() {
+async fn a_default_from_a_sequence_is_refused_to_each_statement_that_may_run_again() {
     let cluster = mariadb(1).not_comparing().start().await;
-    cluster
-        .write("CREATE SEQUENCE q NOCACHE; CREATE TABLE g (id INT PRIMARY KEY); INSERT g VALUES (1)")
-        .await;
-    inherit(&cluster, "CREATE TABLE t (id INT DEFAULT NEXTVAL(q) PRIMARY KEY, n INT); FLUSH LOCAL TABLES")
-        .await;
-    let (mut session, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
-    play(
-        &mut session,
-        "PREPARE s FROM 'INSERT t (n) VALUES (1)' | EXECUTE s | BEGIN | SELECT * FROM g FOR UPDATE",
-    )
-    .await;
-    let insert = other.query("INSERT t (n) VALUES ((SELECT SUM(id) FROM g FOR UPDATE)), (2)");
-    let run_again = async {
-        let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'INSERT%' AND STATE = 'Sending data'";
-        let mut watcher = cluster.connect(1).await;
-        wait_until("the other insert to wait", async || ask(&mut watcher, waiting).await == "1").await;
-        play(&mut session, "EXECUTE s").await;
-        // The server may be gone before it answers.
-        let _ = session.query("COMMIT").await;
-    };
-    tokio::join!(insert, run_again).0.expect("the other insert has failed");
+    let schema = "CREATE SEQUENCE q NOCACHE; CREATE TABLE g (id INT PRIMARY KEY); CREATE TABLE u LIKE g; INSERT g VALUES (1);
+        CREATE PROCEDURE p() INSERT t (n) VALUES (1); CREATE PROCEDURE r() SET @n = f();
+        CREATE FUNCTION f() RETURNS INT BEGIN INSERT t (n) VALUES (1); RETURN 1; END;
+        CREATE TRIGGER h AFTER INSERT ON u FOR EACH ROW INSERT t (n) VALUES (1);
+        CREATE TRIGGER i AFTER UPDATE ON g FOR EACH ROW DO (SELECT COUNT(*) FROM u);
+        CREATE PROCEDURE s() UPDATE g SET id = (SELECT MAX(DEFAULT(id)) FROM t)";
+    cluster.write(schema).await;
+    for options in ["", "PARTITION BY HASH (id) PARTITIONS 2"] {
+        let table =
+            format!("CREATE OR REPLACE TABLE t (id INT DEFAULT NEXTVAL(q) PRIMARY KEY, n INT) {options}");
+        inherit(&cluster, &format!("{table}; FLUSH LOCAL TABLES")).await;
+        for statement in [
+            "INSERT t (n) VALUES (1)",
+            "REPLACE u VALUES (1)",
+            "SELECT f()",
+            "SELECT DEFAULT(id) FROM t",
+            "UPDATE t, g SET t.id = DEFAULT WHERE t.n = 0",
+        ] {
+            let script = format!(
+                "{statement} | 1235 PREPARE s FROM '{statement}' | 1235 EXECUTE IMMEDIATE '{statement}'
+                | 1235 BEGIN NOT ATOMIC {statement}; END"
+            );
+            play(&mut cluster.connect(1).await, &script).await;
+        }
+        let mut session = cluster.connect(1).await;
+        let script = "EXECUTE IMMEDIATE 'SELECT * FROM t' | 1235 CALL p() | 1235 CALL p() | 1235 CALL r() | 1235 CALL r()
+            | 1235 CALL s() | 1235 CALL s()
+            | LOCK TABLES t WRITE | 1235 CALL p() | 1235 CALL r() | UNLOCK TABLES
+            | EXECUTE IMMEDIATE 'REPLACE g VALUES (1)'
+            | EXECUTE IMMEDIATE 'ALTER TABLE t ALTER id SET DEFAULT 0' | CALL p()";
+        play(&mut session, script).await;
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "4");
+    }
 }

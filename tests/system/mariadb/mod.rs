@@ -25,6 +25,7 @@ mod false_alarms;
 mod foreign_keys;
 mod freshness;
 mod fulltext;
+mod fulltext_turns;
 mod generated;
 mod hidden_aborts;
 mod history;

@@ -17,6 +17,7 @@ use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
 use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
+use crate::definitions;
 use crate::failure::{self, Failure};
 use crate::inherited::schema_version;
 use crate::member::Member;
@@ -62,10 +63,16 @@ pub fn to_hide(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<Ve
         if std::mem::replace(known_version, version) != version || !has_ended {
             known.clear();
         }
-        let Some(indexes) = known.entry(row.table.into()).or_insert_with(|| numbered_by_innodb(row.table))
-        else {
-            return Ok(Vec::new());
-        };
+        if !known.contains_key(row.table) {
+            let indexes = definitions::if_all_are_read(|| numbered_by_innodb(row.table));
+            if indexes.is_err() && !thread.is_replicated() {
+                // A refusal would say that this member's rows differ from the log's.
+                member
+                    .restart("it cannot read the definition of a table that it must change; check its disk");
+            }
+            known.insert(row.table.into(), indexes?);
+        }
+        let Some(indexes) = &known[row.table] else { return Ok(Vec::new()) };
         let changes = |key: &Vec<usize>| key.iter().any(|&place| row.changes(place));
         if !indexes.ordered_keys().next().is_some_and(|primary| changes(&primary))
             || indexes.texts().any(|(place, _)| row.changes(place))
@@ -89,7 +96,7 @@ pub fn to_hide(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<Ve
 /// The indexes of a table that has documents. An earlier build's is left alone if it has history, or numbers them itself.
 fn numbered_by_innodb(table: &[u8]) -> Option<Indexes> {
     let mut names = table.split(|&byte| byte == 0);
-    let file = std::fs::read(wsrep::file_name([names.next()?, names.next()?]) + ".frm").ok()?;
+    let file = definitions::read(wsrep::file_name([names.next()?, names.next()?]) + ".frm")?;
     Definition::parse(&file)
         .filter(|it| it.has_fulltext_key && !it.has_document_id && it.versioning.is_none())?;
     Indexes::parse(&file)

@@ -14,6 +14,7 @@ use synod_mariadb_server::{Definition, Indexes, tokens};
 use wsrep::{NewTable, Sql, Thread};
 
 use crate::children::Ways;
+use crate::definitions;
 use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::links::LISTED_LENGTH;
@@ -174,15 +175,18 @@ fn files_of(name: &str) -> impl Iterator<Item = Vec<u8>> {
     } else {
         listed_as(name).collect()
     };
-    paths.into_iter().filter_map(|path| std::fs::read(path).ok())
+    paths.into_iter().filter_map(definitions::read)
 }
 
 /// The definitions' files of the tables whose names InnoDB's list cuts to `name`.
 fn listed_as(name: &str) -> impl Iterator<Item = PathBuf> {
-    let files =
-        Path::new(name).parent().and_then(|folder| std::fs::read_dir(folder).ok()).into_iter().flatten();
+    let files = Path::new(name)
+        .parent()
+        .and_then(|folder| definitions::noted(std::fs::read_dir(folder)))
+        .into_iter()
+        .flatten();
     files
-        .filter_map(|it| Some(it.ok()?.path()))
+        .filter_map(|it| Some(definitions::noted(it)?.path()))
         .filter(move |it| innodb_name(it).starts_with(name) && it.extension() == Some("frm".as_ref()))
 }
 
@@ -248,11 +252,14 @@ pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Resul
 pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Failure> {
     // A partition that becomes a table has its former table's definition.
     let from = innodb_name(from);
-    match std::fs::read(format!("{}.frm", from.split_once("#P#").map_or(&*from, |(table, _)| table))) {
-        Ok(definition) => check_new_parent(member, &innodb_name(to), &definition)
-            .map_err(|refusal| Failure { code: CANNOT_RENAME, ..refusal }),
-        Err(_) => Ok(()),
-    }
+    let check = || {
+        let file =
+            definitions::read(format!("{}.frm", from.split_once("#P#").map_or(&*from, |(table, _)| table)));
+        file.map_or(Ok(()), |definition| check_new_parent(member, &innodb_name(to), &definition))
+    };
+    definitions::if_all_are_read(check)
+        .flatten()
+        .map_err(|refusal| Failure { code: CANNOT_RENAME, ..refusal })
 }
 
 /// Judges the keys from and to the table that a statement is about to make or alter.
@@ -338,7 +345,7 @@ pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) ->
     let count = if thread.is_rebuilding_tables() { usize::MAX } else { thread.is_truncating_table().into() };
     for &table in tables.iter().take(count) {
         for key in keys_of(member, &wsrep::file_name(table))? {
-            if let Some(flaw) = key.flaw(None) {
+            if let Some(flaw) = definitions::if_all_are_read(|| key.flaw(None))? {
                 return Err(key.refusal(flaw));
             }
         }

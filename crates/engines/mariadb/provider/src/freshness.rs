@@ -115,17 +115,6 @@ pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Opti
     (is_unasked && reads::confirm(member, thread).is_err()).then(|| Failure::new(failure::UNAVAILABLE, why))
 }
 
-/// Returns the true error, if the server denies a table only because it could not open its file.
-/// A schema change keeps its error, which is logged.
-pub fn before_denying_unread_table(thread: &Thread, code: u32) -> Option<Failure> {
-    let is_false = code == NO_SUCH_TABLE
-        && thread.has_unopened_definition()
-        && thread.is_remote()
-        && !thread.is_changing_schema();
-    let why = "this member cannot read that table's definition; try again, or use another member";
-    is_false.then(|| Failure::new(failure::UNAVAILABLE, why))
-}
-
 /// Whether the thread may send its answer, or a part. A `COM_FIELD_LIST` that succeeds is first seen here, so it can only wait
 /// afterwards. Its list is right if no change has been applied since it began. Otherwise the client is told to try again.
 pub fn may_send_fields(member: &Member, thread: &Thread, is_last: bool) -> bool {

@@ -3,7 +3,9 @@
 //! All else goes on: reads, dumps, the other changes of the same table, and the `ALTER TABLE` that mends it.
 //!
 //! Two kinds of cascade would take a row out of a `FULLTEXT` index. They are found in the same way, and refused in any table.
+//! So are the changes that give such an index a new document, which [take turns](crate::turns).
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -16,6 +18,7 @@ use crate::failure::{self, Failure};
 use crate::foreign_keys::{self, Key, is_listed_as, stored};
 use crate::member::Member;
 use crate::table_rules::may_vary_by_default;
+use crate::{definitions, turns};
 
 // The server's errors for a row that has children, and for one that has no parent.
 const HAS_CHILDREN: u32 = 1451;
@@ -28,8 +31,6 @@ const CASCADES_UPDATE: u8 = 4;
 const CLEARS_ON_UPDATE: u8 = 8;
 const FOLLOWS_UPDATE: u8 = CASCADES_UPDATE | CLEARS_ON_UPDATE;
 
-/// Keys that could not be read are tried again after this long.
-const RETRY: Duration = Duration::from_secs(1);
 /// A row that would be refused waits this long for a schema change to end.
 const PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(1);
@@ -53,6 +54,8 @@ enum When {
     RemovingDocuments,
     /// If its transaction has added a document.
     AfterNewDocuments,
+    /// If another transaction has a new document. It gives a child one, so it is not refused but waits.
+    OutOfTurn,
 }
 
 #[derive(Clone, PartialEq)]
@@ -66,6 +69,7 @@ enum Use {
 
 /// The same for any flaw, with the places of the columns.
 enum Rule {
+    Inserting,
     Deleting,
     Writing,
     Updating(Vec<usize>),
@@ -73,9 +77,10 @@ enum Rule {
 }
 
 impl Rule {
-    fn forbids(&self, row: &ChangingRow) -> bool {
+    fn covers(&self, row: &ChangingRow) -> bool {
         let changes = |columns: &[usize]| columns.iter().any(|&it| row.changes(it));
         match self {
+            Self::Inserting => row.is_new(),
             Self::Deleting => !row.remains(),
             Self::Writing => row.remains(),
             Self::Updating(columns) => !row.is_new() && row.remains() && changes(columns),
@@ -104,19 +109,36 @@ impl Ban {
                 row.removed_documents > Some(usize::from(self.has_documents && !row.remains()))
             }
             When::AfterNewDocuments => row.removed_documents.is_none() && row.follows_new_documents(),
+            When::OutOfTurn => false,
         };
-        (row.checks_foreign_keys || !self.is_for_foreign_key) && self.rule.forbids(row) && is_due()
+        (row.checks_foreign_keys || !self.is_for_foreign_key) && self.rule.covers(row) && is_due()
+    }
+}
+
+#[derive(Default)]
+struct TableRules {
+    bans: Vec<Ban>,
+    /// The changes for which InnoDB may number a new document, in this table or at the end of a cascade.
+    new_documents: Vec<Rule>,
+}
+
+impl TableRules {
+    /// Returns whether the row needs the [turn](crate::turns).
+    fn judge(&self, row: &ChangingRow) -> Result<bool, Failure> {
+        match self.bans.iter().find(|it| it.forbids(row)) {
+            Some(ban) => Err(ban.refusal.clone()),
+            None => Ok(self.new_documents.iter().any(|it| it.covers(row))),
+        }
     }
 }
 
 /// What holds until the schema changes.
 struct Known {
     version: (Position, bool),
-    retry_at: Option<Instant>,
     keys: Vec<Key>,
     dangers: Vec<Danger>,
     /// For each table that has been written.
-    bans: BTreeMap<Vec<u8>, Vec<Ban>>,
+    tables: BTreeMap<Vec<u8>, TableRules>,
 }
 
 static KNOWN: RwLock<Option<Known>> = RwLock::new(None);
@@ -135,9 +157,9 @@ pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), 
     let mut deadline = None;
     loop {
         let version @ (_, has_ended) = schema_version(member);
-        let verdict = check_as_known(member, row);
+        let verdict = check_as_known(member, row, !has_ended && is_new_use(thread, row));
         if verdict.is_ok() || (has_ended && version == schema_version(member)) {
-            return verdict;
+            return if verdict? { turns::take(member, thread) } else { Ok(()) };
         }
         if thread.is_interrupted()
             || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
@@ -151,40 +173,46 @@ pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), 
     }
 }
 
-fn check_as_known(member: &Member, row: &ChangingRow) -> Result<(), Failure> {
-    let judge =
-        |bans: &Vec<Ban>| bans.iter().find(|it| it.forbids(row)).map_or(Ok(()), |it| Err(it.refusal.clone()));
-    let is_current =
-        |it: &Known| it.version == schema_version(member) && it.retry_at.is_none_or(|at| Instant::now() < at);
-    if let Some(bans) =
-        KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.bans.get(row.table))
+/// Whether the thread's last call was for another statement or another table. A running schema change may have altered this one
+/// since, but not while a statement uses it.
+fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
+    thread_local!(static LAST: RefCell<(u64, Vec<u8>)> = RefCell::default());
+    let this = (thread.statement(), row.table.to_vec());
+    LAST.replace(this.clone()) != this
+}
+
+/// Nothing is kept that rests on a failed read, and no row passes meanwhile.
+fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -> Result<bool, Failure> {
+    let is_current = |it: &Known| it.version == schema_version(member);
+    if !reads_table_again
+        && let Some(rules) =
+            KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.tables.get(row.table))
     {
-        return judge(bans);
+        return rules.judge(row);
     }
-    let mut known = KNOWN.write();
-    known.take_if(|it| !is_current(it));
-    let known = known.get_or_insert_with(|| Known::read(member));
-    let bans = known.bans_on(row.table);
-    judge(known.bans.entry(row.table.into()).or_insert(bans))
+    let mut kept = KNOWN.write();
+    let known = kept.take().filter(is_current).map_or_else(|| Known::read(member), Ok)?;
+    let known = kept.insert(known);
+    let rules = definitions::if_all_are_read(|| known.rules_for(row.table))?;
+    known.tables.entry(row.table.into()).insert_entry(rules).get().judge(row)
 }
 
 impl Known {
-    fn read(member: &Member) -> Self {
+    fn read(member: &Member) -> Result<Self, Failure> {
         let version = schema_version(member);
-        let keys = foreign_keys::read(member, "TRUE".into()).ok();
-        let retry_at = keys.is_none().then(|| Instant::now() + RETRY);
-        let keys = keys.unwrap_or_default();
-        Self { version, retry_at, dangers: dangers(&keys), keys, bans: BTreeMap::new() }
+        let keys = foreign_keys::read(member, "TRUE".into())?;
+        let dangers = definitions::if_all_are_read(|| dangers(&keys))?;
+        Ok(Self { version, dangers, keys, tables: BTreeMap::new() })
     }
 
-    fn bans_on(&self, table: &[u8]) -> Vec<Ban> {
+    fn rules_for(&self, table: &[u8]) -> TableRules {
         let mut names = table.split(|&byte| byte == 0);
         let path = wsrep::file_name([(); 2].map(|()| names.next().unwrap_or_default()));
-        let file = std::fs::read(format!("{path}.frm")).unwrap_or_default();
+        let file = definitions::read(format!("{path}.frm")).unwrap_or_default();
         let Some((definition, indexes)) = Definition::parse(&file).zip(Indexes::parse(&file)) else {
-            return Vec::new();
+            return TableRules::default();
         };
-        let mut bans = Vec::new();
+        let (mut bans, mut new_documents) = (Vec::new(), Vec::new());
         let mut ban = |rule, when, code, why: &str| {
             let is_for_foreign_key = code != failure::NOT_SUPPORTED;
             let refusal = match when {
@@ -215,7 +243,25 @@ impl Known {
             let why = "deleting history can crash the replicas while the table has a FULLTEXT index; drop that index first";
             ban(Rule::Deleting, When::Always, failure::NOT_SUPPORTED, why);
         }
+        if definition.has_fulltext_key {
+            // A row whose primary key changes may get a new document too. An earlier build's table may get one at any change.
+            let columns =
+                indexes.texts().map(|(place, _)| place).chain(indexes.ordered_keys().take(1).flatten());
+            let is_plain = !is_versioned && !definition.has_document_id;
+            new_documents.extend([
+                Rule::Inserting,
+                if is_plain { Rule::Updating(columns.collect()) } else { Rule::Writing },
+            ]);
+        }
         for danger in self.dangers.iter().filter(|it| is_listed_as(&path, &it.table)) {
+            if danger.when == When::OutOfTurn {
+                new_documents.push(match &danger.use_ {
+                    Use::Updating(columns) => Rule::Updating(indexes.places(columns)),
+                    _ if is_versioned => Rule::Writing,
+                    _ => Rule::Deleting,
+                });
+                continue;
+            }
             let key @ Key { name, tables: [child, _], .. } = &self.keys[danger.key];
             let why = if danger.when == When::RemovingDocuments {
                 format!(
@@ -260,7 +306,7 @@ impl Known {
                 }
             }
         }
-        bans
+        TableRules { bans, new_documents }
     }
 }
 
@@ -311,7 +357,8 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
         let uses = [
             (clears, CLEARS_ON_DELETE, Use::Deleting, clearing),
             (clears, CLEARS_ON_UPDATE, updating.clone(), clearing),
-            (it.moves_text(), CASCADES_UPDATE, updating, When::AfterNewDocuments),
+            (it.moves_text(), CASCADES_UPDATE, updating.clone(), When::AfterNewDocuments),
+            (it.cascades_into_text(), CASCADES_UPDATE, updating, When::OutOfTurn),
         ];
         let uses = uses.into_iter().filter(|&(harms, action, ..)| harms && it.actions & action != 0);
         found.extend(uses.map(|(_, _, use_, when)| Danger { table: it.tables[1].clone(), use_, key, when }));

@@ -8,6 +8,7 @@ use std::path::Path;
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
 use wsrep::{HarmOfDefaults, NewTable, Sql, SqlError, Thread};
 
+use crate::definitions;
 use crate::expressions::{is_listed, is_repeatable};
 use crate::failure::{self, Failure};
 use crate::member::Member;
@@ -16,6 +17,10 @@ use crate::member::Member;
 const CASCADES: u8 = 15;
 
 pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
+    definitions::if_all_are_read(|| check_as_read(member, table))?
+}
+
+fn check_as_read(member: &Member, table: &NewTable) -> Result<(), Failure> {
     let Some(definition) = Definition::parse(&table.definition) else {
         return Err(Failure::unrepeatable(
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
@@ -51,11 +56,8 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
             "replicas would misjudge a key WITHOUT OVERLAPS in a partitioned table; do without the partitions",
         ));
     }
-    let names_sequence = |(_, default): &(usize, Vec<u8>)| {
-        tokens(default).any(|token| is_listed("lastval nextval setval", token))
-    };
     // When a statement is run again, `open_table` writes through a link to the `TABLE` that it had the last time.
-    if definition.defaults.iter().any(names_sequence) {
+    if has_default_from_sequence(&definition) {
         return Err(Failure::new(
             failure::NOT_SUPPORTED,
             "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
@@ -141,18 +143,26 @@ pub fn may_vary_by_default(definition: &Definition) -> bool {
 }
 
 /// What an earlier build may have given the table at `path`. A temporary table's path is absolute.
-pub fn harm_of_defaults(path: &Path) -> HarmOfDefaults {
-    let file = path
-        .is_relative()
-        .then(|| std::fs::read(path.with_extension("frm")).ok())
-        .flatten()
-        .unwrap_or_default();
-    let Some(definition) = Definition::parse(&file) else { return HarmOfDefaults::default() };
+pub fn harm_of_defaults(thread: &Thread, path: &Path) -> Result<HarmOfDefaults, Failure> {
+    let read = || path.is_relative().then(|| definitions::read(path.with_extension("frm"))).flatten();
+    let file = match definitions::if_all_are_read(read) {
+        Ok(file) => file.unwrap_or_default(),
+        Err(failure) if thread.is_remote() && !thread.is_changing_schema() => return Err(failure),
+        // The log must go on, but no client may get this table afterwards.
+        Err(_) => return Ok(HarmOfDefaults { is_tied: true, ..HarmOfDefaults::default() }),
+    };
+    let Some(definition) = Definition::parse(&file) else { return Ok(HarmOfDefaults::default()) };
     let indexes = Indexes::parse(&file).filter(|_| may_vary_by_default(&definition));
-    HarmOfDefaults {
+    Ok(HarmOfDefaults {
         is_tied: definition.defaults.iter().any(|(_, default)| names_user_variable(default)),
+        uses_sequence: has_default_from_sequence(&definition),
         unsound_keys: indexes.iter().flat_map(Indexes::keys_on_virtual_columns).map(|(at, _)| 1 << at).sum(),
-    }
+    })
+}
+
+fn has_default_from_sequence(definition: &Definition) -> bool {
+    let mut words = definition.defaults.iter().flat_map(|(_, default)| tokens(default));
+    words.any(|word| is_listed("lastval nextval setval", word))
 }
 
 /// The server's own variables have two `@`.
@@ -208,7 +218,7 @@ fn unrepeatable_filling(table: &NewTable, definition: &Definition) -> Option<&'s
 }
 
 fn original_definition(table: &NewTable) -> Option<Definition> {
-    Definition::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)
+    Definition::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)
 }
 
 fn has_rows(member: &Member, table: &NewTable) -> bool {

@@ -38,9 +38,6 @@ pub(crate) const FAILED: c_int = 168;
 /// InnoDB's answer to an update that leaves its row as it is.
 const UNCHANGED: c_int = 169;
 
-/// The server's error for a statement that did nothing, and may be sent again.
-const TIMED_OUT: u32 = 1205;
-
 /// The server's error for a trigger or a function that changes the table of the statement which calls it.
 const TABLE_IN_USE: u32 = 1442;
 
@@ -376,13 +373,6 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     // SAFETY: as above.
     let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());
     let Some(name) = name else { return own(change) };
-    // SAFETY: as above.
-    if !unsafe { session.fields.is_using(&session.thread, table) } {
-        // A statement that is run again keeps the link that `add_internal_tables` made from a `DEFAULT` to its sequence,
-        // and so points the `TABLE` that it used last time, and whoever has that now, at its own open sequence.
-        session.thread.raise(TIMED_OUT, "the server has mixed up two sessions' DEFAULT NEXTVAL(); try again");
-        return FAILED;
-    }
     let checks_foreign_keys = session.thread.options() & NO_FOREIGN_KEY_CHECKS == 0;
     // SAFETY: the caller vouches for the records.
     let mut changing = unsafe { ChangingRow::new(session.fields, table, name, change, checks_foreign_keys) };

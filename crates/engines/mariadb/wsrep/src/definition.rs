@@ -86,7 +86,7 @@ pub enum Step<'a> {
     },
     /// Open the tables that a change of a parent may cascade into.
     OpeningChildren,
-    /// Open a table in which some default is an expression. This cannot be refused.
+    /// Open a table in which some default is an expression.
     PreparingDefaults {
         /// That of its files, without an extension.
         path: &'a Path,
@@ -100,6 +100,8 @@ pub enum Step<'a> {
 pub struct HarmOfDefaults {
     /// It must be closed when the statement has done with it.
     pub is_tied: bool,
+    /// No statement that may be run again can write it.
+    pub uses_sequence: bool,
     /// A bit for each key, by its place, from which no row may be read.
     pub unsound_keys: u64,
 }

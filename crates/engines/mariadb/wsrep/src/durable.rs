@@ -17,8 +17,8 @@ use std::ptr::null;
 use libc::AT_FDCWD;
 
 use crate::abi::Opaque;
-use crate::exit;
 use crate::symbols::address;
+use crate::{exit, unread};
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
 
@@ -40,7 +40,11 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         let name = if path.is_null() { c"" } else { CStr::from_ptr(path) };
         let flags = if name == SCHEMA_CHANGE_LOG { flags | libc::O_DSYNC } else { flags };
         crate::definition::before_open(name.to_bytes());
-        crate::room::opened(name, libc::openat64(AT_FDCWD, path, flags, mode))
+        let file = crate::room::noted(libc::openat64(AT_FDCWD, path, flags, mode));
+        if file < 0 && flags & libc::O_CREAT == 0 && unread::may_exist() {
+            unread::note_failure(name.to_bytes());
+        }
+        file
     }
 }
 
@@ -51,9 +55,12 @@ unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
     // SAFETY: the arguments are those of the original, which has read the path unless it says otherwise.
     unsafe {
         let result = libc::faccessat(AT_FDCWD, path, mode, 0);
-        let absent = [libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG, libc::EFAULT];
-        let is_unknown = result < 0 && !absent.contains(&*libc::__errno_location());
-        if is_unknown && CStr::from_ptr(path).to_bytes().ends_with(b".TRG") { 0 } else { result }
+        if result == 0 || !unread::may_exist() {
+            return result;
+        }
+        let name = CStr::from_ptr(path).to_bytes();
+        unread::note_failure(name);
+        if name.ends_with(b".TRG") { 0 } else { result }
     }
 }
 

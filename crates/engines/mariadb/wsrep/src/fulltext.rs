@@ -114,7 +114,7 @@ pub(crate) fn before_commit(thread: &Thread) {
         let savepoints = &*(*pending).whole;
         for table in values((*savepoints.first.add(savepoints.count - 1)).tables) {
             let listed = DELETED.get().and_then(|it| it.get(&*(*table).table.cast::<u64>()));
-            let (mut highest, mut lowest) = (None, None::<u64>);
+            let mut highest = None;
             for node in nodes((*table).documents) {
                 let document = (*node).value.assume_init_mut();
                 if document.state == REMOVED {
@@ -122,12 +122,7 @@ pub(crate) fn before_commit(thread: &Thread) {
                     if listed.is_some_and(|it| it.binary_search(&document.id).is_ok()) {
                         document.id = 0;
                     }
-                } else if lowest.is_none_or(|it| document.id < it) {
-                    lowest = Some(document.id);
                 }
-            }
-            if let Some(lowest) = lowest {
-                crate::numbering::note_addition((*table).table, lowest);
             }
             if let Some(highest) = highest {
                 crate::numbering::note_deletion((*table).table, highest);

@@ -6,7 +6,7 @@
 //! No function or statement sets the counter. So the first table that needs it is searched for the way there, and each statement
 //! that locks such a table raises the counter. Once would not do, since an `ALTER TABLE` can have InnoDB load the table anew.
 //!
-//! The same way leads to the highest number that InnoDB has saved, which a document that commits late [can be below](note_addition).
+//! The same way leads to the state of a saving, which [searches](crate::searches) need.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
@@ -105,25 +105,6 @@ pub(crate) unsafe fn note_deletion(table: Opaque, highest: u64) {
     unsafe {
         number_documents_above(*table.cast(), highest);
         raise_table(table);
-    }
-}
-
-/// A transaction is about to commit new documents from `lowest` on. A start reads only the rows above the saved number, so the
-/// words of any other are lost unless they are saved too. InnoDB begins that at a document which finds its cache much grown.
-///
-/// # Safety
-/// `table` must be a `dict_table_t` that the transaction has changed.
-pub(crate) unsafe fn note_addition(table: Opaque, lowest: u64) {
-    // SAFETY: the caller vouches for the table, and the search has shown the way. InnoDB uses that size for nothing else.
-    unsafe {
-        let Some(places) = find(&PLACES, |memory| search(memory, table.addr())) else { return };
-        let Some(cache) = follow(table, places.fulltext).and_then(|it| follow(it, places.cache)) else {
-            return;
-        };
-        let word = |place| AtomicU64::from_ptr(cache.cast::<u64>().add(place));
-        if let Some(size) = places.size_at_saving.filter(|_| lowest <= word(places.next + 1).load(SeqCst)) {
-            crate::searches::ask_for_saving(word(size));
-        }
     }
 }
 

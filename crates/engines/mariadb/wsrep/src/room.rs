@@ -1,18 +1,11 @@
 //! Notes a fault of the machine that keeps a file from being opened or grown. The server reports it as something else.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int};
-
-use crate::Thread;
-
-/// The extensions of a definition's files.
-const DEFINITIONS: [&str; 2] = [".frm", ".par"];
+use std::ffi::c_int;
 
 thread_local! {
     /// The fault of the machine for which a file could not be made or grown. InnoDB mostly gives a general error for that.
     static FAULT: Cell<Option<c_int>> = const { Cell::new(None) };
-    /// The last statement that could not open a definition which may well exist.
-    static UNOPENED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 fn errno() -> c_int {
@@ -25,7 +18,7 @@ fn is_of_machine(error: c_int) -> bool {
 }
 
 /// Passes on the `result` of a call of the C library.
-fn noted(result: c_int) -> c_int {
+pub(crate) fn noted(result: c_int) -> c_int {
     if result < 0 && is_of_machine(errno()) {
         FAULT.set(Some(errno()));
     }
@@ -41,21 +34,4 @@ unsafe extern "C" fn fallocate64(file: c_int, mode: c_int, offset: i64, length: 
 /// Whether a full disk or a quota has kept this thread from making or growing a file, since it last asked.
 pub fn take_lack_of_room() -> bool {
     matches!(FAULT.take(), Some(libc::ENOSPC | libc::EDQUOT))
-}
-
-impl Thread {
-    /// Whether its statement has failed to open a definition that may well exist. The server takes that table for missing.
-    pub fn has_unopened_definition(&self) -> bool {
-        UNOPENED.get() == Some(self.statement())
-    }
-}
-
-/// Passes on the `result` of opening the file `path`.
-pub(crate) fn opened(path: &CStr, result: c_int) -> c_int {
-    let is_definition = || DEFINITIONS.iter().any(|it| path.to_bytes().ends_with(it.as_bytes()));
-    let may_exist = || ![libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG].contains(&errno());
-    if noted(result) < 0 && may_exist() && is_definition() {
-        UNOPENED.set(Thread::current_if_any().map(|it| it.statement()));
-    }
-    result
 }

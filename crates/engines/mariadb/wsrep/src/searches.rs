@@ -50,7 +50,7 @@ pub(crate) fn is_saving(word: impl Fn(usize) -> Option<usize>) -> bool {
 }
 
 /// Has the next document begin a saving. `size` is the cache's `total_size_at_sync`.
-pub(crate) fn ask_for_saving(size: &AtomicU64) {
+fn ask_for_saving(size: &AtomicU64) {
     let _ = size.fetch_update(SeqCst, SeqCst, |it| Some(FAR_OFF + u64::from(!may_be_emptied(it))));
 }
 

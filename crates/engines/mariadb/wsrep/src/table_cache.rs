@@ -46,23 +46,31 @@ pub(crate) fn note_error(thread: &Thread) {
     }
 }
 
-/// The server has prepared the expressions of `table`, and opens it.
+/// The server has prepared the expressions of a table, and opens it. Returns false, having told the client, if it must not.
 ///
 /// # Safety
-/// That must be a `TABLE` of this thread's.
-pub(crate) unsafe fn note_opening(table: Opaque) {
-    // SAFETY: the caller vouches for the table.
+/// `handler` must be InnoDB's for a `TABLE` of this thread's.
+pub(crate) unsafe fn may_open(handler: Opaque) -> bool {
+    // SAFETY: the caller vouches for the handler.
+    let table = unsafe { Fields::table_of(handler) };
+    // SAFETY: and for the table.
     if unsafe { field::<Opaque>(table, TABLE_DEFAULTS) }.is_null() || Thread::current_if_any().is_none() {
-        return;
+        return true;
     }
     let harm = Cell::default();
     // SAFETY: as above.
-    allows(Step::PreparingDefaults { path: &unsafe { path_of(table) }, harm: &harm });
+    if !allows(Step::PreparingDefaults { path: &unsafe { path_of(table) }, harm: &harm }) {
+        return false;
+    }
     // SAFETY: as above.
     unsafe { crate::unsound_keys::disable(table, harm.get().unsound_keys) };
+    if harm.get().uses_sequence {
+        crate::sequence_defaults::note_opening(handler, table);
+    }
     let mut tied = TIED.write().expect("a panic ends the process");
     tied.retain(|&it| it != table.addr());
     tied.extend(harm.get().is_tied.then_some(table.addr()));
+    true
 }
 
 /// Whether `table` is tied to its session. It is forgotten then.

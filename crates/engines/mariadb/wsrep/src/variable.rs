@@ -32,6 +32,7 @@ impl Variable {
     const ALGORITHM: Self = Self { name: "alter_algorithm", storage: Storage::Text };
     const TRACE: Self = Self { name: "optimizer_trace", storage: Storage::Text };
     const LOCK_WAIT: Self = Self { name: "lock_wait_timeout", storage: Storage::Bytes(8) };
+    const ROW_LOCK_WAIT: Self = Self { name: "innodb_lock_wait_timeout", storage: Storage::Bytes(4) };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
 
     fn read(self, thread: &Thread, scope: i32) -> Vec<u8> {
@@ -128,6 +129,12 @@ impl Thread {
     /// The current statement's `lock_wait_timeout`.
     pub fn lock_wait_seconds(&self) -> u64 {
         Variable::LOCK_WAIT.read(self, SESSION).try_into().map_or(0, u64::from_ne_bytes)
+    }
+
+    /// Its `innodb_lock_wait_timeout`.
+    pub fn row_lock_limit(&self) -> Duration {
+        let seconds = Variable::ROW_LOCK_WAIT.read(self, SESSION).try_into().map_or(0, u32::from_ne_bytes);
+        Duration::from_secs(seconds.into())
     }
 
     /// The name of the session's time zone.

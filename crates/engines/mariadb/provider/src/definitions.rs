@@ -1,0 +1,35 @@
+//! Reads the files that define tables, and keeps a failed read from being taken for a table that is not there.
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use crate::failure::{self, Failure};
+
+thread_local! {
+    /// How many of this thread's reads have failed.
+    static FAILURES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The contents of a file, or `None`. Whoever decides by that must run under [`if_all_are_read`].
+pub fn read(path: impl AsRef<Path>) -> Option<Vec<u8>> {
+    noted(std::fs::read(path))
+}
+
+/// The same for any other result of the file system.
+pub fn noted<T>(result: io::Result<T>) -> Option<T> {
+    let absent = [ErrorKind::NotFound, ErrorKind::NotADirectory, ErrorKind::InvalidFilename];
+    if result.as_ref().is_err_and(|error| !absent.contains(&error.kind())) {
+        FAILURES.set(FAILURES.get() + 1);
+    }
+    result.ok()
+}
+
+/// Gives the result of `judge`, unless that has failed to read a file which may well exist.
+pub fn if_all_are_read<T>(judge: impl FnOnce() -> T) -> Result<T, Failure> {
+    let before = FAILURES.get();
+    let verdict = judge();
+    let why =
+        "this member cannot read a definition that the statement needs; try again, or use another member";
+    if FAILURES.get() == before { Ok(verdict) } else { Err(Failure::new(failure::UNAVAILABLE, why)) }
+}
