@@ -30,7 +30,7 @@ use rustls::ServerConfig;
 use synod_client::{Credentials, Identity};
 use synod_config::{RouterConfig, TlsFiles};
 use synod_mysql_protocol::ClientListener;
-use synod_router::route::{self, Route};
+use synod_route::Route;
 use synod_telemetry::{Counter, Endpoints, Metrics};
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
@@ -83,7 +83,7 @@ pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> an
         }
     };
     tokio::select! {
-        () = route::follow(credentials, &config.peers, publish) => {}
+        () = synod_route::follow(credentials, &config.peers, publish) => {}
         () = accept => {}
         () = shutdown => {}
     }

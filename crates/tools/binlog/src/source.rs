@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use synod_client::{Client, Credentials, Error as LogError, Outline, Subscription};
-use synod_router::route::Route;
+use synod_route::Route;
 use synod_types::{Batch, Position, Voids};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;

@@ -4,13 +4,13 @@
 use std::future::pending;
 use std::time::Duration;
 
+use synod_route::Route;
 use synod_types::{Epoch, MemberId};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::Router;
 use crate::protocol::Protocol;
-use crate::route::Route;
 
 /// How often a primary that is not ready yet is tried. This adds little to the pause of a switchover.
 const RETRY: Duration = Duration::from_millis(2);

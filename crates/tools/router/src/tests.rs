@@ -2,17 +2,14 @@
 
 use std::net::SocketAddr;
 
-use synod_client::View;
-use synod_config::{Peer, Ports};
 use synod_mysql_protocol::client::{Connection, Options};
 use synod_mysql_protocol::{Challenge, Greeting, Outbox, capability};
-use synod_types::{Epoch, MemberId, Membership};
+use synod_types::{Epoch, MemberId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 use crate::protocol::{LoginAnswer, MySql, Refusal};
-use crate::route::{Directory, agreed_revocations};
 
 const A: MemberId = MemberId::new(1);
 const B: MemberId = MemberId::new(2);
@@ -221,45 +218,4 @@ async fn a_member_that_turns_out_to_be_removed_gets_no_time_to_answer() {
     let (client, _server) = scene.session(&scene.elect(A, 9_000_001).await).await;
     scene.route.send_replace(Route { highest: Some(Epoch(22)), ..Route::default() });
     assert_eq!(tokio::time::timeout(Duration::from_secs(4), rest(client)).await.unwrap(), b"");
-}
-
-#[test]
-fn only_a_later_epoch_with_another_primary_deposes() {
-    let route = |epoch, member: Option<_>| Route {
-        epoch: Epoch(epoch),
-        primary: member.map(|id| (id, String::new())),
-        ..Route::default()
-    };
-    assert!(route(22, Some(B)).deposes(A, Epoch(11)));
-    assert!(route(22, None).deposes(A, Epoch(11)));
-    assert!(!route(21, Some(A)).deposes(A, Epoch(11)));
-    assert!(!Route::default().deposes(A, Epoch(11)));
-}
-
-#[test]
-fn the_highest_epoch_wins_and_the_file_holds_until_a_member_moves() {
-    let view = |epoch, primary, port| {
-        let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
-        let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
-        View { epoch: Epoch(epoch), primary: Some(primary), membership, lease }
-    };
-    let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
-    let mut leads_to = |views| directory.route(views).primary.unwrap().1;
-
-    assert_eq!(leads_to(vec![view(11, A, 2000)]), "127.0.0.1:1001");
-    assert_eq!(leads_to(vec![view(22, B, 2000), view(11, A, 2000)]), "127.0.0.1:2002");
-    assert_eq!(leads_to(vec![view(31, A, 3000)]), "127.0.0.1:3001");
-}
-
-#[test]
-fn a_revocation_counts_once_two_log_nodes_report_it() {
-    let both = Membership::founding([A, B].map(|id| (id, Default::default())));
-    let without = |member| View {
-        epoch: Epoch(11),
-        primary: None,
-        membership: both.removing(member),
-        lease: Duration::from_secs(1),
-    };
-    assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());
-    assert_eq!(&agreed_revocations(&[without(A), without(B), without(B)]), both.removing(B).revoked());
 }

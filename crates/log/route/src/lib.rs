@@ -1,7 +1,9 @@
-//! Keeps track of which member is the primary.
+//! Keeps track of which member is the primary, for the router and the binlog server.
 //!
 //! Every log node pushes its view on a connection of its own. `views` says which of those count, and of them the highest
 //! epoch wins. Once the router has found its bearings, nothing waits for an answer, so a frozen member delays nobody.
+
+mod views;
 
 use std::collections::BTreeMap;
 
@@ -84,13 +86,13 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
 
 /// The revocations that at least two log nodes report. They last until the router stops, so one node's word is not
 /// enough: it may be a removed member, which says that the others were removed.
-pub(crate) fn agreed_revocations(views: &[View]) -> Revocations {
+fn agreed_revocations(views: &[View]) -> Revocations {
     Revocations::seconded(&views.iter().map(|view| view.membership.revoked()).collect::<Vec<_>>())
 }
 
 /// The addresses of every member that the router has heard of, which is nine at most. A member that has
 /// left is kept, since it costs only a dial now and then.
-pub(crate) struct Directory {
+struct Directory {
     /// The addresses to dial. They come from the router's file, until the membership adds a member or
     /// changes its address.
     pub dialled: BTreeMap<MemberId, Addresses>,
@@ -128,5 +130,59 @@ impl Directory {
         let logs = best.membership.members().iter().filter(|member| !may_be_removed(member));
         let logs = logs.map(|member| (member.id, self.dialled[&member.id].log.clone()));
         Route { epoch: best.epoch, primary, logs: logs.collect(), ..Route::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use synod_config::Ports;
+    use synod_types::Membership;
+
+    use super::*;
+
+    const A: MemberId = MemberId::new(1);
+    const B: MemberId = MemberId::new(2);
+
+    #[test]
+    fn only_a_later_epoch_with_another_primary_deposes() {
+        let route = |epoch, member: Option<_>| Route {
+            epoch: Epoch(epoch),
+            primary: member.map(|id| (id, String::new())),
+            ..Route::default()
+        };
+        assert!(route(22, Some(B)).deposes(A, Epoch(11)));
+        assert!(route(22, None).deposes(A, Epoch(11)));
+        assert!(!route(21, Some(A)).deposes(A, Epoch(11)));
+        assert!(!Route::default().deposes(A, Epoch(11)));
+    }
+
+    #[test]
+    fn the_highest_epoch_wins_and_the_file_holds_until_a_member_moves() {
+        let view = |epoch, primary, port| {
+            let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
+            let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
+            View { epoch: Epoch(epoch), primary: Some(primary), membership, lease }
+        };
+        let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
+        let mut leads_to = |views| directory.route(views).primary.unwrap().1;
+
+        assert_eq!(leads_to(vec![view(11, A, 2000)]), "127.0.0.1:1001");
+        assert_eq!(leads_to(vec![view(22, B, 2000), view(11, A, 2000)]), "127.0.0.1:2002");
+        assert_eq!(leads_to(vec![view(31, A, 3000)]), "127.0.0.1:3001");
+    }
+
+    #[test]
+    fn a_revocation_counts_once_two_log_nodes_report_it() {
+        let both = Membership::founding([A, B].map(|id| (id, Default::default())));
+        let without = |member| View {
+            epoch: Epoch(11),
+            primary: None,
+            membership: both.removing(member),
+            lease: Duration::from_secs(1),
+        };
+        assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());
+        assert_eq!(&agreed_revocations(&[without(A), without(B), without(B)]), both.removing(B).revoked());
     }
 }
