@@ -64,6 +64,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [generated-columns](generated-columns.md): who computes a generated column, and under whose settings
 - [checking-write-sets](checking-write-sets.md): holding each write set against InnoDB; savepoints and sequences
 - [fulltext](fulltext.md): InnoDB's list of a transaction's documents, made anew after a partial rollback
+- [fulltext-turns](fulltext-turns.md): one transaction at a time adds `FULLTEXT` documents
 - [server-crashes](server-crashes.md): a primary voids the schema change that crashes it
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
 - [private-state](private-state.md): caches and other state of one server that made a schema change end otherwise there
