@@ -191,6 +191,9 @@ impl Donor {
         resume: Option<u64>,
         state: &State<E>,
     ) -> Result<Arc<Manifest>, String> {
+        if recipient.is_backup() && !E::CAN_BE_RESTORED {
+            return Err(format!("backups are not built yet for the engine `{}`", E::NAME));
+        }
         state.comparison.check_above_suspicion()?;
         let _changing_dirs = self.changing_dirs.lock().await;
         if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {

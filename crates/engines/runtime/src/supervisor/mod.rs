@@ -160,6 +160,12 @@ impl<E: Engine> Supervisor<E> {
                         () = self.state.stop_requested() => return Ok(()),
                     }
                 }
+                Err(Interruption::Fault(Fault::Restart(why))) => {
+                    tracing::info!("starting the engine again: {why}");
+                    self.state.withdraw();
+                    carryover.forget_engine();
+                    self.reopen().await?;
+                }
                 Err(Interruption::Fault(Fault::Mismatch { position, why, is_of_void_change })) => {
                     self.object(&mut carryover, position, why, is_of_void_change).await?;
                 }

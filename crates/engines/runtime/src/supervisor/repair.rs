@@ -70,7 +70,7 @@ impl EngineFiles {
         .await
     }
 
-    /// Closes an engine that could not apply a record, and opens the same rows again.
+    /// Closes an engine that cannot go on, and opens the same rows again.
     pub async fn restart<E: Engine>(&self, failed: E) -> Result<E, Error> {
         let this = self.clone();
         blocking(move || {
@@ -162,7 +162,7 @@ impl EngineFiles {
             }
             Fault::Full(why) | Fault::Disk(why) => return Err(Error::Disk(why)),
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
-            Fault::Mismatch { .. } => return Err(fault.into()),
+            Fault::Mismatch { .. } | Fault::Restart(_) | Fault::Refused(_) => return Err(fault.into()),
         }
         self.counters.damage.inc();
         self.folder.count_repair(|repairs| repairs.damage += 1);

@@ -87,7 +87,7 @@ impl<E: Engine> Supervisor<E> {
         find(&all).expect("it was waited for")
     }
 
-    async fn reopen(&self) -> Result<(), Error> {
+    pub(super) async fn reopen(&self) -> Result<(), Error> {
         self.state.replace_engine(self.files.restart(self.state.engine()).await?);
         Ok(())
     }
