@@ -14,12 +14,13 @@ help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 12
 
 .PHONY: build
-build: ## Build target/release/synod, and the library that MariaDB loads
-	@scripts/packages build
-	cargo build --release --package synod --package synod-mariadb-provider
+build: ## Build target/release/synod, and the library that MariaDB loads (ENGINE=postgres adds PostgreSQL's)
+	@scripts/packages build $(filter postgres,$(ENGINE))
+	cargo build --release --package synod --package synod-mariadb-provider \
+	  $(if $(filter postgres,$(ENGINE)),--package synod-postgres-library)
 
 .PHONY: up
-up: build ## Start a three-member cluster and print how to connect (DIR=run/cluster PORT=4400 ENGINE=rowstore|mariadb)
+up: build ## Start a three-member cluster and print how to connect (DIR=run/cluster PORT=4400 ENGINE=rowstore|mariadb|postgres)
 	@scripts/packages up $(filter mariadb,$(ENGINE))
 	$(SYNOD) up --dir $(DIR) --port $(PORT) --engine $(ENGINE)
 
@@ -38,7 +39,7 @@ demo: build ## Pay, kill the primary, freeze the next one, and show that nothing
 
 .PHONY: test
 test: ## Run every test
-	@scripts/packages build test
+	@scripts/packages build test postgres
 	@scripts/s3-server
 	@scripts/debezium >/dev/null
 	@# The upgrade tests would build this themselves, and take the cores from the tests beside them.
@@ -79,7 +80,7 @@ fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SE
 
 .PHONY: lint
 lint: ## Check the format and the links, and run clippy, ruff, mypy and shellcheck with warnings denied
-	@scripts/packages build lint
+	@scripts/packages build lint postgres
 	scripts/lint-scripts
 	scripts/check-links *.md $$(find docs -name '*.md')
 	python3 -m doctest bench/search.py

@@ -115,6 +115,7 @@ impl Ledger {
     pub async fn check_member(&self, cluster: &Cluster, member: u8) {
         // These are the stand-in's own. MariaDB's reads are strong by default.
         let settings = match cluster.config(member).engine {
+            EngineKind::Postgres => unreachable!("these payments speak the protocol of MySQL"),
             EngineKind::RowStore => {
                 format!("SET synod_read = 'latest'; SET synod_wait_ms = {}", PATIENCE.as_millis())
             }

@@ -1,4 +1,4 @@
-//! The choice of a database engine, and the `[mariadb]` section.
+//! The choice of a database engine, and the `[mariadb]` and `[postgres]` sections.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -17,11 +17,13 @@ pub enum EngineKind {
     RowStore,
     /// An unpatched MariaDB server, which loads Synod as its wsrep provider.
     MariaDb,
+    /// An unpatched PostgreSQL server, whose WAL the log carries.
+    Postgres,
 }
 
 impl EngineKind {
     /// Every engine.
-    pub const ALL: [Self; 2] = [Self::RowStore, Self::MariaDb];
+    pub const ALL: [Self; 3] = [Self::RowStore, Self::MariaDb, Self::Postgres];
 }
 
 impl fmt::Display for EngineKind {
@@ -29,6 +31,7 @@ impl fmt::Display for EngineKind {
         f.pad(match self {
             Self::RowStore => "rowstore",
             Self::MariaDb => "mariadb",
+            Self::Postgres => "postgres",
         })
     }
 }
@@ -37,22 +40,25 @@ impl FromStr for EngineKind {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::ALL.into_iter().find(|engine| engine.to_string() == name).ok_or("choose rowstore or mariadb")
+        Self::ALL
+            .into_iter()
+            .find(|engine| engine.to_string() == name)
+            .ok_or("choose rowstore, mariadb or postgres")
     }
 }
 
 /// The sections that belong to one engine each. They are left out of a file for as long as they have only defaults.
-pub(crate) const ENGINE_SECTIONS: [&str; 1] = ["mariadb"];
+pub(crate) const ENGINE_SECTIONS: [&str; 2] = ["mariadb", "postgres"];
 
 impl Config {
     /// The operator's own files that the engines' sections name, which must go wherever this configuration goes.
     pub fn named_files(&self) -> impl Iterator<Item = &Path> {
-        self.mariadb.named_files()
+        self.mariadb.named_files().chain(self.postgres.named_files())
     }
 
     /// Whether the engines' sections are the same as in `other`.
     pub fn has_engine_settings_of(&self, other: &Self) -> bool {
-        self.mariadb == other.mariadb
+        self.mariadb == other.mariadb && self.postgres == other.postgres
     }
 }
 
@@ -86,5 +92,37 @@ impl MariaDbConfig {
     pub(crate) fn rooted_at(self, folder: &Path) -> Self {
         let [server, options_file] = [self.server, self.options_file].map(|path| Some(folder.join(path?)));
         Self { server, options_file, ..self }
+    }
+}
+
+/// The `[postgres]` section.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PostgresConfig {
+    /// The folder with `postgres` and its tools, in place of the one that is installed.
+    pub programs: Option<PathBuf>,
+    /// Synod's library for that version, in place of the one beside the binary.
+    pub library: Option<PathBuf>,
+    /// A file of the operator's own in the format of `postgresql.conf`, which is read after Synod's.
+    pub options_file: Option<PathBuf>,
+    /// The system account that runs the server if the store runs as root, in place of `postgres`.
+    pub account: Option<String>,
+}
+
+impl PostgresConfig {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn named_files(&self) -> impl Iterator<Item = &Path> {
+        // Every field is listed, so that a new one cannot be forgotten here.
+        let Self { programs, library, options_file, account: _ } = self;
+        [programs, library, options_file].into_iter().filter_map(Option::as_deref)
+    }
+
+    pub(crate) fn rooted_at(self, folder: &Path) -> Self {
+        let paths = [self.programs, self.library, self.options_file];
+        let [programs, library, options_file] = paths.map(|path| Some(folder.join(path?)));
+        Self { programs, library, options_file, ..self }
     }
 }

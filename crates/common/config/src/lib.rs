@@ -19,11 +19,11 @@ pub mod units;
 
 pub use admin::{AdminConfig, Login};
 pub use descriptors::Descriptors;
-pub use engine::{EngineKind, MariaDbConfig};
+pub use engine::{EngineKind, MariaDbConfig, PostgresConfig};
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
 pub use member::{Config, LogConfig, Peer, StoreConfig, check_lease, host_of};
 pub use ports::Ports;
-pub use router::RouterConfig;
+pub use router::{RouterConfig, SqlProtocol};
 pub use security::{Access, PasswordHash, TlsFiles, User};
 
 #[cfg(test)]

@@ -10,7 +10,9 @@ use synod_types::{Addresses, ClusterId, Epoch, MemberId, Membership, Position, T
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
-use crate::{ConfigFile, EngineKind, MariaDbConfig, PasswordHash, Ports, TlsFiles, User, VERSION};
+use crate::{
+    ConfigFile, EngineKind, MariaDbConfig, PasswordHash, Ports, PostgresConfig, TlsFiles, User, VERSION,
+};
 
 /// A member's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,9 @@ pub struct Config {
     /// What only MariaDB needs.
     #[serde(default, skip_serializing_if = "MariaDbConfig::is_default")]
     pub mariadb: MariaDbConfig,
+    /// What only PostgreSQL needs.
+    #[serde(default, skip_serializing_if = "PostgresConfig::is_default")]
+    pub postgres: PostgresConfig,
     /// The member's certificate. Without it nothing is encrypted, and everything must listen on loopback.
     // Off unless given, since it needs certificates; `synod up` and `init` make those and turn it on. It encrypts the
     // links and keeps strangers off them. Only its cost was measured: about 0.1 ms and 2% for payments, and a tenth for
@@ -263,6 +268,7 @@ impl Config {
                 compare_interval: default::day(),
             },
             mariadb: MariaDbConfig::default(),
+            postgres: PostgresConfig::default(),
             tls: None,
             users: Vec::new(),
             peers: founders.clone(),
@@ -293,6 +299,11 @@ impl Config {
     }
 
     fn check_users(&self) -> Result<(), String> {
+        if self.engine == EngineKind::Postgres && !self.users.is_empty() {
+            return Err(
+                "PostgreSQL keeps its users in the database: remove [[users]], and use CREATE ROLE".into()
+            );
+        }
         let mut names = BTreeSet::new();
         for user in &self.users {
             if user.name.is_empty() || !names.insert(&user.name) {
@@ -326,7 +337,9 @@ impl ConfigFile for Config {
         check_exposure("log.listen", self.log.listen, self.tls.is_some(), "[tls] section")?;
         check_exposure("store.listen", self.store.listen, self.tls.is_some(), "[tls] section")?;
         check_exposure("store.sql", self.store.sql, self.tls.is_some(), "[tls] section")?;
-        check_exposure("store.sql", self.store.sql, !self.users.is_empty(), "[[users]] entry")
+        // PostgreSQL asks every client for a password.
+        let checks_logins = self.engine == EngineKind::Postgres || !self.users.is_empty();
+        check_exposure("store.sql", self.store.sql, checks_logins, "[[users]] entry")
     }
 
     fn rooted_at(mut self, folder: &Path) -> Self {
@@ -336,6 +349,7 @@ impl ConfigFile for Config {
         self.log.pid_file = self.log.pid_file.map(|file| folder.join(file));
         self.store.pid_file = self.store.pid_file.map(|file| folder.join(file));
         self.mariadb = self.mariadb.rooted_at(folder);
+        self.postgres = self.postgres.rooted_at(folder);
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self
     }

@@ -9,7 +9,7 @@ use synod_types::ClusterId;
 
 use crate::member::{check_lease, check_peers, default};
 use crate::security::check_exposure;
-use crate::{Config, ConfigFile, Peer, Ports, TlsFiles, VERSION, units};
+use crate::{Config, ConfigFile, EngineKind, Peer, Ports, TlsFiles, VERSION, units};
 
 /// The configuration of a router, or of a binlog server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,8 +27,11 @@ pub struct RouterConfig {
     // Off unless given, since a service manager needs none; `synod up` sets it. Set it for `up` and `down` to find a
     // process that was started by hand. The gain was not measured. See journal/running-a-cluster.md.
     pub pid_file: Option<PathBuf>,
-    /// For MySQL clients.
+    /// For SQL clients.
     pub listen: SocketAddr,
+    /// What those speak.
+    #[serde(default, skip_serializing_if = "SqlProtocol::is_default")]
+    pub protocol: SqlProtocol,
     /// For metrics and health, over HTTP.
     // Off unless given, since the port has no login; `synod up` and `init` set it. Set it for Prometheus or a load
     // balancer's health checks. The gain was not measured. journal/running-a-cluster.md has the port's design, but not
@@ -50,6 +53,23 @@ pub struct RouterConfig {
     pub folder: Option<PathBuf>,
 }
 
+/// A database's wire protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SqlProtocol {
+    /// That of the row store and of MariaDB.
+    #[default]
+    MySql,
+    /// That of PostgreSQL.
+    Postgres,
+}
+
+impl SqlProtocol {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 impl RouterConfig {
     /// A router on loopback for the cluster of `member`, with its peers and TLS files.
     pub fn local(member: &Config, ports: Ports) -> Self {
@@ -59,6 +79,10 @@ impl RouterConfig {
             lease: member.lease,
             pid_file: None,
             listen: ports.router(),
+            protocol: match member.engine {
+                EngineKind::RowStore | EngineKind::MariaDb => SqlProtocol::MySql,
+                EngineKind::Postgres => SqlProtocol::Postgres,
+            },
             metrics: Some(ports.router_metrics()),
             max_connections: member.store.max_connections,
             tls: member.tls.clone(),

@@ -94,8 +94,16 @@ pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
         say!("Binlog readers connect to {address}. That machine needs binlog.toml and tls/binlog:");
         say!("  synod binlog --config binlog.toml");
     }
-    say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
-    say!("  {};", engine.client().create_database(&plan.database));
+    if engine.founder().is_some() {
+        say!(
+            "Then check with `synod status --dir {folder}`, and log in to {} as {}.",
+            plan.database,
+            plan.user
+        );
+    } else {
+        say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
+        say!("  {};", engine.client().create_database(&plan.database));
+    }
     if plan.password.is_none() {
         say!("The password is in {}.", folder.password_file().display());
     }

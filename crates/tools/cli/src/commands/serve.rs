@@ -6,8 +6,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use synod_config::{Config, ConfigFile, EngineKind, RouterConfig};
-use synod_router::protocol::MySql;
+use synod_config::{Config, ConfigFile, EngineKind, RouterConfig, SqlProtocol};
+use synod_router::protocol::{MySql, Postgres};
 use synod_telemetry::logging;
 
 use crate::engines::{Store, driver};
@@ -82,7 +82,12 @@ pub fn store(args: Args) -> Result<()> {
 pub fn router(args: Args) -> Result<()> {
     let config = RouterConfig::load(args.config)?;
     let _claim = begin(config.pid_file.as_deref())?;
-    system::run(ROUTER_WORKERS, async { synod_router::run(config, MySql, system::termination()?).await })
+    system::run(ROUTER_WORKERS, async {
+        match config.protocol {
+            SqlProtocol::MySql => synod_router::run(config, MySql, system::termination()?).await,
+            SqlProtocol::Postgres => synod_router::run(config, Postgres, system::termination()?).await,
+        }
+    })
 }
 
 pub fn binlog(args: Args) -> Result<()> {

@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let started = start(&folder, &folder.processes()).await?;
     let_replicas_settle(&folder, &started).await?;
-    describe(&folder, started.len(), args.options.password.as_deref())
+    describe(&folder, started.len(), &args.options)
 }
 
 /// Lays out a local cluster and writes its members' founding state.
@@ -230,10 +230,14 @@ fn note_ignored(args: &Args, folder: &Folder) -> Result<()> {
     Ok(())
 }
 
-fn describe(folder: &Folder, started: usize, chosen_password: Option<&str>) -> Result<()> {
+fn describe(folder: &Folder, started: usize, options: &ClusterOptions) -> Result<()> {
     let (members, login) = (folder.members(), login(folder)?);
     let router = folder.address(Process::Router)?;
-    let user = folder.member(members[0])?.users.first().map_or(login.user.clone(), |user| user.name.clone());
+    let chosen_password = options.password.as_deref();
+    // An engine that keeps its users in the database has none in its configuration.
+    let chosen_user = chosen_password.map(|_| options.user.clone().unwrap_or(Plan::DEFAULT_USER.into()));
+    let configured_user = folder.member(members[0])?.users.first().map(|user| user.name.clone());
+    let user = configured_user.or(chosen_user).unwrap_or(login.user.clone());
     // Without a password, the client asks.
     let password = if user == login.user { &login.password } else { chosen_password.unwrap_or_default() };
     let sql_ports =

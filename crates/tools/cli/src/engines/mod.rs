@@ -5,6 +5,7 @@
 
 mod mariadb;
 mod mysql;
+mod postgres;
 mod rowstore;
 mod store;
 
@@ -28,6 +29,7 @@ pub fn driver(engine: EngineKind) -> &'static dyn Driver {
     match engine {
         EngineKind::RowStore => &rowstore::RowStoreDriver,
         EngineKind::MariaDb => &mariadb::MariaDbDriver,
+        EngineKind::Postgres => &postgres::PostgresDriver,
     }
 }
 
@@ -72,6 +74,9 @@ pub trait Driver: Sync {
         false
     }
 
+    /// Changes the configuration of a new cluster to suit it, before the operator's own settings are applied.
+    fn adjust_defaults(&self, _template: &mut Config) {}
+
     /// Runs a member's store in the foreground. `claim` must be held for as long as the store runs.
     fn serve(&self, store: &Store, claim: Option<PidFile>) -> Result<()>;
 
@@ -83,6 +88,11 @@ pub trait Driver: Sync {
     /// Whether `dir` holds files that only this engine makes.
     fn has_files_in(&self, _dir: &Path) -> bool {
         false
+    }
+
+    /// Set if its members must all start from copies of one database, which therefore is made as the cluster is laid out.
+    fn founder(&self) -> Option<Founder> {
+        None
     }
 
     /// Makes the rows that a store starts with in a new cluster.
@@ -158,6 +168,10 @@ pub trait Driver: Sync {
     /// Something that turns its records into what `synod tail` prints.
     fn describer(&self) -> Box<dyn Describer>;
 }
+
+/// Makes a new database in `dir`, at the founding tip of `template`. It gets the administrator's `login`, and the
+/// operator's own `user` with its password, if that is another.
+pub type Founder = fn(dir: &Path, template: &Config, login: &Login, user: Option<(&str, &str)>) -> Result<()>;
 
 /// The records that a command must treat specially.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

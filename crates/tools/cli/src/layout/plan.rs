@@ -126,6 +126,9 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// The SQL user, unless the operator names another.
+    pub const DEFAULT_USER: &str = "synod";
+
     /// Members on this machine, with defaults for the rest.
     pub fn local(members: u8, ports: Ports) -> Self {
         Self {
@@ -136,7 +139,7 @@ impl Plan {
             ports,
             tls: true,
             engine: EngineKind::default(),
-            user: "synod".into(),
+            user: Self::DEFAULT_USER.into(),
             password: None,
             database: "synod".into(),
             adopt: None,
@@ -169,6 +172,7 @@ impl Plan {
         config.log.pid_file = Some("log.pid".into());
         config.store.pid_file = Some("store.pid".into());
         (config.peers, config.founders) = (founders.clone(), founders);
+        driver(self.engine).adjust_defaults(&mut config);
         config.with(&self.settings).map_err(|problem| anyhow!(problem))
     }
 }
@@ -184,7 +188,7 @@ impl Folder {
     /// Writes a new cluster's configuration and certificates. Starts nothing, and creates no data unless it
     /// adopts some.
     pub fn lay_out(&self, plan: &Plan) -> Result<()> {
-        if plan.adopt.is_some() {
+        if plan.adopt.is_some() || driver(plan.engine).founder().is_some() {
             self.remove_unfinished()?;
         }
         let mut draft = self.draft(plan)?;
@@ -197,7 +201,7 @@ impl Folder {
             (None, Some((epoch, position))) => {
                 Some(self.empty_after(&mut draft.template, epoch, position)?)
             }
-            (None, None) => None,
+            (None, None) => self.first_rows(&mut draft.template, &draft.login, plan)?,
         };
         self.write_cluster(plan, draft, rows)
     }

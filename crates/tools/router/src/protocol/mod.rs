@@ -4,6 +4,7 @@
 //! is nothing if the client speaks first. Then it waits for the client.
 
 mod mysql;
+mod postgres;
 
 use std::io;
 
@@ -11,6 +12,7 @@ use synod_types::MemberId;
 use tokio::net::TcpStream;
 
 pub use self::mysql::MySql;
+pub use self::postgres::Postgres;
 
 /// How to find out that a store is the primary, how to turn a client away, and how to follow a login.
 pub trait Protocol: Send + Sync + 'static {

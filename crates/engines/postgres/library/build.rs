@@ -1,0 +1,54 @@
+//! Makes the bindings for the server that `PG_CONFIG` names, or else for the one that `pg_config` describes.
+
+use std::env;
+use std::path::Path;
+use std::process::Command;
+
+const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
+    access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
+    postmaster/bgworker.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
+    utils/builtins.h";
+
+/// Everything of the server's that the library uses.
+const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
+    Pg_finfo_record FunctionCallInfoBaseData cstring_to_text_with_len text_to_cstring \
+    process_shared_preload_libraries_in_progress IsPostmasterEnvironment IsUnderPostmaster MyBackendType \
+    InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
+    ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit \
+    BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
+    wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetCurrentReplayRecPtr RecoveryInProgress XLogFlush \
+    XLogSetAsyncXactLSN XLogBeginInsert XLogRegisterData XLogInsert RmgrIds XLOG_NOOP \
+    XactLastCommitEnd synchronous_commit SyncCommitLevel GetTopTransactionIdIfAny CommandCounterIncrement \
+    GetCurrentCommandId IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
+    PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
+    RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
+    ProcessUtility_hook standard_ProcessUtility TransactionStmt ExecutorEnd_hook standard_ExecutorEnd";
+
+fn main() {
+    println!("cargo::rerun-if-env-changed=PG_CONFIG");
+    let pg_config = env::var("PG_CONFIG").unwrap_or_else(|_| "pg_config".into());
+    let answer = Command::new(&pg_config).arg("--includedir-server").output().map(|it| it.stdout);
+    let folder = String::from_utf8(answer.unwrap_or_default()).expect("the path is text");
+    let folder = folder.trim();
+    assert!(
+        Path::new(folder).join("postgres.h").exists(),
+        "`{pg_config}` knows no server headers: run `scripts/packages postgres`, or set PG_CONFIG"
+    );
+    println!("cargo::rerun-if-changed={folder}/pg_config.h");
+
+    let out = env::var("OUT_DIR").expect("cargo sets it");
+    // A server that was built on an older C library names a header that newer ones have dropped.
+    std::fs::write(format!("{out}/xlocale.h"), "#include <locale.h>\n").expect("the folder is writable");
+    let includes: String = HEADERS.split_whitespace().map(|name| format!("#include \"{name}\"\n")).collect();
+    bindgen::builder()
+        .header_contents("all.h", &includes)
+        .clang_args([format!("-I{folder}"), format!("-I{folder}/.."), format!("-I{out}")])
+        .allowlist_item(ITEMS.split_whitespace().collect::<Vec<_>>().join("|"))
+        .prepend_enum_name(false)
+        .generate_comments(false)
+        .layout_tests(false)
+        .generate()
+        .expect("the server's headers parse")
+        .write_to_file(format!("{out}/bindings.rs"))
+        .expect("the folder is writable");
+}

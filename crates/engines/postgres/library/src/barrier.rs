@@ -1,0 +1,44 @@
+//! Keeps unchosen changes off the server's disk.
+//!
+//! No whole record that is not chosen ever reaches `pg_wal`. The server writes no page, removes no file and finishes no
+//! checkpoint before the WAL for that is on disk, so all of those wait too. A deposed primary therefore has the disk of a
+//! stock server that lost power, with WAL that is a prefix of the log.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_postgres_shared::Lsn;
+
+use crate::ffi::{process, server, wal};
+use crate::{planted, store};
+
+/// The server is about to write the WAL pages from `start` to `end`. Waits until their records are chosen, and returns
+/// where those end. The last page may gain records at any moment, so whatever it holds beyond that must not be written.
+pub fn before_wal_write(start: Lsn, end: Lsn) -> Lsn {
+    if store::memory().epoch().is_none() {
+        // Somebody has called `pg_promote()`. The store starts the server again, as the standby that it was.
+        eprintln!("this server was promoted without the lease, and stops before it writes anything");
+        process::vanish();
+    }
+    let end = end.min(wal::reserved());
+    assert!(start <= end, "the server writes no page that it has not begun");
+    if !planted::is_on("no-barrier") {
+        store::wait_chosen(end);
+    }
+    store::memory().barrier_passed.raise(end);
+    end
+}
+
+/// The server is about to create the file `path`, which is relative to its data directory.
+///
+/// Some of a new relation's pages are written before their WAL. If the next primary gave the same number to another
+/// relation, this member would replay that one into a file with leftovers. So the file is made only once the record that
+/// reserves its number is chosen.
+pub fn before_creation(path: &[u8]) {
+    let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    let is_relation = (path.starts_with(b"base/") || path.starts_with(b"global/"))
+        && name.first().is_some_and(u8::is_ascii_digit);
+    if is_relation && !server::is_in_recovery() {
+        store::wait_chosen(wal::reserved());
+        store::memory().creations.fetch_add(1, SeqCst);
+    }
+}

@@ -1,0 +1,182 @@
+//! Loading the library, and the server's own hooks. Each hook also calls the one that it has replaced.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::mem::zeroed;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_postgres_shared::{Inheritance, probe};
+
+use super::server::or_raise;
+use super::{interposed, pg, socket, wal};
+use crate::refusal::SqlState;
+use crate::session::statement::{self, Utility};
+use crate::session::transaction::{self, End};
+use crate::{gate, session, store, tap};
+
+static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
+static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
+static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
+static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
+static mut NEXT_LOG: pg::emit_log_hook_type = None;
+
+/// The server refuses a library that was built for another major version, or with other limits.
+#[unsafe(no_mangle)]
+pub extern "C" fn Pg_magic_func() -> *const pg::Pg_magic_struct {
+    // SAFETY: the structure is all integers and optional pointers.
+    static mut MAGIC: pg::Pg_magic_struct = unsafe { zeroed() };
+    let (length, version) = (size_of::<pg::Pg_magic_struct>() as u32, pg::PG_VERSION_NUM / 100);
+    let numbers = [length, version, pg::FUNC_MAX_ARGS, pg::INDEX_MAX_KEYS, pg::NAMEDATALEN, 1];
+    // SAFETY: the versions nest the fields differently, but all begin with these six and then the text.
+    unsafe {
+        let fields = (&raw mut MAGIC).cast::<[u32; 6]>();
+        fields.write(numbers);
+        fields.add(1).cast::<u8>().copy_from(pg::FMGR_ABI_EXTRA.as_ptr(), pg::FMGR_ABI_EXTRA.len());
+    }
+    &raw const MAGIC
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn _PG_init() {
+    // SAFETY: it is a plain variable.
+    if !unsafe { pg::process_shared_preload_libraries_in_progress } {
+        // The SQL functions are being created, in a database that belongs to no cluster yet.
+        return;
+    }
+    or_raise(store::attach());
+    or_raise(interposed::prove());
+    socket::install();
+    or_raise(gate::prove());
+    // SAFETY: this is how an extension installs its hooks.
+    unsafe {
+        // A program that the server runs lacks the server's symbols, and could not load this library.
+        libc::unsetenv(c"LD_PRELOAD".as_ptr());
+        NEXT_STARTUP = (&raw mut pg::shmem_startup_hook).replace(Some(on_startup));
+        NEXT_LOGIN = (&raw mut pg::ClientAuthentication_hook).replace(Some(on_login));
+        NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
+        NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
+        NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
+        pg::RegisterXactCallback(Some(on_transaction), null_mut());
+    }
+    register_tap();
+}
+
+fn register_tap() {
+    let fill = |field: &mut [c_char], text: &str| {
+        field.iter_mut().zip(text.bytes()).for_each(|(to, from)| *to = from as c_char);
+    };
+    // SAFETY: the structure is all integers and arrays of them.
+    let mut worker: pg::BackgroundWorker = unsafe { zeroed() };
+    fill(&mut worker.bgw_name, "synod tap");
+    fill(&mut worker.bgw_library_name, Inheritance::LIBRARY);
+    fill(&mut worker.bgw_function_name, "synod_tap");
+    worker.bgw_flags = pg::BGWORKER_SHMEM_ACCESS as c_int;
+    worker.bgw_start_time = pg::BgWorkerStart_PostmasterStart;
+    worker.bgw_restart_time = pg::BGW_NEVER_RESTART;
+    // SAFETY: the server copies it.
+    unsafe { pg::RegisterBackgroundWorker(&mut worker) }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn synod_tap(_: pg::Datum) {
+    // SAFETY: every background worker begins so.
+    unsafe { pg::BackgroundWorkerUnblockSignals() };
+    tap::run()
+}
+
+extern "C" fn on_startup() {
+    // SAFETY: the next hook is called as the server would call it.
+    unsafe { { NEXT_STARTUP }.inspect(|next| next()) };
+    or_raise(wal::find_buffers());
+}
+
+unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
+    // SAFETY: as above. The port is the session's own, and the server reads catalogs during a login too.
+    unsafe {
+        { NEXT_LOGIN }.inspect(|next| next(port, status));
+        if CStr::from_ptr((*port).user_name).to_bytes() == probe::USER.as_bytes() {
+            or_raise::<()>(Err(session::answer_probe()));
+        }
+        if status == pg::STATUS_OK as c_int {
+            or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));
+        }
+    }
+}
+
+pub(super) extern "C" fn on_exit(_: c_int, _: pg::Datum) {
+    session::leave();
+}
+
+extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
+    match event {
+        pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before_commit()),
+        pg::XACT_EVENT_COMMIT => transaction::after(End::Committed),
+        pg::XACT_EVENT_PREPARE => transaction::after(End::Prepared),
+        pg::XACT_EVENT_ABORT => transaction::after(End::Aborted),
+        // The others are those of parallel workers, which write no commit record and talk to no client.
+        _ => {}
+    }
+}
+
+unsafe extern "C" fn on_utility(
+    plan: *mut pg::PlannedStmt,
+    text: *const c_char,
+    is_read_only: bool,
+    context: pg::ProcessUtilityContext,
+    parameters: pg::ParamListInfo,
+    environment: *mut pg::QueryEnvironment,
+    receiver: *mut pg::DestReceiver,
+    completion: *mut pg::QueryCompletion,
+) {
+    // SAFETY: the plan has a statement, whose tag says which structure it is. The arguments are passed on as they came.
+    unsafe {
+        let node = (*plan).utilityStmt;
+        let utility = match (*node).type_ {
+            pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
+                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => Utility::SpendsId,
+                pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
+                _ => Utility::Other,
+            },
+            pg::T_CallStmt | pg::T_DoStmt => Utility::SpendsId,
+            pg::T_CreateTableSpaceStmt => Utility::CreateTablespace,
+            pg::T_VacuumStmt => Utility::Vacuum,
+            _ => Utility::Other,
+        };
+        or_raise(statement::before_utility(utility));
+        let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
+        next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
+    }
+}
+
+unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
+    // SAFETY: the query and its plan are alive until the standard function has run.
+    unsafe {
+        if (*query).operation != pg::CMD_SELECT || (*(*query).plannedstmt).hasModifyingCTE {
+            statement::after_write();
+        }
+        { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
+    }
+}
+
+/// Tells the store why the server is going down, so that it can tell damage from a full disk or a wrong setting.
+unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
+    // SAFETY: the error is alive during the call, and the rest are plain variables.
+    unsafe {
+        let (level, is_redo) = ((*error).elevel as u32, pg::MyBackendType == pg::B_STARTUP);
+        let is_vital = is_redo || !pg::IsUnderPostmaster;
+        if level == pg::PANIC || (level == pg::FATAL && is_vital) {
+            let memory = store::memory();
+            if memory.fatal_error.compare_exchange(0, (*error).sqlerrcode as u32, SeqCst, SeqCst).is_ok() {
+                memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
+            }
+        }
+        // A router sends a probe for each of its clients.
+        if [probe::IS_PRIMARY, probe::IS_NOT_PRIMARY]
+            .map(|code| SqlState(code).packed())
+            .contains(&(*error).sqlerrcode)
+        {
+            (*error).output_to_server = false;
+        }
+        { NEXT_LOG }.inspect(|next| next(error));
+    }
+}

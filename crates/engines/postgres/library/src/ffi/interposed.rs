@@ -1,0 +1,105 @@
+//! Two functions of the C library, replaced through `LD_PRELOAD` so that the barrier sees them. Each has two names.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::mem::{transmute, zeroed};
+use std::sync::OnceLock;
+
+use synod_postgres_shared::PAGE_BYTES;
+
+use super::wal;
+use crate::barrier;
+use crate::refusal::Refusal;
+
+const PAGE: usize = PAGE_BYTES as usize;
+
+/// Fails unless the server's calls of these functions come here.
+pub(super) fn prove() -> Result<(), Refusal> {
+    let library_of = |address: *const c_void| {
+        // SAFETY: the structure is all pointers, and `dladdr` only fills it in.
+        unsafe {
+            let mut place: libc::Dl_info = zeroed();
+            libc::dladdr(address, &mut place);
+            place.dli_fbase
+        }
+    };
+    let is_ours = |name: &CStr| {
+        // SAFETY: the name is a C string.
+        library_of(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }) == library_of(prove as _)
+    };
+    let are_ours = [c"pwrite", c"pwrite64", c"open", c"open64"].into_iter().all(is_ours);
+    are_ours.then_some(()).ok_or_else(|| Refusal::unfit("its library is not the first in LD_PRELOAD"))
+}
+
+/// The function that the server would have called. It may belong to another library in `LD_PRELOAD`.
+fn next(name: &CStr, found: &OnceLock<usize>) -> usize {
+    // SAFETY: the name is a C string.
+    let address = *found.get_or_init(|| unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize);
+    assert!(address != 0, "the C library has this function");
+    address
+}
+
+unsafe fn next_pwrite(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
+    type Pwrite = unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize;
+    static FOUND: OnceLock<usize> = OnceLock::new();
+    // SAFETY: that is its signature, and the caller vouches for the arguments.
+    unsafe { transmute::<usize, Pwrite>(next(c"pwrite", &FOUND))(file, from, length, offset) }
+}
+
+/// The server would resume a short write in the middle of a page, where there is no header to tell the LSN.
+fn write_all(file: c_int, mut bytes: &[u8], mut offset: i64) -> bool {
+    while !bytes.is_empty() {
+        // SAFETY: the pointer comes with its length.
+        match unsafe { next_pwrite(file, bytes.as_ptr().cast(), bytes.len(), offset) } {
+            ..=0 => return false,
+            written => (bytes, offset) = (&bytes[written as usize..], offset + written as i64),
+        }
+    }
+    true
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
+    let Some(start) = wal::lsn_of_buffer(from) else {
+        // SAFETY: the arguments are the caller's.
+        return unsafe { next_pwrite(file, from, length, offset) };
+    };
+    let chosen = (barrier::before_wal_write(start, start + length as u64) - start) as usize;
+    assert!(length - chosen <= PAGE, "only the last page can be unfinished");
+    // SAFETY: they are part of what the caller has passed. They are chosen, so no process changes them any more.
+    let (pages, rest) =
+        unsafe { std::slice::from_raw_parts(from.cast::<u8>(), chosen) }.split_at(chosen / PAGE * PAGE);
+    let mut last_page = [0; PAGE];
+    last_page[..rest.len()].copy_from_slice(rest);
+    let last_page = &last_page[..length - pages.len()];
+    if write_all(file, pages, offset) && write_all(file, last_page, offset + pages.len() as i64) {
+        length as isize
+    } else {
+        -1
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: the arguments are the caller's.
+    unsafe { pwrite(file, from, length, offset) }
+}
+
+/// The real one is variadic. On x86-64 and AArch64 Linux, such an argument is passed like any other.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    type Open = unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int;
+    static FOUND: OnceLock<usize> = OnceLock::new();
+    // SAFETY: the path is a C string, that is the function's signature, and the arguments are the caller's.
+    unsafe {
+        if flags & libc::O_EXCL != 0 && wal::has_buffers() {
+            barrier::before_creation(CStr::from_ptr(path).to_bytes());
+        }
+        transmute::<usize, Open>(next(c"open", &FOUND))(path, flags, mode)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { open(path, flags, mode) }
+}

@@ -1,0 +1,27 @@
+//! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
+//!
+//! - `server`, `wal`, `socket` and `process` are safe calls into the server and the C library.
+//! - `hooks`, `interposed` and `sql` are the ways in which the server calls the library. They only translate.
+//!
+//! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
+//! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
+
+mod hooks;
+mod interposed;
+pub mod process;
+pub mod server;
+pub mod socket;
+mod sql;
+pub mod wal;
+
+#[allow(warnings, clippy::all, clippy::undocumented_unsafe_blocks, unsafe_op_in_unsafe_fn)]
+mod pg {
+    include!(concat!(env!("OUT_DIR"), "/bindings.rs"));
+}
+
+const _: () = assert!(
+    matches!(pg::PG_VERSION_NUM / 10_000, 15..=18),
+    "Synod supports PostgreSQL 15 to 18: point PG_CONFIG at one of those"
+);
+const _: () =
+    assert!(pg::XLOG_BLCKSZ as u64 == synod_postgres_shared::PAGE_BYTES, "WAL pages must have 8 KiB");

@@ -1,0 +1,33 @@
+//! Calls to the C library.
+
+use std::os::fd::{BorrowedFd, RawFd};
+
+/// Exits at once, and tells the client nothing. The postmaster takes that for a crash, and stops the server.
+pub fn vanish() -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(2) }
+}
+
+/// Asks the server process `pid` to end its session. 0 stands for none.
+pub fn terminate(pid: u32) {
+    if let Ok(pid @ 1..) = libc::pid_t::try_from(pid) {
+        // SAFETY: `kill` touches no memory.
+        unsafe { libc::kill(pid, libc::SIGTERM) };
+    }
+}
+
+/// Closes an inherited descriptor in every program that the server runs, as for `COPY TO PROGRAM`.
+pub fn keep_from_programs(descriptor: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: the call shows that the descriptor is open. The server never closes one that it has not opened.
+    unsafe {
+        assert!(libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) == 0, "the store has passed it on");
+        BorrowedFd::borrow_raw(descriptor)
+    }
+}
+
+/// Whether the writing end of `pipe` is closed.
+pub fn has_hung_up(pipe: RawFd) -> bool {
+    let mut entry = libc::pollfd { fd: pipe, events: 0, revents: 0 };
+    // SAFETY: it is given one live entry.
+    unsafe { libc::poll(&mut entry, 1, 0) > 0 }
+}

@@ -1,0 +1,97 @@
+//! Calls about the server's process, its transaction and its errors.
+
+use std::ffi::c_int;
+use std::ptr::null;
+
+use super::{hooks, pg};
+use crate::refusal::Refusal;
+
+/// Whether the server is a standby, or has not finished its promotion.
+pub fn is_in_recovery() -> bool {
+    // SAFETY: it only reads shared memory, which exists before any hook can run.
+    unsafe { pg::RecoveryInProgress() }
+}
+
+/// Whether the open transaction will write a commit record.
+pub fn has_xid() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { pg::GetTopTransactionIdIfAny() != 0 }
+}
+
+/// Whether the open transaction, which is about to commit, has changed or locked any row. Can raise an error.
+pub fn has_changed_rows() -> bool {
+    // SAFETY: the server makes the same calls between any two commands. The counter moves only if the last one wrote.
+    unsafe {
+        pg::CommandCounterIncrement();
+        pg::GetCurrentCommandId(false) > 0
+    }
+}
+
+/// Whether the next statement will read from a snapshot that has been taken already.
+pub fn keeps_snapshot() -> bool {
+    // SAFETY: both only read variables.
+    unsafe { pg::IsTransactionBlock() && pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
+}
+
+/// A value of `synchronous_commit`.
+#[derive(Clone, Copy)]
+pub struct CommitMode(c_int);
+
+impl CommitMode {
+    pub const ASYNCHRONOUS: Self = Self(pg::SYNCHRONOUS_COMMIT_OFF as c_int);
+}
+
+/// Changes the variable behind `synchronous_commit`. It must be changed back before the transaction's settings are undone.
+pub fn replace_commit_mode(mode: CommitMode) -> CommitMode {
+    // SAFETY: it is a plain integer, and both values are valid for it.
+    CommitMode(unsafe { (&raw mut pg::synchronous_commit).replace(mode.0) })
+}
+
+/// The OID of the role that has logged in, unless that is a superuser. Can raise an error.
+pub fn ordinary_user() -> Option<u32> {
+    // SAFETY: SQL functions run in a transaction, where catalogs may be read.
+    unsafe { Some(pg::GetSessionUserId()).filter(|&role| !pg::superuser_arg(role)) }
+}
+
+/// A small number that no other live process of the server has.
+pub fn process_index() -> usize {
+    // SAFETY: a process that logs in or runs a transaction has an entry in that array.
+    unsafe { pg::MyProc.offset_from_unsigned((*pg::ProcGlobal).allProcs) }
+}
+
+/// Has [`crate::session::leave`] called when this process exits.
+pub fn call_at_exit() {
+    // SAFETY: the callback takes no argument.
+    unsafe { pg::before_shmem_exit(Some(hooks::on_exit), 0) }
+}
+
+/// Whether a cancel or another signal waits to be handled.
+pub fn has_interrupt() -> bool {
+    // SAFETY: signal handlers write it, so it is read as volatile.
+    unsafe { (&raw const pg::InterruptPending).read_volatile() != 0 }
+}
+
+/// Handles that signal. Can raise an error.
+pub fn handle_interrupts() {
+    if has_interrupt() {
+        // SAFETY: callers hold no lock, and nothing with a destructor.
+        unsafe { pg::ProcessInterrupts() }
+    }
+}
+
+/// Gives the value, or else has the server raise the error.
+pub(super) fn or_raise<T>(result: Result<T, Refusal>) -> T {
+    let Refusal { state, message, is_fatal } = match result {
+        Ok(value) => return value,
+        Err(refusal) => refusal,
+    };
+    // SAFETY: this is what `ereport` expands to. The message is copied, and dropped before the jump.
+    unsafe {
+        pg::errstart(if is_fatal { pg::FATAL } else { pg::ERROR } as c_int, null());
+        pg::errcode(state.packed());
+        pg::errmsg_internal(c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr());
+        drop(message);
+        pg::errfinish(c"synod".as_ptr(), 0, c"synod".as_ptr());
+    }
+    unreachable!("the server does not return from an error")
+}

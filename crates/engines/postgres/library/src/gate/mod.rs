@@ -1,0 +1,116 @@
+//! Holds a session's messages until all that they could reveal is chosen.
+//!
+//! Every message to a client passes here, so no setting, cancel or kind of statement gets around it. Commits themselves wait
+//! for nothing, and so their locks are gone before the wait for the log begins.
+
+mod debt;
+
+use std::cell::Cell;
+
+use synod_postgres_shared::Lsn;
+
+use self::debt::Debt;
+use crate::ffi::socket::{self, Status};
+use crate::ffi::{process, server};
+use crate::refusal::Refusal;
+use crate::{planted, session};
+
+/// A long result waits for the log each time that this much has gathered.
+const MOST_HELD_BYTES: usize = 1 << 20;
+
+/// No message of the protocol has this kind.
+const PROBE: u8 = b'?';
+
+thread_local! {
+    /// Each message is its kind, its length and its body. The buffer is taken out while it is worked on. So the signal
+    /// handler that reports a crash finds none, and its message is dropped, as in a stock server that is busy sending.
+    static HELD: Cell<Option<Vec<u8>>> = const { Cell::new(Some(Vec::new())) };
+    static DEBT: Cell<Debt> = const { Cell::new(Debt::NONE) };
+    static HAS_SEEN_PROBE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has the server send a message, and fails unless that arrives here. Another extension could have taken the gate's place.
+pub fn prove() -> Result<(), Refusal> {
+    socket::send_through_server(PROBE);
+    HAS_SEEN_PROBE.take().then_some(()).ok_or_else(|| Refusal::unfit("its messages bypass the gate"))
+}
+
+/// The session's transaction has ended, with a commit record that ends at `commit` or without one.
+pub fn note_transaction(commit: Option<Lsn>) {
+    DEBT.set(DEBT.get().after_transaction(commit));
+}
+
+/// Takes a message for the client.
+pub fn put(kind: u8, body: &[u8]) -> Status {
+    if kind == PROBE {
+        HAS_SEEN_PROBE.set(true);
+        return Status::OK;
+    }
+    if kind == b'Z' {
+        session::end_request();
+    }
+    let Some(mut held) = HELD.take() else { return Status::OK };
+    DEBT.set(DEBT.get().after_message(kind, body));
+    if held.len() + body.len() > MOST_HELD_BYTES {
+        HELD.set(Some(held));
+        return release(|| socket::put(kind, body));
+    }
+    held.push(kind);
+    held.extend(body.len().to_ne_bytes());
+    held.extend_from_slice(body);
+    HELD.set(Some(held));
+    Status::OK
+}
+
+/// Waits until the held messages may leave, hands them to the socket's buffer, and has the socket do `next`.
+pub fn release(next: impl FnOnce() -> Status) -> Status {
+    let Some(held) = HELD.take() else { return Status::OK };
+    // A client that goes away can end the process from inside the socket's functions.
+    let mut held = std::mem::ManuallyDrop::new(held);
+    if !may_answer() {
+        held.clear();
+        HELD.set(Some(std::mem::take(&mut held)));
+        process::terminate(std::process::id());
+        return Status::FAILED;
+    }
+    let (mut rest, mut status) = (&held[..], Status::OK);
+    while let Some((&kind, after)) = rest.split_first() {
+        let (length, after) = after.split_first_chunk().expect("a length follows the kind");
+        let (body, after) = after.split_at(usize::from_ne_bytes(*length));
+        status = status.and(socket::put(kind, body));
+        rest = after;
+    }
+    status = status.and(next());
+    if let Some(slot) = session::slot() {
+        slot.answering.set(Lsn(0));
+    }
+    held.clear();
+    HELD.set(Some(std::mem::take(&mut held)));
+    status
+}
+
+/// Waits for as long as it takes to tell.
+fn may_answer() -> bool {
+    // A standby shows only what is chosen. It is asked first, since the door changes before a promotion begins.
+    let is_standby = server::is_in_recovery();
+    if session::has_outlived_its_role() {
+        return false;
+    }
+    if !is_standby && !planted::is_on("no-gate") {
+        DEBT.set(DEBT.get().pay(session::slot()));
+    }
+    true
+}
+
+/// Whether any message is held.
+pub fn holds_messages() -> bool {
+    let held = HELD.take();
+    let holds_any = held.as_ref().is_some_and(|held| !held.is_empty());
+    HELD.set(held);
+    holds_any
+}
+
+/// The server has jumped out of whatever it was doing, which may have been a release.
+pub fn recover_from_error() {
+    HELD.set(Some(HELD.take().unwrap_or_default()));
+}

@@ -1,0 +1,24 @@
+//! The one library inside an unpatched PostgreSQL server. It keeps every change that the log has not chosen away from the
+//! server's disk and from its clients. It is named both in `LD_PRELOAD` and in `shared_preload_libraries`.
+//!
+//! - `tap` copies finished WAL from the server's buffers to the store process, which proposes it to the log.
+//! - `barrier` lets only chosen WAL reach `pg_wal`. The server's own write-ahead rule then holds back all other files.
+//! - `gate` holds a session's messages until all that they could reveal is chosen.
+//! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
+//! - `store` is the link to the store process, with the waits that all of these use.
+//! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
+//!
+//! A server process has one thread, so state lies in thread-local cells. The server raises an error by jumping over the
+//! stack. So no cell is borrowed, and no value with a destructor is alive, across a call that can raise one.
+
+#![deny(unsafe_code)]
+
+mod barrier;
+#[allow(unsafe_code)]
+mod ffi;
+mod gate;
+mod planted;
+mod refusal;
+mod session;
+mod store;
+mod tap;

@@ -1,0 +1,83 @@
+//! A client's session: its login, its statements and its transactions.
+
+pub mod functions;
+mod id;
+pub mod statement;
+pub mod transaction;
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use synod_postgres_shared::{Door, Lsn, Slot, probe};
+
+pub use self::id::end_request;
+use crate::ffi::server;
+use crate::refusal::{Refusal, SqlState};
+use crate::{gate, store};
+
+const PROMOTION_POLL: Duration = Duration::from_millis(2);
+
+thread_local! {
+    /// The door by which the session came in. A process that serves no client has none.
+    static DOOR: Cell<Option<Door>> = const { Cell::new(None) };
+    static SLOT: Cell<Option<&'static Slot>> = const { Cell::new(None) };
+}
+
+/// Lets in a client who has proved to be the role with the OID `role`, unless the member is recovering.
+///
+/// A standby that has restarted shows older rows than it did before. So the door stays closed until it has caught up.
+pub fn admit(role: u32) -> Result<(), Refusal> {
+    gate::prove()?;
+    let door = store::memory().door();
+    if door == Door::Closed {
+        let why = "this member is still recovering; try again, or use another member";
+        return Err(Refusal::fatal(SqlState::CANNOT_CONNECT_NOW, why));
+    }
+    // The router sends writers here from the moment that the lease is granted.
+    while door == Door::Primary && server::is_in_recovery() {
+        store::vanish_if_over();
+        server::handle_interrupts();
+        std::thread::sleep(PROMOTION_POLL);
+    }
+    DOOR.set(Some(door));
+    own_slot().occupy(std::process::id(), role);
+    Ok(())
+}
+
+/// The end of a router's [`probe`].
+pub fn answer_probe() -> Refusal {
+    match store::memory().door() {
+        Door::Primary => Refusal::fatal(SqlState(probe::IS_PRIMARY), "this member is the primary"),
+        _ => Refusal::fatal(SqlState(probe::IS_NOT_PRIMARY), "this member is not the primary"),
+    }
+}
+
+/// Whether the session was opened on a replica that has since been promoted, or has stopped serving. It is then closed, so
+/// that it never turns silently into one on a primary, and never shows rows that the member no longer vouches for.
+pub fn has_outlived_its_role() -> bool {
+    DOOR.get().is_some_and(|door| door != store::memory().door())
+}
+
+/// This process's slot, if it has needed one.
+pub fn slot() -> Option<&'static Slot> {
+    SLOT.get()
+}
+
+fn own_slot() -> &'static Slot {
+    SLOT.get().unwrap_or_else(|| {
+        let slot = store::memory().take_slot(server::process_index());
+        SLOT.set(Some(slot));
+        server::call_at_exit();
+        slot
+    })
+}
+
+/// The process is exiting, and will commit nothing more under an ID.
+pub fn leave() {
+    if let Some(slot) = SLOT.get() {
+        slot.pid.store(0, SeqCst);
+        slot.answering.set(Lsn(0));
+    }
+    id::release();
+}

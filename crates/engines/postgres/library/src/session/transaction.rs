@@ -1,0 +1,95 @@
+//! The end of a transaction. This runs in every process that has transactions, not only in sessions.
+
+use std::cell::Cell;
+
+use synod_postgres_shared::Lsn;
+
+use super::{id, own_slot};
+use crate::ffi::server::{self, CommitMode};
+use crate::ffi::wal;
+use crate::refusal::{Refusal, SqlState};
+use crate::{gate, store};
+
+thread_local! {
+    /// The session's own `synchronous_commit`, while a commit that will write a record is under way.
+    static OWN_MODE: Cell<Option<CommitMode>> = const { Cell::new(None) };
+    /// Whether the open transaction spends the session's ID even if it changes nothing.
+    static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
+    /// Whether it has committed a prepared transaction, which writes a commit record for another.
+    static FINISHES_PREPARED: Cell<bool> = const { Cell::new(false) };
+    static LAST_COMMIT: Cell<Lsn> = const { Cell::new(Lsn(0)) };
+}
+
+/// The open transaction is more than a read.
+pub fn spend_id() {
+    SPENDS_ID.set(true);
+}
+
+/// Where the session's last commit record ends, or 0.
+pub fn last_commit() -> Lsn {
+    LAST_COMMIT.get()
+}
+
+/// The last moment at which a commit or a `PREPARE TRANSACTION` can be refused.
+pub fn before_commit() -> Result<(), Refusal> {
+    if !server::has_xid() {
+        return Ok(());
+    }
+    check_may_commit()?;
+    // A read that only steps a sequence commits too, but it is not the transaction that the client has an ID for.
+    if id::is_held() && (SPENDS_ID.get() || server::has_changed_rows()) {
+        id::name_commit()?;
+    }
+    own_slot().set_committing(true);
+    // The gate waits for the log instead, after the locks are gone.
+    OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
+    Ok(())
+}
+
+/// The same for `COMMIT PREPARED`. An ID speaks for the `PREPARE TRANSACTION`, and never for this.
+pub fn before_commit_prepared() -> Result<(), Refusal> {
+    check_may_commit()?;
+    own_slot().set_committing(true);
+    FINISHES_PREPARED.set(true);
+    Ok(())
+}
+
+fn check_may_commit() -> Result<(), Refusal> {
+    id::check_not_fenced()?;
+    if super::has_outlived_its_role() {
+        return Err(Refusal::fatal(SqlState::TERMINATED, "this member's role has changed; connect again"));
+    }
+    if store::memory().is_disk_full() {
+        return Err(Refusal::error(SqlState::DISK_FULL, "a member's disk is full, so nothing was committed"));
+    }
+    Ok(())
+}
+
+/// How a transaction has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Committed,
+    Prepared,
+    Aborted,
+}
+
+/// Other sessions can see the result by now.
+pub fn after(end: End) {
+    let own_mode = OWN_MODE.take();
+    if let Some(mode) = own_mode {
+        server::replace_commit_mode(mode);
+    }
+    let (spends_id, finishes_prepared) = (SPENDS_ID.take(), FINISHES_PREPARED.take());
+    if own_mode.is_some() || finishes_prepared {
+        own_slot().set_committing(false);
+    }
+    let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
+    gate::note_transaction(commit);
+    if end == End::Aborted {
+        return id::after_abort();
+    }
+    // The server does not say where the records of a prepared transaction end, so a later LSN stands in.
+    let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
+    LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));
+    id::after_commit(LAST_COMMIT.get(), spends_id);
+}

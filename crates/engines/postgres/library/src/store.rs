@@ -1,0 +1,142 @@
+//! The link to the store process.
+//!
+//! No cancel, signal or timeout ends a wait for the log. If the term ends first, or the store dies, the process exits
+//! without a word. Its client then knows nothing, which is the truth.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::num::NonZeroU32;
+use std::os::unix::net::UnixStream;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use synod_postgres_shared::{Answer, Bell, Call, Inheritance, Lsn, Mapping, Memory};
+use synod_types::codec;
+
+use crate::ffi::{process, server};
+use crate::refusal::{Refusal, SqlState};
+
+/// How long a wait goes on before it checks that the store is alive.
+pub const CHECK_STORE_EVERY: Duration = Duration::from_millis(100);
+
+/// Set in the postmaster, and inherited by all its children.
+static LINK: OnceLock<(Mapping, Inheritance)> = OnceLock::new();
+
+/// Takes over what the store has handed to this server.
+pub fn attach() -> Result<(), Refusal> {
+    let value = std::env::var(Inheritance::VARIABLE)
+        .map_err(|_| Refusal::unfit("only `synod store` may start it"))?;
+    let inheritance = Inheritance::decode(&value)
+        .ok_or_else(|| Refusal::unfit("its library and the `synod` binary come from different releases"))?;
+    let memory = Mapping::open(process::keep_from_programs(inheritance.memory)).map_err(Refusal::unfit)?;
+    process::keep_from_programs(inheritance.lifeline);
+    process::keep_from_programs(inheritance.lock);
+    LINK.get_or_init(|| (memory, inheritance));
+    Ok(())
+}
+
+pub fn memory() -> &'static Memory {
+    &link().0
+}
+
+fn link() -> &'static (Mapping, Inheritance) {
+    LINK.get().expect("hooks are installed only once the store is attached")
+}
+
+/// Returns once every record that ends by `lsn` is chosen.
+pub fn wait_chosen(lsn: Lsn) {
+    let memory = memory();
+    if memory.chosen() < lsn {
+        memory.want(lsn);
+        wait_until(&memory.chosen_bell, Memory::channel_of(lsn), || memory.chosen() >= lsn);
+    }
+}
+
+/// A request that a majority vouch for this server's epoch. Once one has, no later primary had acknowledged any commit
+/// when the request was made.
+#[must_use]
+pub struct Confirmation(u64);
+
+impl Confirmation {
+    pub fn request() -> Self {
+        let number = memory().asked.fetch_add(1, SeqCst) + 1;
+        memory().asked_bell.ring(Bell::ALL);
+        Self(number)
+    }
+
+    pub fn wait(self) {
+        wait_until(&memory().confirmed_bell, Bell::ALL, || memory().confirmed.load(SeqCst) >= self.0);
+    }
+}
+
+fn wait_until(bell: &Bell, channels: NonZeroU32, is_done: impl Fn() -> bool) {
+    loop {
+        let count = bell.count();
+        if is_done() {
+            return;
+        }
+        if memory().is_over() {
+            process::vanish();
+        }
+        bell.wait(count, channels, CHECK_STORE_EVERY);
+        if bell.count() == count {
+            vanish_if_over();
+        }
+    }
+}
+
+/// Exits if the store has ended this run, or has died and so cannot.
+pub fn vanish_if_over() {
+    if memory().is_over() || process::has_hung_up(link().1.lifeline) {
+        memory().end();
+        process::vanish();
+    }
+}
+
+/// Connects to one of the store's sockets. A read or a write then waits for [`CHECK_STORE_EVERY`] at most.
+pub fn connect(socket: &str) -> io::Result<UnixStream> {
+    let stream = UnixStream::connect(Inheritance::path_of(link().1.folder).join(socket))?;
+    stream.set_read_timeout(Some(CHECK_STORE_EVERY))?;
+    stream.set_write_timeout(Some(CHECK_STORE_EVERY))?;
+    Ok(stream)
+}
+
+/// Whether a read or a write has only run out of time, or has been interrupted by a signal.
+pub fn is_worth_retrying(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}
+
+/// Asks the store. Unlike the waits above, this one can be cancelled.
+pub fn call(call: Call) -> Result<Answer, Refusal> {
+    loop {
+        match try_call(call) {
+            Ok(Some(answer)) => return Ok(answer),
+            // The socket is closed by now, so the server may jump away from here.
+            Ok(None) => server::handle_interrupts(),
+            Err(error) => {
+                return Err(Refusal::fatal(
+                    SqlState::TERMINATED,
+                    format!("this member has stopped serving: {error}"),
+                ));
+            }
+        }
+    }
+}
+
+/// Gives `None` if the server has an interrupt to handle first.
+fn try_call(call: Call) -> io::Result<Option<Answer>> {
+    let mut stream = connect(Inheritance::CALL_SOCKET)?;
+    stream.write_all(&codec::encode(&call))?;
+    stream.shutdown(Shutdown::Write)?;
+    let mut answer = Vec::new();
+    while let Err(error) = stream.read_to_end(&mut answer) {
+        if !is_worth_retrying(&error) {
+            return Err(error);
+        }
+        if server::has_interrupt() {
+            return Ok(None);
+        }
+    }
+    codec::decode(&answer).map(Some).map_err(|_| ErrorKind::UnexpectedEof.into())
+}

@@ -1,0 +1,77 @@
+//! A background worker that copies finished WAL from the server's buffers to the store.
+//!
+//! It takes no lock, so any number of rounds of the log can be in flight. The server reuses a buffer only after writing it,
+//! and the barrier allows that only once the store has seen it. So the tap is never overtaken.
+
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use synod_postgres_shared::{Bell, Inheritance, Lsn};
+
+use crate::ffi::{process, server, wal};
+use crate::{planted, store};
+
+/// The pause before the tap looks again at a record that it needs, and that is still being copied into the buffers.
+const INSERTION_PAUSE: Duration = Duration::from_micros(50);
+
+/// Runs for as long as the server does. On a standby it only shows that the server is alive.
+pub fn run() -> ! {
+    let memory = store::memory();
+    let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
+    let mut sent = Lsn(0);
+    loop {
+        memory.heartbeat.fetch_add(1, SeqCst);
+        let rings = memory.tap_bell.count();
+        // Nobody wants anything before the promotion, until which the buffers are not in use.
+        if memory.wanted.get() > sent {
+            let from = sent.max(memory.fork.get());
+            sent = send(&socket, from, wal::finished().max(from));
+            if sent == from {
+                store::vanish_if_over();
+                std::thread::sleep(INSERTION_PAUSE);
+            }
+        } else {
+            memory.announce_tap_sleep();
+            if memory.wanted.get() <= sent {
+                memory.tap_bell.wait(rings, Bell::ALL, store::CHECK_STORE_EVERY);
+            }
+            if memory.tap_bell.count() == rings || memory.is_over() {
+                store::vanish_if_over();
+                // The log is trimmed only up to what this member has flushed, and the server would leave the last few
+                // records unflushed if no commit is among them.
+                wal::flush_soon(sent);
+            }
+        }
+        report_flush();
+        end_fenced_sessions();
+    }
+}
+
+/// Sends as much of the WAL between `from` and `to` as the store takes in a moment, and returns how far that is.
+fn send(socket: &UnixStream, from: Lsn, to: Lsn) -> Lsn {
+    match wal::send(socket, from, to) {
+        Ok(bytes) => from + bytes,
+        Err(error) if store::is_worth_retrying(&error) => from,
+        Err(_) => process::vanish(),
+    }
+}
+
+/// This also checks, for as long as the server runs, that all its WAL goes through the barrier.
+fn report_flush() {
+    if !server::is_in_recovery() {
+        let (memory, flushed) = (store::memory(), wal::flushed());
+        assert!(flushed <= memory.chosen() || planted::is_on("no-barrier"), "WAL has bypassed the barrier");
+        memory.flushed.set(flushed);
+    }
+}
+
+/// A fenced session can never commit again, so its locks only stand in the way of its client's next attempt. The store
+/// leaves the signal to the server, because it may have more rights than the server should be able to borrow.
+fn end_fenced_sessions() {
+    if store::memory().has_fenced.swap(0, SeqCst) != 0 {
+        for slot in store::memory().slots().iter().filter(|slot| slot.is_fenced()) {
+            process::terminate(slot.pid.swap(0, SeqCst));
+        }
+    }
+}

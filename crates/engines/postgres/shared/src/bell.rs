@@ -1,0 +1,38 @@
+//! Sleeping until another process has news.
+
+use std::num::NonZeroU32;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use rustix::thread::futex::{self, Flags};
+use rustix::time::{ClockId, Timespec, clock_gettime};
+
+/// A futex that counts its rings. To miss none, read the [`count`](Self::count), check the condition, and then
+/// [`wait`](Self::wait) with that count.
+///
+/// It has 32 channels. A ring wakes only those who listen on one of its channels.
+#[repr(transparent)]
+pub struct Bell(AtomicU32);
+
+impl Bell {
+    /// Every channel.
+    pub const ALL: NonZeroU32 = NonZeroU32::MAX;
+
+    /// How often it has rung. The count wraps.
+    pub fn count(&self) -> u32 {
+        self.0.load(SeqCst)
+    }
+
+    /// Sleeps for at most `limit`, unless it has rung since `count`. It may return early, as after a signal.
+    pub fn wait(&self, count: u32, channels: NonZeroU32, limit: Duration) {
+        let deadline = clock_gettime(ClockId::Monotonic) + Timespec::try_from(limit).expect("it is short");
+        let _ = futex::wait_bitset(&self.0, Flags::empty(), count, Some(&deadline), channels);
+    }
+
+    /// Wakes all who listen on `channels`.
+    pub fn ring(&self, channels: NonZeroU32) {
+        self.0.fetch_add(1, SeqCst);
+        futex::wake_bitset(&self.0, Flags::empty(), i32::MAX as u32, channels).expect("the futex is mapped");
+    }
+}

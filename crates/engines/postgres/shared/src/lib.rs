@@ -1,0 +1,35 @@
+//! What the library inside a PostgreSQL server and the store process beside it both know.
+//!
+//! - [`Memory`] is shared by the store and all processes of one run of the server. Everything on the path of a commit
+//!   goes through it.
+//! - A [`Call`] is a rarer question that a session asks the store over a socket.
+//! - [`Inheritance`] tells the library where to find both.
+//! - A router finds the primary with the [`probe`].
+//! - An [`IdNote`] is the one record that the library adds to the WAL.
+//!
+//! Only the note is stored. For the rest, the library refuses a store of another [`PROTOCOL`].
+
+#![deny(unsafe_code)]
+
+mod bell;
+mod call;
+mod inheritance;
+mod lsn;
+#[allow(unsafe_code)]
+mod mapping;
+mod memory;
+mod note;
+pub mod probe;
+mod slot;
+
+pub use bell::Bell;
+pub use call::{Answer, Call};
+pub use inheritance::Inheritance;
+pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
+pub use mapping::Mapping;
+pub use memory::{Door, Memory};
+pub use note::IdNote;
+pub use slot::{Fencing, Slot};
+
+/// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
+pub const PROTOCOL: u32 = 1;

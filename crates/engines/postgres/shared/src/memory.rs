@@ -1,0 +1,207 @@
+//! The memory that a server shares with its store. Each run of a server gets a new one, all zeros.
+//!
+//! A run begins as a standby, and is promoted at most once. So nothing here is ever reset for another term.
+
+use std::num::NonZeroU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use synod_types::Epoch;
+
+use crate::lsn::SharedLsn;
+use crate::{Bell, Fencing, Lsn, PAGE_BYTES, Slot};
+
+/// PostgreSQL never has more processes than this. Slots that are not used take no memory.
+const SLOTS: usize = 1 << 18;
+
+/// All fields are atomics, and a process may die between any two steps. So there are no locks.
+#[repr(C)]
+pub struct Memory {
+    /// The epoch of the term as primary, or 0 before it.
+    epoch: AtomicU64,
+    /// Where the log ended when that term began, or 0 before it.
+    pub fork: SharedLsn,
+    /// Every record that ends at or before this is chosen. It may lie inside a record that is still being inserted.
+    chosen: SharedLsn,
+    /// Rings when `chosen` moves, on the channels of the pages that it has passed.
+    pub chosen_bell: Bell,
+    /// The highest LSN that any process waits for. The tap sends WAL only while it is short of this.
+    pub wanted: SharedLsn,
+    /// Wakes the tap.
+    pub tap_bell: Bell,
+    tap_sleeps: AtomicU32,
+    /// Counts the tap's steps, which shows that the server is not frozen.
+    pub heartbeat: AtomicU64,
+    /// How far a primary's own `pg_wal` is durable.
+    pub flushed: SharedLsn,
+
+    /// A session that needs a confirmation of the epoch draws the next number here.
+    pub asked: AtomicU64,
+    /// Wakes the store to get that confirmation.
+    pub asked_bell: Bell,
+    /// A majority has vouched for the epoch since this number was drawn.
+    pub confirmed: AtomicU64,
+    /// Rings when `confirmed` moves.
+    pub confirmed_bell: Bell,
+
+    door: AtomicU64,
+    is_over: AtomicU32,
+    is_disk_full: AtomicU32,
+    /// The code of the first error that brought the server down, as PostgreSQL packs it.
+    pub fatal_error: AtomicU32,
+    /// Set if that error came from replaying the WAL.
+    pub has_failed_in_redo: AtomicU32,
+
+    /// Evidence for the trial of the hooks: how far the barrier has let WAL through.
+    pub barrier_passed: SharedLsn,
+    /// Evidence for the same trial: how many new relations have waited for the log.
+    pub creations: AtomicU64,
+
+    /// The last number that was given to a transaction of this epoch, by a session or by the store.
+    last_number: AtomicU64,
+    /// Tells the tap that a session may have been fenced, and is to be ended.
+    pub has_fenced: AtomicU32,
+    slots_used: AtomicU32,
+    slots: [Slot; SLOTS],
+}
+
+/// Which sessions the server may have. A session that was let in under one value is closed under any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Door {
+    /// None, since the member is recovering.
+    Closed,
+    /// Readers. The number tells this stretch as a replica from earlier ones.
+    Replica(u32),
+    /// Readers and writers. This never changes again: the gate is what silences a deposed primary.
+    Primary,
+}
+
+impl Door {
+    const PRIMARY: u64 = u64::MAX;
+}
+
+impl Memory {
+    /// Who is let in now.
+    pub fn door(&self) -> Door {
+        match self.door.load(SeqCst) {
+            0 => Door::Closed,
+            Door::PRIMARY => Door::Primary,
+            stretch => Door::Replica((stretch - 1) as u32),
+        }
+    }
+
+    /// Changes who is let in, unless the server is a primary.
+    pub fn set_door(&self, door: Door) {
+        let value = match door {
+            Door::Closed => 0,
+            Door::Replica(stretch) => u64::from(stretch) + 1,
+            Door::Primary => Door::PRIMARY,
+        };
+        let _ = self.door.fetch_update(SeqCst, SeqCst, |old| (old != Door::PRIMARY).then_some(value));
+    }
+
+    /// Allows the server to write WAL of `epoch` after `fork`.
+    pub fn begin_term(&self, epoch: Epoch, fork: Lsn) {
+        assert_eq!(self.epoch.swap(epoch.0, SeqCst), 0, "a server is promoted only once");
+        self.set_door(Door::Primary);
+        self.chosen.set(fork);
+        self.fork.set(fork);
+    }
+
+    /// The epoch of the term, once that has begun.
+    pub fn epoch(&self) -> Option<Epoch> {
+        (self.fork.get() != Lsn(0)).then(|| Epoch(self.epoch.load(SeqCst)))
+    }
+
+    /// Every record that ends at or before this is chosen.
+    pub fn chosen(&self) -> Lsn {
+        self.chosen.get()
+    }
+
+    /// Moves [`chosen`](Self::chosen) forward, and wakes those who wait for that.
+    pub fn publish_chosen(&self, lsn: Lsn) {
+        let before = self.chosen.raise(lsn);
+        let pages = (before.page_start().0..=lsn.0).step_by(PAGE_BYTES as usize).take(32);
+        let channels = pages.map(|page| Self::channel_of(Lsn(page))).reduce(|all, one| all | one);
+        if let Some(channels) = channels.filter(|_| lsn > before) {
+            self.chosen_bell.ring(channels);
+        }
+    }
+
+    /// The channel of [`chosen_bell`](Self::chosen_bell) that rings when `lsn` is reached.
+    pub fn channel_of(lsn: Lsn) -> NonZeroU32 {
+        NonZeroU32::new(1 << (lsn.0 / PAGE_BYTES % 32)).expect("one bit is set")
+    }
+
+    /// Has the tap send the WAL up to `lsn`.
+    pub fn want(&self, lsn: Lsn) {
+        self.wanted.raise(lsn);
+        if self.tap_sleeps.swap(0, SeqCst) != 0 {
+            self.tap_bell.ring(Bell::ALL);
+        }
+    }
+
+    /// The tap calls this before it looks at [`wanted`](Self::wanted) for the last time. It is then woken by the next
+    /// [`want`](Self::want), while a busy tap costs nobody a system call.
+    pub fn announce_tap_sleep(&self) {
+        self.tap_sleeps.store(1, SeqCst);
+    }
+
+    /// Says that nothing more will be chosen or confirmed. Any process that waits for that must exit without a word.
+    pub fn end(&self) {
+        self.is_over.store(1, SeqCst);
+        for bell in [&self.chosen_bell, &self.tap_bell, &self.asked_bell, &self.confirmed_bell] {
+            bell.ring(Bell::ALL);
+        }
+    }
+
+    /// Whether [`end`](Self::end) has been called.
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(SeqCst) != 0
+    }
+
+    /// Has commits refused for lack of room, or ends that.
+    pub fn set_disk_full(&self, is_full: bool) {
+        self.is_disk_full.store(is_full.into(), SeqCst);
+    }
+
+    /// Whether commits are to be refused for lack of room.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(SeqCst) != 0
+    }
+
+    /// A number for a transaction that no other in this epoch has.
+    pub fn draw_number(&self) -> u64 {
+        self.last_number.fetch_add(1, SeqCst) + 1
+    }
+
+    pub(crate) fn last_number(&self) -> u64 {
+        self.last_number.load(SeqCst)
+    }
+
+    /// The slot of the server process with this index, which no other live process has.
+    pub fn take_slot(&self, index: usize) -> &Slot {
+        let slot = &self.slots[index];
+        self.slots_used.fetch_max(index as u32 + 1, SeqCst);
+        slot
+    }
+
+    /// Every slot that has ever been taken.
+    pub fn slots(&self) -> &[Slot] {
+        &self.slots[..SLOTS.min(self.slots_used.load(SeqCst) as usize)]
+    }
+
+    /// Tries to make sure that no session commits under `number` from now on. An `asker` may stop only its own sessions.
+    pub fn fence(&self, number: u64, asker: Option<u32>) -> Fencing {
+        if number > self.last_number() {
+            return Fencing::Open;
+        }
+        let mut results = self.slots().iter().filter_map(|slot| slot.fence(number, asker));
+        let result = results.next();
+        if result == Some(Fencing::Closed) {
+            self.has_fenced.store(1, SeqCst);
+            self.tap_bell.ring(Bell::ALL);
+        }
+        result.unwrap_or(Fencing::Closed)
+    }
+}

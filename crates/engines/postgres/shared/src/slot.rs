@@ -1,0 +1,186 @@
+//! What one session shows to the store and to the other sessions.
+//!
+//! A transaction ID that a session has handed out lives in its slot:
+//!
+//! ```text
+//! free --> drawing --> held --> committing --> free, once the commit is chosen or has failed
+//!                       |  \--> free, if the transaction ends without a commit
+//!                       \-----> fenced, by the store; the session then never commits again
+//! ```
+//!
+//! The session and the store both leave `held` by a compare-and-swap, so exactly one of them wins. A number that has been
+//! drawn and is in no slot can therefore enter the log no more, unless it is sequenced already.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use crate::lsn::SharedLsn;
+use crate::{Lsn, Memory};
+
+const FREE: u64 = 0;
+/// These four are combined with the number, shifted by two bits. While it draws, that is the lowest that it can get.
+const DRAWING: u64 = 0;
+const HELD: u64 = 1;
+const COMMITTING: u64 = 2;
+const FENCED: u64 = 3;
+
+/// The slot of one server process. It passes to a later process when this one exits.
+#[repr(C, align(64))]
+pub struct Slot {
+    claim: AtomicU64,
+    /// The role that has logged in, by its OID.
+    owner: AtomicU32,
+    /// The session's process, or 0 once it has exited or has been told to.
+    pub pid: AtomicU32,
+    /// Where the WAL ended after the commit that the claim is about.
+    committed_by: SharedLsn,
+    /// It is odd while a commit may be in the WAL and not yet visible to other sessions.
+    commit_steps: AtomicU64,
+    /// What must be chosen before the answer that the session is sending may leave, or 0 if it sends none.
+    pub answering: SharedLsn,
+}
+
+/// What became of an attempt to fence an ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fencing {
+    /// It is sequenced already, or never will be.
+    Closed,
+    /// It may yet be sequenced.
+    Open,
+}
+
+impl Slot {
+    /// Makes it the slot of a new session. An earlier session's commit stays in it until the next draw.
+    pub fn occupy(&self, pid: u32, owner: u32) {
+        self.pid.store(0, SeqCst);
+        let _ = self.claim.fetch_update(SeqCst, SeqCst, |claim| (claim & 3 != COMMITTING).then_some(FREE));
+        self.owner.store(owner, SeqCst);
+        self.pid.store(pid, SeqCst);
+    }
+
+    /// What must be chosen before the next [`draw`](Self::draw).
+    pub fn last_commit(&self) -> Lsn {
+        self.committed_by.get()
+    }
+
+    /// Draws a number and holds it, in place of any earlier one. Gives `None` if the session is fenced.
+    pub fn draw(&self, memory: &Memory) -> Option<u64> {
+        assert!(memory.chosen() >= self.last_commit(), "a fence must find an ID until it is sequenced");
+        let drawing = (memory.last_number() + 1) << 2 | DRAWING;
+        self.change(|claim| (claim & 3 != FENCED).then_some(drawing)).then(|| {
+            let number = memory.draw_number();
+            self.claim.store(number << 2 | HELD, SeqCst);
+            number
+        })
+    }
+
+    /// Returns whether the session may commit under `number`, which it holds.
+    pub fn begin_commit(&self, number: u64) -> bool {
+        self.change(|claim| (claim == number << 2 | HELD).then_some(number << 2 | COMMITTING))
+    }
+
+    /// The commit that was begun is in the WAL before `lsn`.
+    pub fn finish_commit(&self, lsn: Lsn) {
+        self.committed_by.set(lsn);
+    }
+
+    /// The commit that was begun has failed, and the session holds `number` again.
+    pub fn cancel_commit(&self, number: u64) {
+        let was_begun =
+            self.change(|claim| (claim == number << 2 | COMMITTING).then_some(number << 2 | HELD));
+        assert!(was_begun, "only the session ends its commit");
+    }
+
+    /// Gives up a number that is held.
+    pub fn release(&self) {
+        self.change(|claim| (claim & 3 == HELD).then_some(FREE));
+    }
+
+    /// Whether the store has promised somebody that this session's transaction will not commit.
+    pub fn is_fenced(&self) -> bool {
+        self.claim.load(SeqCst) & 3 == FENCED
+    }
+
+    /// Gives `None` if this slot has nothing to do with `number`.
+    pub(crate) fn fence(&self, number: u64, asker: Option<u32>) -> Option<Fencing> {
+        loop {
+            let claim = match self.claim.load(SeqCst) {
+                // It may be drawing this very number.
+                drawing if drawing & 3 == DRAWING && drawing != FREE && drawing >> 2 <= number => {
+                    return Some(Fencing::Open);
+                }
+                claim if claim >> 2 != number || claim == FREE => return None,
+                claim => claim,
+            };
+            let may_abort = asker.is_none_or(|role| role == self.owner.load(SeqCst));
+            match claim & 3 {
+                FENCED => return Some(Fencing::Closed),
+                HELD if may_abort => self.change(|now| (now == claim).then_some(claim | FENCED)),
+                _ => return Some(Fencing::Open),
+            };
+        }
+    }
+
+    /// Says whether the session is between writing a commit record and showing the commit to other sessions.
+    pub fn set_committing(&self, is_committing: bool) {
+        let steps = self.commit_steps.load(SeqCst);
+        self.commit_steps.store(steps + u64::from((steps % 2 == 1) != is_committing), SeqCst);
+    }
+
+    /// Gives a test for whether any commit that the session is in the middle of now has become visible.
+    pub fn watch_commit(&self) -> impl Fn() -> bool {
+        let steps = self.commit_steps.load(SeqCst);
+        move || steps.is_multiple_of(2) || self.commit_steps.load(SeqCst) != steps
+    }
+
+    fn change(&self, next: impl FnMut(u64) -> Option<u64>) -> bool {
+        self.claim.fetch_update(SeqCst, SeqCst, next).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Mapping;
+
+    #[test]
+    fn either_the_fence_or_the_commit_wins_and_never_both() {
+        let (memory, _) = Mapping::create().unwrap();
+        let slot = memory.take_slot(3);
+        for _ in 0..2000 {
+            slot.occupy(1, 10);
+            let number = slot.draw(&memory).unwrap();
+            let (may_commit, fencing) = std::thread::scope(|scope| {
+                let fence = scope.spawn(|| memory.fence(number, None));
+                (slot.begin_commit(number), fence.join().unwrap())
+            });
+            assert_eq!(may_commit, fencing == Fencing::Open);
+        }
+    }
+
+    #[test]
+    fn only_the_owner_or_an_administrator_aborts_and_the_session_then_gets_no_other_id() {
+        let (memory, _) = Mapping::create().unwrap();
+        let slot = memory.take_slot(0);
+        slot.occupy(1, 10);
+        let number = slot.draw(&memory).unwrap();
+        assert_eq!(memory.fence(number, Some(11)), Fencing::Open);
+        assert_eq!(memory.fence(number + 1, None), Fencing::Open, "it is not handed out yet");
+        assert_eq!(memory.fence(number, Some(10)), Fencing::Closed);
+        slot.release();
+        assert_eq!((slot.begin_commit(number), slot.draw(&memory)), (false, None));
+    }
+
+    #[test]
+    fn a_commit_on_its_way_to_the_log_outlasts_its_session() {
+        let (memory, _) = Mapping::create().unwrap();
+        let slot = memory.take_slot(0);
+        slot.occupy(1, 10);
+        let number = slot.draw(&memory).unwrap();
+        assert!(slot.begin_commit(number));
+        slot.finish_commit(Lsn(100));
+        slot.release();
+        slot.occupy(2, 10);
+        assert_eq!(memory.fence(number, None), Fencing::Open);
+    }
+}

@@ -1,0 +1,152 @@
+//! The server as the runtime sees it.
+
+use std::future::{pending, ready};
+use std::io;
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::net::{Shutdown, shutdown};
+use synod_config::Config;
+use synod_runtime::{Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_types::{Batch, Epoch, Position, Tip};
+
+use crate::folder::{checkpoint, holds_rows};
+use crate::instance::Instance;
+use crate::primary::WalTerm;
+use crate::{Error, Programs, replica};
+
+/// A member's PostgreSQL server.
+#[derive(Clone)]
+pub struct Postgres(State);
+
+#[derive(Clone)]
+enum State {
+    /// There are no rows, and the log alone cannot make any: it begins after the founding. So the runtime fetches a
+    /// checkpoint. Meanwhile the SQL port is held, and hangs up on every client.
+    Empty(Arc<TcpListener>),
+    Running(Arc<Instance>),
+}
+
+impl Postgres {
+    pub(crate) fn instance(&self) -> Option<&Arc<Instance>> {
+        match &self.0 {
+            State::Empty(_) => None,
+            State::Running(instance) => Some(instance),
+        }
+    }
+
+    fn open_empty(config: &Config) -> Result<Self, Error> {
+        Programs::find(config, None)?;
+        let cannot =
+            |error| Error::Refused(format!("cannot listen for SQL on {}: {error}", config.store.sql));
+        let port = Arc::new(TcpListener::bind(config.store.sql).map_err(cannot)?);
+        let held = port.clone();
+        std::thread::Builder::new().name("sql port".into()).spawn(move || while held.accept().is_ok() {})?;
+        Ok(Self(State::Empty(port)))
+    }
+}
+
+impl Engine for Postgres {
+    const NAME: &str = "postgres";
+    const CAN_BE_RESTORED: bool = false;
+
+    type Term = WalTerm;
+    type Writer = ();
+    type Snapshot = NoSnapshot;
+    type Binlog = NoBinlog;
+
+    fn open(dir: &Path, config: &Config) -> Result<Self, Fault> {
+        if holds_rows(dir) {
+            Ok(Self(State::Running(Instance::start(dir, config)?)))
+        } else {
+            Ok(Self::open_empty(config)?)
+        }
+    }
+
+    fn close(&self) -> Result<(), Fault> {
+        match &self.0 {
+            State::Empty(port) => {
+                // This frees the port, and wakes the thread. It fails only if it has been done before.
+                let _ = shutdown(port, Shutdown::Both);
+                Ok(())
+            }
+            State::Running(instance) => instance.close(),
+        }
+    }
+
+    async fn apply(&self, batch: Batch) -> Result<(), Fault> {
+        let not_founded = || {
+            Fault::Refused("this cluster was not founded with a PostgreSQL database: correct `engine`".into())
+        };
+        replica::apply(self.instance().ok_or_else(not_founded)?, batch).await
+    }
+
+    async fn skip(&self, batch: Batch) -> Result<(), Fault> {
+        Err(Fault::Refused(format!(
+            "position {} is void, but PostgreSQL cannot pass over WAL",
+            batch.through().position
+        )))
+    }
+
+    fn applied(&self) -> Tip {
+        self.instance().map(|it| it.progress.applied()).unwrap_or_default()
+    }
+
+    async fn wait_applied(&self, position: Position) -> Result<(), Closed> {
+        let Some(instance) = self.instance() else { return pending().await };
+        instance.progress.wait_applied(position).await
+    }
+
+    fn flushed(&self) -> Position {
+        self.instance().map(|it| it.progress.flushed()).unwrap_or_default()
+    }
+
+    async fn failed(&self) -> Fault {
+        let Some(instance) = self.instance() else { return pending().await };
+        instance.failed().await
+    }
+
+    fn is_responsive(&self) -> bool {
+        self.instance().is_none_or(|it| it.is_responsive())
+    }
+
+    fn promote(&self, epoch: Epoch, tip: Tip) -> (WalTerm, ()) {
+        let instance = self.instance().expect("a store without rows reaches no position");
+        (WalTerm::begin(instance.clone(), epoch, tip), ())
+    }
+
+    fn checkpoint(&self, dir: &Path) -> io::Result<Position> {
+        checkpoint::make(self.instance().ok_or(io::ErrorKind::NotFound)?, dir).map_err(io::Error::other)
+    }
+
+    fn snapshot_at(&self, _: Position) -> impl Future<Output = io::Result<Option<NoSnapshot>>> + use<> {
+        ready(Err(not_built("comparing the rows of members")))
+    }
+
+    fn scrub(&self, _: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+        Err(not_built("reading the rows at rest"))
+    }
+}
+
+fn not_built(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, format!("{what} is not built yet for PostgreSQL"))
+}
+
+/// There is no way yet to read the rows as they are at one position.
+#[derive(Clone)]
+pub enum NoSnapshot {}
+
+impl Snapshot for NoSnapshot {
+    fn tables(&self) -> io::Result<TableList> {
+        match *self {}
+    }
+
+    fn digest(&self, _: &RowRange) -> io::Result<RangeDigest> {
+        match *self {}
+    }
+
+    fn first_row(&self, _: &RowRange) -> io::Result<Option<Sample>> {
+        match *self {}
+    }
+}

@@ -1,0 +1,24 @@
+//! What a member keeps on disk.
+//!
+//! ```text
+//! engine/synod-state   the store's own record of the rows: see `saved`
+//! engine/data/         the server's data directory, which belongs to the server's account
+//! engine.run/          the running server's settings and sockets; made anew at each start
+//! engine.lock          locked for as long as any process of a server lives
+//! ```
+
+pub mod checkpoint;
+pub mod founding;
+pub mod open_folder;
+pub mod pg_wal;
+pub mod saved;
+
+use std::path::Path;
+
+/// The data directory's name inside the engine's folder.
+pub const DATA: &str = "data";
+
+/// Whether `dir` is the folder of a PostgreSQL engine that has rows.
+pub fn holds_rows(dir: &Path) -> bool {
+    dir.join(saved::FILE).exists() || dir.join(DATA).join("PG_VERSION").exists()
+}

@@ -1,0 +1,80 @@
+//! The server's WAL files. The store changes them only while the server is stopped.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use synod_postgres_shared::{Lsn, PAGE_BYTES, SEGMENT_BYTES};
+
+use super::open_folder::OpenFolder;
+use crate::wal::Cutter;
+
+const READ_BYTES: u64 = 1 << 20;
+
+pub struct PgWal(OpenFolder);
+
+impl PgWal {
+    pub fn of(data: &OpenFolder) -> io::Result<Self> {
+        OpenFolder::open(&data.join("pg_wal")).map(Self)
+    }
+
+    /// Removes what a promotion has left that the log never chose. Its number may since have gone to another timeline.
+    pub fn remove_timelines_after(&self, last: u32) -> io::Result<()> {
+        for file in fs::read_dir(self.0.path())? {
+            let name = file?.file_name().to_string_lossy().into_owned();
+            if name.get(..8).and_then(|digits| u32::from_str_radix(digits, 16).ok()) > Some(last) {
+                self.0.remove(&name)?;
+            }
+        }
+        self.0.sync()
+    }
+
+    /// Where the whole records end that follow `from`, which is the start or the end of one.
+    pub fn end_of_records(&self, timeline: u32, from: Lsn) -> io::Result<Lsn> {
+        let mut cutter = Cutter::new(from);
+        while let Some(bytes) = self.read(timeline, cutter.fed(), (cutter.fed() + 1).round_up(READ_BYTES))? {
+            if cutter.feed(&bytes).is_err() {
+                break;
+            }
+            while cutter.pop().is_some() {}
+        }
+        Ok(cutter.whole())
+    }
+
+    /// Wipes out the start of whatever follows the last whole record, which ends at `end`.
+    ///
+    /// A deposed primary may have written the first segments of a record that was never chosen. A standby would read
+    /// those, and then wait for the rest at an LSN that the next timeline may never reach.
+    pub fn erase_after(&self, timeline: u32, end: Lsn) -> io::Result<()> {
+        let Some(file) = self.0.file(&segment_name(timeline, end), File::options().write(true))? else {
+            return Ok(());
+        };
+        file.write_all_at(
+            &vec![0; (end.page_start() + PAGE_BYTES - end) as usize],
+            end - end.segment_start(),
+        )?;
+        file.sync_data()
+    }
+
+    /// The bytes between two LSNs of one segment, unless its file is missing or too short.
+    pub fn read(&self, timeline: u32, from: Lsn, to: Lsn) -> io::Result<Option<Vec<u8>>> {
+        let Some(file) = self.0.file(&segment_name(timeline, from), File::options().read(true))? else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; (to - from) as usize];
+        match file.read_exact_at(&mut bytes, from - from.segment_start()) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            read => read.map(|()| Some(bytes)),
+        }
+    }
+
+    /// Where the server says that `timeline` begins, if it has written that down.
+    pub fn start_of(&self, timeline: u32) -> io::Result<Option<Lsn>> {
+        let history = self.0.read(&format!("{timeline:08X}.history"))?.unwrap_or_default();
+        Ok(history.trim_end().lines().last().and_then(|line| line.split('\t').nth(1)?.parse().ok()))
+    }
+}
+
+fn segment_name(timeline: u32, lsn: Lsn) -> String {
+    format!("{timeline:08X}{:08X}{:08X}", lsn.0 >> 32, u64::from(lsn.0 as u32) / SEGMENT_BYTES)
+}

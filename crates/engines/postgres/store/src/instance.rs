@@ -1,0 +1,187 @@
+//! One run of the server, with the threads that serve it.
+
+use std::fs;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::net::{Shutdown, shutdown};
+use synod_config::Config;
+use synod_postgres_shared::{Door, Inheritance, Lsn};
+use synod_runtime::Fault;
+use tokio::sync::SetOnce;
+
+use crate::folder::DATA;
+use crate::folder::open_folder::OpenFolder;
+use crate::folder::pg_wal::PgWal;
+use crate::folder::saved::Saved;
+use crate::progress::Progress;
+use crate::replica::{self, Backlog, Feed};
+use crate::server::{Lock, RunFolder, Server, tools, trial};
+use crate::{Error, Programs};
+
+/// How often it is saved how far `pg_wal` is durable, unless `store.flush_interval` is shorter.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// How long a server that is being stopped gets to send the answers whose commits are chosen.
+const LAST_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
+/// The tap takes a step ten times a second, even when it is idle.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Instance {
+    pub programs: Programs,
+    pub server: Server,
+    pub sockets: Sockets,
+    /// The number that all copies of the database share.
+    pub system: u64,
+    pub progress: Progress,
+    pub feed: Feed,
+    fault: Arc<SetOnce<Fault>>,
+    /// The tap's last heartbeat, and when it was first seen.
+    heartbeat: Mutex<(u64, Instant)>,
+    is_closed: Mutex<bool>,
+}
+
+/// Where the server calls the store.
+pub struct Sockets {
+    pub tap: UnixListener,
+    pub calls: UnixListener,
+    standby: UnixListener,
+}
+
+impl Instance {
+    /// Starts a server on the rows in `dir`. Blocks.
+    pub fn start(dir: &Path, config: &Config) -> Result<Arc<Self>, Error> {
+        let lock = Lock::take(&Server::lock_file(dir))?;
+        let mut saved = Saved::load(dir)?;
+        let programs = Programs::find(config, Some(major_version(dir)?))?;
+        let fingerprint = programs.fingerprint()?;
+        if saved.tried != fingerprint {
+            trial::run(&programs, &dir.with_extension("trial"))?;
+            saved.tried = fingerprint;
+            saved.save(dir)?;
+        }
+        programs.account.give_tree(&dir.join(DATA))?;
+        let data = OpenFolder::open(&dir.join(DATA))?;
+        let control = tools::control_data(&programs, &data)?;
+        let backlog = prepare_wal(&data, &saved, control.checkpoint)?;
+
+        let run = RunFolder::create(&dir.with_extension("run"), &programs)?;
+        let (tap, calls) = (run.listen(Inheritance::TAP_SOCKET)?, run.listen(Inheritance::CALL_SOCKET)?);
+        let sockets = Sockets { tap, calls, standby: run.listen_as_sender()? };
+        let fault = Arc::new(SetOnce::new());
+        let for_exit = fault.clone();
+        let server =
+            Server::start(&programs, config, (dir, data, run, lock), move |fault| drop(for_exit.set(fault)))?;
+        let instance = Arc::new(Self {
+            programs,
+            server,
+            sockets,
+            system: control.system,
+            progress: Progress::new(dir.into(), saved),
+            feed: Feed::new(backlog),
+            fault,
+            heartbeat: Mutex::new((0, Instant::now())),
+            is_closed: Mutex::new(false),
+        });
+        instance.spawn("wal sender", |it| {
+            replica::serve_standby(it, &it.sockets.standby);
+            Ok(())
+        });
+        let interval = config.store.flush_interval.min(SAVE_EVERY);
+        instance.spawn("saver", move |it| {
+            loop {
+                thread::sleep(interval);
+                it.save_flushed()?;
+            }
+        });
+        Ok(instance)
+    }
+
+    /// Runs `work` on a thread of its own. The instance fails if that does.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Self) -> Result<(), Fault> + Send + 'static,
+    ) {
+        let instance = self.clone();
+        let run = move || work(&instance).unwrap_or_else(|fault| instance.fail(fault));
+        if let Err(error) = thread::Builder::new().name(name.into()).spawn(run) {
+            self.fail(Fault::Refused(format!("cannot start a thread ({error}); raise the limit on tasks")));
+        }
+    }
+
+    /// Only the first fault counts.
+    pub fn fail(&self, fault: Fault) {
+        let _ = self.fault.set(fault);
+    }
+
+    pub async fn failed(&self) -> Fault {
+        self.fault.wait().await.clone()
+    }
+
+    /// Whether the server's processes run, and it has finished any promotion.
+    pub fn is_responsive(&self) -> bool {
+        let (memory, mut last) = (self.server.memory(), self.heartbeat.lock());
+        let heartbeat = memory.heartbeat.load(SeqCst);
+        if heartbeat != last.0 {
+            *last = (heartbeat, Instant::now());
+        }
+        last.1.elapsed() < SILENT_AFTER && memory.flushed.get() >= memory.fork.get()
+    }
+
+    fn save_flushed(&self) -> Result<(), Fault> {
+        let as_standby = self.feed.backlog.lock().flushed();
+        self.progress.save_flushed(as_standby.max(self.server.memory().flushed.get()))
+    }
+
+    /// Stops the server and the threads. Blocks.
+    pub fn close(&self) -> Result<(), Fault> {
+        let mut is_closed = self.is_closed.lock();
+        if std::mem::replace(&mut *is_closed, true) {
+            return Ok(());
+        }
+        let (memory, began) = (self.server.memory(), Instant::now());
+        memory.set_door(Door::Closed);
+        let is_answering = |lsn: Lsn| lsn != Lsn(0) && lsn <= memory.chosen();
+        while memory.slots().iter().any(|slot| is_answering(slot.answering.get()))
+            && began.elapsed() < LAST_ANSWERS_WITHIN
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let (stopped, saved) = (self.server.stop(), self.save_flushed());
+        self.progress.close();
+        for listener in [&self.sockets.tap, &self.sockets.standby] {
+            // This wakes a thread that waits for a connection.
+            let _ = shutdown(listener, Shutdown::Both);
+        }
+        stopped.map_err(Fault::from).and(saved)
+    }
+}
+
+fn major_version(dir: &Path) -> Result<u32, Error> {
+    let text = crate::folder::open_folder::unless_missing(fs::read(dir.join(DATA).join("PG_VERSION")))?
+        .unwrap_or_default();
+    let major = String::from_utf8_lossy(&text).trim().parse();
+    major.map_err(|_| Error::Damaged("`PG_VERSION` is missing or garbled".into()))
+}
+
+/// Leaves nothing in `pg_wal` that the log has not chosen, and reads what the standby will ask for again.
+fn prepare_wal(
+    data: &OpenFolder,
+    Saved { mark, timelines, .. }: &Saved,
+    checkpoint: Lsn,
+) -> Result<Backlog, Error> {
+    let (files, last) = (PgWal::of(data)?, timelines.last());
+    files.remove_timelines_after(last.number)?;
+    files.erase_after(
+        last.number,
+        files.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?,
+    )?;
+    // If a checkpoint has removed that segment, the server is beyond it and will not ask for it.
+    let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
+    Ok(Backlog::new(*mark, earlier.unwrap_or_default()))
+}

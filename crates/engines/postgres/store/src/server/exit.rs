@@ -1,0 +1,35 @@
+//! What it means that the server has exited.
+
+use std::process::ExitStatus;
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_postgres_shared::Memory;
+use synod_runtime::Fault;
+
+/// The server's error codes.
+const DISK_FULL: &str = "53100";
+const IO_ERROR: &str = "58030";
+const MISSING_FILE: &str = "58P01";
+/// The class of internal errors, and of damaged tables and indexes.
+const INTERNAL: &str = "XX";
+/// The class of errors that come from a signal.
+const INTERVENTION: &str = "57";
+
+/// The fault that the exit stands for. `last_error` is from the server's log.
+pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault {
+    let packed = memory.fatal_error.load(SeqCst);
+    let code: String = (0..5).map(|place| char::from(b'0' + (packed >> (6 * place) & 63) as u8)).collect();
+    let why = format!("PostgreSQL has stopped ({status}). {last_error}").trim_end().to_owned();
+    let (is_in_redo, has_run) =
+        (memory.has_failed_in_redo.load(SeqCst) != 0, memory.heartbeat.load(SeqCst) > 0);
+    match code.as_str() {
+        DISK_FULL => Fault::Full(why),
+        IO_ERROR => Fault::Disk(why),
+        // WAL cannot be passed over, so rows on which it fails can only be replaced.
+        _ if is_in_redo && (code.starts_with(INTERNAL) || code == MISSING_FILE) => Fault::Corrupt(why),
+        _ if packed == 0 || code.starts_with(INTERVENTION) => Fault::Restart(why),
+        // Another start would meet the same setting, or the same busy port.
+        _ if is_in_redo || !has_run => Fault::Refused(why),
+        _ => Fault::Restart(why),
+    }
+}

@@ -1,0 +1,16 @@
+//! Running PostgreSQL's programs.
+
+mod account;
+mod exit;
+mod link;
+mod process;
+mod programs;
+mod run_folder;
+pub mod tools;
+pub mod trial;
+
+pub use self::account::Account;
+pub use self::link::Lock;
+pub use self::process::Server;
+pub use self::programs::Programs;
+pub use self::run_folder::RunFolder;

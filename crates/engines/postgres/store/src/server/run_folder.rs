@@ -1,0 +1,133 @@
+//! The folder that a server gets its settings from. Only the server's account and the store can enter it.
+
+use std::fs;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::process::Command;
+
+use synod_config::Config;
+use synod_postgres_shared::{Inheritance, probe};
+
+use super::account::pass_on;
+use super::tools::STORE_ROLE;
+use super::{Account, Programs};
+use crate::Error;
+use crate::folder::open_folder::OpenFolder;
+
+/// The port in the name of the socket at which the store poses as a WAL sender. Nobody serves SQL on it.
+const SENDER_PORT: u16 = 1;
+
+/// What the promises rest on. These go on the command line, where neither a file nor `ALTER SYSTEM` can change them.
+const PINNED: &str = "fsync=on full_page_writes=on wal_sync_method=fdatasync restart_after_crash=off data_sync_retry=off \
+    synchronous_standby_names= hot_standby=on primary_slot_name= restore_command= recovery_min_apply_delay=0 \
+    recovery_target_timeline=latest recovery_target= recovery_target_lsn= recovery_target_name= recovery_target_time= \
+    recovery_target_xid= wal_retrieve_retry_interval=20ms wal_receiver_status_interval=1 wal_receiver_timeout=0 \
+    wal_receiver_create_temp_slot=off max_standby_streaming_delay=200ms max_standby_archive_delay=200ms";
+
+/// What the operator may change.
+const DEFAULTS: &str = "timezone = 'UTC'
+log_timezone = 'UTC'
+log_line_prefix = '[%p] '
+default_text_search_config = 'pg_catalog.english'
+wal_writer_delay = 10ms
+";
+
+pub struct RunFolder {
+    folder: OpenFolder,
+    account: Account,
+}
+
+impl RunFolder {
+    /// Makes the folder anew, with only the library in it.
+    pub fn create(path: &Path, programs: &Programs) -> io::Result<Self> {
+        let folder = OpenFolder::create(path, programs.account)?;
+        let name = format!("{}.so", Inheritance::LIBRARY);
+        symlink(Inheritance::path_of(programs.library.as_raw_fd()), folder.join(&name))?;
+        Ok(Self { folder, account: programs.account })
+    }
+
+    pub fn folder(&self) -> &OpenFolder {
+        &self.folder
+    }
+
+    /// Makes a socket that the server can connect to.
+    pub fn listen(&self, name: &str) -> io::Result<UnixListener> {
+        let listener = UnixListener::bind(self.folder.join(name))?;
+        self.account.give(&self.folder.join(name))?;
+        Ok(listener)
+    }
+
+    /// Makes the socket from which the standby gets its WAL.
+    pub fn listen_as_sender(&self) -> io::Result<UnixListener> {
+        self.listen(&format!(".s.PGSQL.{SENDER_PORT}"))
+    }
+
+    /// Writes the files that the server reads at its start, and again on SIGHUP.
+    pub fn write_settings(&self, config: &Config) -> Result<(), Error> {
+        let (store, mut settings) = (&config.store, DEFAULTS.to_owned());
+        let milliseconds = |limit: std::time::Duration| limit.as_millis().min(i32::MAX as u128);
+        settings += &format!(
+            "shared_buffers = {}kB\nmax_connections = {}\n",
+            store.memory >> 10,
+            store.max_connections
+        );
+        settings += &format!("statement_timeout = {}\n", milliseconds(store.statement_timeout));
+        settings += &format!(
+            "idle_in_transaction_session_timeout = {}\n",
+            milliseconds(store.idle_transaction_timeout)
+        );
+        if let Some(tls) = &config.tls {
+            settings += &format!("ssl = on\nssl_cert_file = '{}'\n", self.copy(&tls.cert, "cert.pem")?);
+            settings += &format!("ssl_key_file = '{}'\n", self.copy(&tls.key, "key.pem")?);
+        }
+        if let Some(file) = &config.postgres.options_file {
+            settings += &format!("include '{}'\n", self.copy(file, "options.conf")?);
+        }
+        let remote = if store.require_tls { "hostssl" } else { "host" };
+        let logins = ["all", "replication"]
+            .map(|it| format!("local {it} {STORE_ROLE} trust\n{remote} {it} all all scram-sha-256\n"));
+        self.folder.write("postgresql.conf", settings, self.account)?;
+        self.folder.write(
+            "pg_hba.conf",
+            format!("host all \"{}\" all trust\n{}", probe::USER, logins.concat()),
+            self.account,
+        )?;
+        Ok(self.folder.write("pg_ident.conf", "", self.account)?)
+    }
+
+    /// The server's account may be unable to read the operator's own file.
+    fn copy(&self, from: &Path, name: &str) -> Result<String, Error> {
+        let content = fs::read(from)
+            .map_err(|error| Error::Refused(format!("cannot read {}: {error}", from.display())))?;
+        self.folder.write(name, content, self.account)?;
+        Ok(self.folder.join(name).display().to_string())
+    }
+
+    /// Has a `postgres` command use the directory `data`, and find the library.
+    pub fn point_at(&self, command: &mut Command, programs: &Programs, data: &OpenFolder) {
+        pass_on(command, [self.folder.descriptor(), data.descriptor(), programs.library.as_raw_fd()]);
+        command
+            .arg(format!("--dynamic_library_path={}:$libdir", self.folder.path().display()))
+            .arg("-D")
+            .arg(data.path());
+    }
+
+    /// Has it use the settings of a member too.
+    pub fn configure(&self, command: &mut Command, config: &Config) {
+        let (folder, sql) = (self.folder.path().display().to_string(), config.store.sql);
+        command.args(PINNED.split_whitespace().map(|setting| format!("--{setting}"))).args([
+            format!("--config_file={folder}/postgresql.conf"),
+            format!("--hba_file={folder}/pg_hba.conf"),
+            format!("--ident_file={folder}/pg_ident.conf"),
+            format!("--unix_socket_directories={folder}"),
+            format!("--listen_addresses={}", sql.ip()),
+            format!("--port={}", sql.port()),
+            format!(
+                "--primary_conninfo=host={folder} port={SENDER_PORT} user={STORE_ROLE} gssencmode=disable"
+            ),
+        ]);
+    }
+}

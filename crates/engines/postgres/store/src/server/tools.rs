@@ -1,0 +1,117 @@
+//! PostgreSQL's programs that run to their end.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use synod_postgres_shared::Lsn;
+
+use super::account::pass_on;
+use super::{Programs, RunFolder, Server};
+use crate::Error;
+use crate::folder::open_folder::OpenFolder;
+
+/// The superuser as which the store logs in. It has no password, and so works only on the socket in the run folder.
+pub const STORE_ROLE: &str = "synod_store";
+
+/// What the control file says.
+pub struct ControlData {
+    /// The number that all copies of one database share.
+    pub system: u64,
+    /// Where the last checkpoint record begins.
+    pub checkpoint: Lsn,
+}
+
+/// Runs `command` with `input`, and returns its output.
+pub fn run(mut command: Command, input: &str) -> Result<String, Error> {
+    let program = Path::new(command.get_program()).display().to_string();
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = child.map_err(|error| Error::Refused(format!("cannot run {program}: {error}")))?;
+    // The input fits in the pipe. A program that has not read it has failed, and says why.
+    let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes());
+    let output = child.wait_with_output()?;
+    if !output.status.success() {
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        return Err(Error::Refused(format!("{program} failed ({}): {}", output.status, complaint.trim())));
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// Makes a new data directory, which is not yet durable.
+///
+/// Its text is ordered by code point, so that an index is valid on every member, whatever release of the C library it has.
+pub fn initdb(programs: &Programs, path: &Path) -> Result<OpenFolder, Error> {
+    let (data, mut command) = (OpenFolder::create(path, programs.account)?, programs.command("initdb"));
+    pass_on(&mut command, [data.descriptor()]);
+    command.args(["--data-checksums", "--no-sync", "--encoding=UTF8", "--locale=C.UTF-8", "--auth=reject"]);
+    command.arg("--username").arg(STORE_ROLE).arg("-D").arg(data.path()).env("TZ", "UTC");
+    run(command, "").map(|_| data)
+}
+
+/// A server in single-user mode, for [`run_alone`]. It logs no statement, since one may hold a password.
+pub fn alone(programs: &Programs, data: &OpenFolder, run: &RunFolder) -> Command {
+    let mut command = programs.command("postgres");
+    command.args([
+        "--single",
+        "--fsync=off",
+        "--exit_on_error=on",
+        "--log_min_error_statement=panic",
+        "--log_checkpoints=off",
+    ]);
+    run.point_at(&mut command, programs, data);
+    command
+}
+
+/// Has that server run `sql`, which has one statement on each line.
+pub fn run_alone(mut server: Command, database: &str, sql: &str) -> Result<(), Error> {
+    server.arg(database);
+    run(server, sql).map(drop)
+}
+
+pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlData, Error> {
+    let mut command = programs.command("pg_controldata");
+    pass_on(&mut command, [data.descriptor()]);
+    command.arg(data.path());
+    let damaged = || Error::Damaged("the control file is missing or fails its checksum".into());
+    let control = data.join("global/pg_control").metadata();
+    let text =
+        if control.is_ok_and(|file| file.len() > 0) { run(command, "")? } else { return Err(damaged()) };
+    let field = |name: &str| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
+    let read = || {
+        let system = field("Database system identifier:")?.parse().ok()?;
+        Some(ControlData { system, checkpoint: field("Latest checkpoint location:")?.parse().ok()? })
+    };
+    read().ok_or_else(damaged)
+}
+
+/// Runs one statement on a running server.
+pub fn run_sql(programs: &Programs, server: &Server, sql: &str) -> Result<(), Error> {
+    let mut command = client(programs, server, "psql");
+    command
+        .args(["--no-psqlrc", "--dbname=template1", "--command", sql])
+        .env("PGOPTIONS", "-c statement_timeout=0");
+    run(command, "").map(drop)
+}
+
+/// Copies a running server into the empty folder `copy`, with the WAL that the copy needs. That is not yet durable.
+pub fn base_backup(programs: &Programs, server: &Server, copy: &OpenFolder) -> Result<(), Error> {
+    let mut command = client(programs, server, "pg_basebackup");
+    pass_on(&mut command, [copy.descriptor()]);
+    command
+        .args(["--checkpoint=fast", "--wal-method=stream", "--no-sync", "--manifest-checksums=none", "-D"])
+        .arg(copy.path());
+    run(command, "").map(drop)
+}
+
+fn client(programs: &Programs, server: &Server, program: &str) -> Command {
+    let (mut command, folder) = (programs.command(program), server.run.folder());
+    pass_on(&mut command, [folder.descriptor()]);
+    command.arg("--host").arg(folder.path()).args([
+        "--port",
+        &server.port.to_string(),
+        "--username",
+        STORE_ROLE,
+        "--no-password",
+    ]);
+    command
+}

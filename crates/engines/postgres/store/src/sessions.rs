@@ -1,0 +1,153 @@
+//! What the store does for the server's sessions: it lets them in, has their reads confirmed, and answers their calls.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use synod_config::Config;
+use synod_postgres_shared::{Answer, Bell, Call, Door};
+use synod_runtime::{Admission, Fault, Runtime};
+use synod_telemetry::Metrics;
+use synod_types::codec;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+
+use crate::instance::Instance;
+use crate::{Error, Postgres};
+
+/// How long a lookup waits for an outcome before it says `pending`.
+const OUTCOME_WAIT: Duration = Duration::from_secs(5);
+const MOST_CALL_BYTES: u64 = 256;
+/// The pause after a call could not be accepted, as for lack of descriptors.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const IDLE_WAKE_EVERY: Duration = Duration::from_secs(1);
+
+/// Runs a member's store until `stop` completes, or until it cannot go on.
+pub async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<(), synod_runtime::Error> {
+    let mut config = config.clone();
+    // The engine has no snapshots to compare.
+    config.store.compare_interval = Duration::ZERO;
+    let runtime = Runtime::<Postgres>::start(&config, Metrics::new()).await?;
+    tokio::select! {
+        // Sessions are served until the lease is handed over, so that every commit in flight is answered.
+        stopped = async { stop.await; runtime.shut_down().await } => stopped,
+        failure = runtime.failed() => Err(failure),
+        Err(error) = follow_roles(&runtime, &config) => Err(error.into()),
+    }
+}
+
+async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Result<Infallible> {
+    let (mut roles, mut hangups, mut stretch) = (runtime.watch_role(), signal(SignalKind::hangup())?, 0_u32);
+    loop {
+        let Ok(admission) = runtime.admit() else {
+            roles.changed().await.expect("the runtime has the sender");
+            continue;
+        };
+        let instance = admission.engine().instance().expect("a store without rows serves nothing");
+        stretch = stretch.wrapping_add(1);
+        // A primary's door was opened as its term began, and this does not change it.
+        instance.server.memory().set_door(Door::Replica(stretch));
+        if admission.primary().is_some() {
+            let (runtime, admission, tasks) = (runtime.clone(), admission.clone(), Handle::current());
+            instance.spawn("confirmer", move |it| confirm_reads(it, &runtime, &admission, &tasks));
+        }
+        let reload_on_hangups = async {
+            while hangups.recv().await.is_some() {
+                reload(instance, config);
+            }
+        };
+        tokio::select! {
+            () = admission.ended() => {}
+            Err(error) = take_calls(instance, runtime, &admission) => instance.fail(Error::from(error).into()),
+            () = reload_on_hangups => {}
+        }
+        instance.server.memory().set_door(Door::Closed);
+        admission.ended().await;
+    }
+}
+
+/// Gives the server the current certificate and options.
+fn reload(instance: &Instance, config: &Config) {
+    match instance.server.run.write_settings(config) {
+        Ok(()) => instance.server.signal(Signal::HUP),
+        Err(error) => tracing::warn!("PostgreSQL keeps its settings: {error}"),
+    }
+}
+
+/// Has a majority vouch for the epoch, each time on behalf of all sessions that have asked so far.
+fn confirm_reads(
+    instance: &Instance,
+    runtime: &Runtime<Postgres>,
+    admission: &Admission<Postgres>,
+    tasks: &Handle,
+) -> Result<(), Fault> {
+    let memory = instance.server.memory();
+    while !admission.is_over() {
+        let (rings, asked) = (memory.asked_bell.count(), memory.asked.load(SeqCst));
+        if asked == memory.confirmed.load(SeqCst) {
+            memory.asked_bell.wait(rings, Bell::ALL, IDLE_WAKE_EVERY);
+            continue;
+        }
+        let epoch = tasks.block_on(async {
+            tokio::select! {
+                (_, epoch) = runtime.confirm_in_epoch() => Some(epoch),
+                () = admission.ended() => None,
+            }
+        });
+        if epoch != memory.epoch() {
+            break;
+        }
+        memory.confirmed.store(asked, SeqCst);
+        memory.confirmed_bell.ring(Bell::ALL);
+    }
+    Ok(())
+}
+
+async fn take_calls(
+    instance: &Arc<Instance>,
+    runtime: &Runtime<Postgres>,
+    admission: &Admission<Postgres>,
+) -> io::Result<Infallible> {
+    let listener = instance.sockets.calls.try_clone()?;
+    listener.set_nonblocking(true)?;
+    let (listener, mut calls) = (UnixListener::from_std(listener)?, JoinSet::new());
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                drop(calls.spawn(take_call(socket, instance.clone(), runtime.clone(), admission.clone())))
+            }
+            Err(_) => tokio::time::sleep(ACCEPT_AGAIN_AFTER).await,
+        }
+        while calls.try_join_next().is_some() {}
+    }
+}
+
+/// If this fails, the session finds its connection closed, and says that the member has stopped serving.
+async fn take_call(
+    mut socket: UnixStream,
+    instance: Arc<Instance>,
+    runtime: Runtime<Postgres>,
+    admission: Admission<Postgres>,
+) -> io::Result<()> {
+    let mut call = Vec::new();
+    (&mut socket).take(MOST_CALL_BYTES).read_to_end(&mut call).await?;
+    let answer = match codec::decode(&call)? {
+        Call::Outcome { id, asker } => {
+            let asker = asker.map(|role| role.to_string());
+            Answer::Outcome(runtime.outcome(id, asker.as_deref(), OUTCOME_WAIT).await)
+        }
+        Call::PositionOf(lsn) => Answer::Position(instance.progress.position_of(lsn)),
+        Call::PositionBy(lsn) => Answer::Position(instance.progress.position_by(lsn)),
+        Call::Reach(position, limit) => {
+            let _ = runtime.wait_position(&admission, position, limit).await;
+            Answer::Position(instance.progress.applied().position)
+        }
+    };
+    socket.write_all(&codec::encode(&answer)).await
+}

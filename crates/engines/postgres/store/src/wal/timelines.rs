@@ -1,0 +1,70 @@
+//! The timelines that the log has chosen.
+//!
+//! A promotion begins a timeline, and numbers it after the last one that the server knows. If nothing of it is chosen, the
+//! next primary takes the same number. So a timeline counts only once its first entry is chosen, and it is not an epoch.
+
+use serde::{Deserialize, Serialize};
+use synod_postgres_shared::Lsn;
+use synod_types::Epoch;
+
+/// One timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub number: u32,
+    /// The epoch of all its entries.
+    pub epoch: Epoch,
+    /// Where it takes over from the one before.
+    pub start: Lsn,
+}
+
+/// All timelines so far, oldest first. There is at least one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timelines(Vec<Timeline>);
+
+impl Timelines {
+    /// Those of a database that `initdb` has just made.
+    pub fn first(epoch: Epoch) -> Self {
+        Self(vec![Timeline { number: 1, epoch, start: Lsn(0) }])
+    }
+
+    pub fn last(&self) -> Timeline {
+        *self.0.last().expect("there is at least one")
+    }
+
+    /// Adds `timeline`, unless it is there. Returns false if it contradicts the others.
+    pub fn add(&mut self, timeline: Timeline) -> bool {
+        let last = self.last();
+        if timeline.number == last.number + 1 && timeline.start >= last.start {
+            self.0.push(timeline);
+        }
+        self.0.contains(&timeline)
+    }
+
+    /// The one that took over from timeline `number`.
+    pub fn after(&self, number: u32) -> Option<Timeline> {
+        self.0.iter().copied().find(|timeline| timeline.number > number)
+    }
+
+    /// The content of the server's history file for timeline `number`.
+    pub fn history(&self, number: u32) -> String {
+        let forks = self.0.windows(2).filter(|pair| pair[1].number <= number);
+        forks
+            .map(|pair| format!("{}\t{}\tepoch {}\n", pair[0].number, pair[1].start, pair[1].epoch))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeline_of_the_same_number_from_another_epoch_is_a_contradiction() {
+        let mut timelines = Timelines::first(Epoch(1));
+        let second = Timeline { number: 2, epoch: Epoch(11), start: Lsn(0x1_0000_0028) };
+        assert!(timelines.add(second) && timelines.add(second));
+        assert!(!timelines.add(Timeline { epoch: Epoch(22), ..second }));
+        assert!(!timelines.add(Timeline { number: 4, ..second }));
+        assert_eq!(timelines.history(2), "1\t1/28\tepoch 11\n");
+    }
+}

@@ -1,0 +1,165 @@
+//! PostgreSQL, which runs as a child of the store process.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail};
+use async_trait::async_trait;
+use serde_json::json;
+use synod_config::{Config, Login, host_of};
+use synod_postgres::{Ending, Entry, Programs, Role};
+use synod_types::{Batch, Position, Tip, Txn};
+use tempfile::NamedTempFile;
+use tokio::process::Command;
+use tokio::sync::mpsc;
+
+use super::{Describer, Description, Driver, Founder, LoginFailure, SqlClient, Store};
+use crate::layout::PidFile;
+use crate::system;
+
+/// They serve the store's port and the sessions' calls. The WAL has threads of its own.
+const WORKERS: usize = 2;
+/// The server sets memory aside for each connection that it allows, and a standby goes through all of them as it replays.
+const MAX_CONNECTIONS: usize = 1100;
+
+pub struct PostgresDriver;
+
+#[async_trait(?Send)]
+impl Driver for PostgresDriver {
+    fn title(&self) -> &'static str {
+        "PostgreSQL"
+    }
+
+    fn requirements(&self) -> Option<&'static str> {
+        Some(
+            "the same major version of PostgreSQL as this one, and libsynod_postgres_library.so beside the binary",
+        )
+    }
+
+    fn check_programs(&self, config: &Config) -> Result<()> {
+        Ok(Programs::find(config, None).map(drop)?)
+    }
+
+    fn adjust_defaults(&self, template: &mut Config) {
+        template.store.max_connections = MAX_CONNECTIONS;
+        template.users.clear();
+    }
+
+    fn serve(&self, Store { config, .. }: &Store, _claim: Option<PidFile>) -> Result<()> {
+        system::run(WORKERS, async { Ok(synod_postgres::serve(config, system::termination()?).await?) })
+    }
+
+    fn client(&self) -> &'static dyn SqlClient {
+        &Psql
+    }
+
+    fn has_files_in(&self, dir: &Path) -> bool {
+        synod_postgres::holds_rows(dir)
+    }
+
+    fn founder(&self) -> Option<Founder> {
+        Some(|dir, template, login, user| {
+            let own = user.map(|(name, password)| Role { name, password, is_superuser: false });
+            let administrator = Role { name: &login.user, password: &login.password, is_superuser: true };
+            let roles = Vec::from_iter(own.into_iter().chain([administrator]));
+            Ok(synod_postgres::found(dir, template, &roles, template.founding_tip())?)
+        })
+    }
+
+    fn create(&self, _: &Store) -> Result<()> {
+        bail!("restoring is not built yet for PostgreSQL")
+    }
+
+    async fn replay(&self, _: &Store, _: &BTreeSet<Position>, _: mpsc::Receiver<Batch>) -> Result<Tip> {
+        bail!("restoring is not built yet for PostgreSQL")
+    }
+
+    fn salvage(&self, _: &Store, _: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
+        bail!("adopting a store's folder is not built yet for PostgreSQL")
+    }
+
+    fn has_tagged(&self, payload: &[u8]) -> bool {
+        Entry::is_tagged(payload)
+    }
+
+    fn describer(&self) -> Box<dyn Describer> {
+        Box::new(WalDescriber)
+    }
+}
+
+/// Physical WAL names no rows, so this says only where it lies. `pg_waldump` can show the rest from a member's `pg_wal`.
+struct WalDescriber;
+
+impl Describer for WalDescriber {
+    fn describe(&mut self, txn: Txn<'_>) -> Result<Description> {
+        let entry = Entry::decode(txn.payload)?;
+        let (start, end) = (entry.start.to_string(), entry.end().to_string());
+        Ok(Description::Json(json!({
+            "position": txn.position.0,
+            "id": txn.id.to_string(),
+            "time": txn.time.to_string(),
+            "wal": { "timeline": entry.timeline, "start": start, "end": end, "is_part": entry.ending == Ending::Part },
+        })))
+    }
+}
+
+struct Psql;
+
+#[async_trait(?Send)]
+impl SqlClient for Psql {
+    /// The database was made with the cluster, so this only waits for a primary.
+    async fn ensure_database(
+        &self,
+        address: &str,
+        login: &Login,
+        authority: Option<&[u8]>,
+    ) -> Result<(), LoginFailure> {
+        let mut psql = Command::new("psql");
+        let port = address.rsplit(':').next().unwrap_or_default();
+        psql.args([
+            "--no-psqlrc",
+            "--no-password",
+            "--host",
+            host_of(address),
+            "--port",
+            port,
+            "--username",
+            &login.user,
+        ]);
+        // Only a primary hands out IDs, and its answers wait for a majority.
+        psql.args(["--dbname", "postgres", "--command", "SELECT synod_txn_id()"]);
+        psql.env("PGPASSWORD", &login.password).env("LC_ALL", "C").kill_on_drop(true);
+        let trusted = authority.map(as_file).transpose().map_err(LoginFailure::Lasting)?;
+        if let Some(file) = &trusted {
+            psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", file.path());
+        }
+        let output = psql.output().await.context("cannot run psql: install Debian's postgresql-client");
+        let output = output.map_err(LoginFailure::Lasting)?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        match output.status.success() {
+            true => Ok(()),
+            false if complaint.contains("authentication failed") => {
+                Err(LoginFailure::Lasting(anyhow!("{}", complaint.trim())))
+            }
+            false => Err(LoginFailure::Passing(anyhow!("{}", complaint.trim()))),
+        }
+    }
+
+    fn create_database(&self, database: &str) -> String {
+        format!("CREATE DATABASE \"{database}\"")
+    }
+
+    fn command(&self, address: SocketAddr, user: &str, quoted_password: &str, database: &str) -> String {
+        let password =
+            if quoted_password.is_empty() { String::new() } else { format!("PGPASSWORD={quoted_password} ") };
+        format!("{password}psql -h {} -p {} -U {user} {database}", address.ip(), address.port())
+    }
+}
+
+fn as_file(content: &[u8]) -> Result<NamedTempFile> {
+    let mut file = NamedTempFile::new()?;
+    file.write_all(content)?;
+    Ok(file)
+}
