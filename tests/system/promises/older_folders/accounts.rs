@@ -101,6 +101,19 @@ async fn members_that_have_replayed_old_passwords_wait_for_one_that_has_not() {
 }
 
 #[tokio::test]
+async fn removing_the_member_that_might_know_better_ends_the_wait() {
+    let (_lock, cluster) = without_rows(&[1, 2]).await;
+    cluster.folder.processes().into_iter().filter(|&it| it != store(3)).for_each(|it| cluster.spawn(it));
+    for member in [1, 2] {
+        cluster.wait_for_output(store(member), "may have old passwords").await;
+    }
+    cluster.synod("member remove 3").await.ok();
+    for member in [1, 2] {
+        assert_no_old_login_works(&cluster, member).await;
+    }
+}
+
+#[tokio::test]
 async fn if_all_have_replayed_old_passwords_the_users_are_reset_and_the_doubtful_accounts_locked() {
     let (_lock, cluster) = without_rows(&[1, 2, 3]).await;
     start(&cluster);

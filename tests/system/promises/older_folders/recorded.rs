@@ -107,10 +107,7 @@ async fn opens_whole(commit: &str, engine: &str) {
     let (_lock, cluster) = unpack_to_run(commit, engine).await;
     start(&cluster);
     cluster.connect_primary().await;
-    assert!(
-        cluster.remote().report().await.format_level >= Some(Level::SERVED),
-        "a client is served below level 3"
-    );
+    let first_level = cluster.remote().report().await.format_level;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let check = async |member| {
         assert_has_all_rows(&cluster, member).await;
@@ -124,6 +121,9 @@ async fn opens_whole(commit: &str, engine: &str) {
     for member in cluster.members() {
         check(member).await;
     }
+    assert!(first_level >= Some(Level::SERVED), "a client is served below level 3");
+    let has_voided = |member| cluster.output(store(member)).contains("has no result, and is void");
+    assert_eq!(cluster.members().into_iter().any(has_voided), engine == "mariadb");
     cluster.synod("verify").await.ok();
 
     let member = cluster.others(primary)[0];

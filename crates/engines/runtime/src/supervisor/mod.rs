@@ -22,11 +22,11 @@ mod watchdog;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_client::{Attachment, Client, Credentials};
+use synod_client::{Attachment, Client, Credentials, View};
 use synod_config::Config;
 use synod_types::{Addresses, DiskSpace, Level, MemberId, Membership, Position};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::repair::EngineFiles;
 use crate::checkpoint::{Donor, Fetched, Recipient};
@@ -39,6 +39,9 @@ use crate::{Binlog, Closed, Engine, Error, Fault, Role, Verdict, dispute, scrub}
 
 /// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// A store that has waited this long for the cluster's level says so.
+const LEVEL_RAISED_WITHIN: Duration = Duration::from_secs(5);
 
 /// Everything that the supervisor's cycles work with.
 pub(crate) struct Supervisor<E: Engine> {
@@ -209,9 +212,15 @@ impl<E: Engine> Supervisor<E> {
     /// Below [`Level::SERVED`] a member of an older build may still run, and would misread what this one writes.
     async fn until_level_is_served(&self) {
         let mut views = self.state.view.clone();
-        let _ = views
-            .wait_for(|view| view.as_ref().is_some_and(|it| it.membership.level() >= Level::SERVED))
-            .await;
+        let is_served =
+            |view: &Option<View>| view.as_ref().is_some_and(|it| it.membership.level() >= Level::SERVED);
+        if timeout(LEVEL_RAISED_WITHIN, views.wait_for(is_served)).await.is_err() {
+            tracing::warn!(
+                "waiting for the log node to reach format level {}: that takes a leader of this release, or `synod finish-upgrade`",
+                Level::SERVED
+            );
+            let _ = views.wait_for(is_served).await;
+        }
     }
 
     /// Runs `step`, unless the rows fail or are outvoted, or the process is told to stop first.
