@@ -155,7 +155,8 @@ position that the force had taken back. The earlier test had kept that source ru
 
 In the simulator the given-up members now run beside the new generation, all at once, and a second oracle judges them. In half of
 the runs they vote as if they had never been powered off. One force in five is broken off and run again. The wall itself is the
-simulator's own code, so only the tests on real processes show that the handshake has it. `GenerationsTalk` takes it out.
+simulator's own code, so only the tests on real processes show that the handshake has it. `GenerationsTalk` takes it out, and seed 0 then fails.
+Of 24,100 seeds from the six ranges of `make sim`, 6,376 forced, the given-up members opened 829 epochs of their own, and none failed.
 
 ## What is left
 

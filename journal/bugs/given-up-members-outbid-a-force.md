@@ -6,6 +6,7 @@ file describes were tried first, one after another, and are all gone. So are the
 **Its tests.** `force::generations` plays it on real processes of both engines, without TLS, so that no revocation helps. In the simulator's `forcing` they are
 `members_that_were_never_powered_off_go_on_apart_and_neither_side_loses_anything` and `a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it`.
 `access::strays::a_router_that_sees_a_removed_member_being_forced_does_not_follow_it` was an expected failure, and now passes unchanged.
+With the handshake's comparison, the probe of the ports and the refusal of an old log taken out, the tests of the second cluster, of the fence, of the runbook and of that router all failed.
 
 **The wrong guess** behind all the earlier fixes was that given-up members should be able to come back by themselves. That is what made the two histories meet.
 

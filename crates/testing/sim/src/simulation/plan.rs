@@ -240,8 +240,7 @@ impl Plan {
         self.seed.is_multiple_of(3)
     }
 
-    /// How far the cluster may shrink. With fewer than three voters it survives the loss of no disk,
-    /// and a sole voter that force has given up would go on by itself when it came back.
+    /// How far the cluster may shrink. With fewer than three voters it survives the loss of no disk.
     pub(super) fn fewest_voters(&self) -> usize {
         if self.kinds.contains(&FaultKind::LoseDisk) { 3 } else { 1 + usize::from(self.forces()) }
     }
