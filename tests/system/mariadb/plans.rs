@@ -260,6 +260,23 @@ async fn no_group_is_lost_to_a_value_that_its_column_cannot_hold() {
     }
 }
 
+/// A stock server does not search for `NULL` if it cannot store the value in the key.
+#[tokio::test]
+async fn a_value_beyond_a_columns_range_may_still_be_among_its_nulls() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, v DECIMAL(6, 2), KEY k (v));
+        INSERT t SELECT seq, NULLIF(9999.99, IF(seq = 1, 9999.99, 0)) FROM seq_1_to_100;
+        CREATE TABLE u (x INT PRIMARY KEY); INSERT u VALUES (5), (100000)";
+    cluster.write(schema).await;
+    let mut session = cluster.connect_primary().await;
+    for (rows, answers) in [("", "null,null"), ("WHERE id + 0 > 1", "0,0")] {
+        let query = format!(
+            "SELECT GROUP_CONCAT(IFNULL(x IN (SELECT v FROM t FORCE INDEX (k) {rows}), 'null')) FROM u"
+        );
+        assert_eq!(ask(&mut session, &query).await, answers, "{query}");
+    }
+}
+
 #[tokio::test]
 async fn a_value_that_its_column_can_hold_keeps_each_shortcut() {
     let cluster = mariadb(1).start().await;

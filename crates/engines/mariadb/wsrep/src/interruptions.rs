@@ -146,6 +146,7 @@ unsafe extern "C" fn end_result(sender: Opaque) -> bool {
 unsafe extern "C" fn run_subquery(subquery: Opaque) -> bool {
     // SAFETY: the server's own method gets the server's argument.
     guarded(|| unsafe {
+        crate::lookups::begin_subquery();
         let has_failed = transmute::<usize, Method>(RUN_SUBQUERY.own(subquery))(subquery);
         fail_if_interrupted() || has_failed
     })
