@@ -21,4 +21,7 @@ With turns for the writers alone, a phrase still missed rows in three runs of se
 A change of any other table pays nothing new but a look at an empty list, in a look-up that it made already, and one atomic load as its transaction ends.
 While a schema change runs, each statement reads its table's definition again, since the change may just have added such an index.
 
+**Under stress.** For 40 s, eight clients of three members mixed inserts, replacements, deletions, cascades, savepoints and updates of 40 shared rows, beside a `KILL` or an `ALTER TABLE` every 1.5 s.
+Of about 4,600 transactions 58 got 1213 for the turn, and none waited until its limit. Each member then found all 2,715 rows by a word and by a phrase. Each such deadlock stops these writers for 250 ms, so that load lost about a third of its time to them.
+
 **For early commit.** The turn must last until InnoDB has indexed the documents. It passes on when the server releases the transaction, which is later than that. It need not wait for the log.

@@ -33,3 +33,4 @@ Finding the `WHERE` from the function would need three offsets in classes that c
 Each start tries out the two equalities and `MAX()`, so a build of the server that has inlined the function in question is refused. The assembly for AArch64 has not been run.
 
 **What that script still finds.** A `BIGINT` above 2^53 equals several integers as a `DOUBLE`, and an index finds only one of them. `MIN()` of a `BIT` by groups is sent as digits or as bytes, depending on the plan.
+And `-1 IN (SELECT b ...)` for a `BIT` that has a `NULL` is false when no index is used. None of these has been mended. A last run of 11,200 queries, without the first, found only the other two.
