@@ -65,7 +65,7 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, config: &Config, state: &Ar
         lacks_successor(state).into()
     });
     show("unreadable_tables", "Tables on which reads are known to fail", |state| {
-        state.engine().unreadable_tables().len() as u64
+        state.engine().report().unreadable_tables.len() as u64
     });
     show("primary", "1 on the primary", |state| (state.role() == Role::Primary).into());
     show("recovering", "1 while nothing is served", |state| (state.role() == Role::Recovering).into());
@@ -148,7 +148,7 @@ fn trouble<E: Engine>(state: &State<E>) -> Option<String> {
     if let Some(holdup) = state.flow.lock().holdup {
         return Some(holdup.to_string());
     }
-    if let Some((table, why)) = state.engine().unreadable_tables().pop_first() {
+    if let Some((table, why)) = state.engine().report().unreadable_tables.pop_first() {
         return Some(format!("table {table} cannot be read: {why}"));
     }
     lacks_successor(state).then(|| "no other member could take over".into())

@@ -84,7 +84,7 @@ pub struct StoreStatus {
     /// See [`Engine::last_rewrite`](crate::Engine::last_rewrite). It holds at least up to `applied`.
     #[serde(default, with = "Added::<740>")]
     pub last_rewrite: Option<Position>,
-    /// See [`Engine::void_changes`](crate::Engine::void_changes).
+    /// See [`EngineReport::void_changes`](crate::EngineReport::void_changes).
     #[serde(default, with = "Added::<225>")]
     pub void_changes: Vec<TxnId>,
     /// See [`Engine::doubts_its_accounts`](crate::Engine::doubts_its_accounts).

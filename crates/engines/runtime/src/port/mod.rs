@@ -128,16 +128,18 @@ async fn give_rows<E: Engine>(
 fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &Histogram) -> StoreStatus {
     let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
     let (rebuild, flow) = (state.rebuild.lock(), *state.flow.lock());
+    // These come first, so that the void changes and the last rewrite cover them.
+    let (applied, tip) = (engine.position(), engine.applied());
+    let report = engine.report();
     StoreStatus {
         engine: E::NAME.into(),
         build: Build::this(),
         role: state.role(),
         comparison: Some(state.comparison.status()),
         kept: state.kept.lock().clone(),
-        applied: engine.position(),
-        // This is read after `applied`, so that it covers that.
+        applied,
         last_rewrite: Some(engine.last_rewrite()),
-        tip: engine.applied(),
+        tip,
         flushed: engine.flushed(),
         mismatch: state.mismatch(),
         copied_through: state.provenance.look(|it| it.copied_through),
@@ -146,9 +148,9 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         disputes: state.disputes.borrow().clone(),
         holdup: flow.holdup,
         is_paced: flow.is_paced,
-        is_changing_schema: engine.is_changing_schema(),
-        unreadable: engine.unreadable_tables(),
-        void_changes: engine.void_changes(),
+        is_changing_schema: report.is_changing_schema,
+        unreadable: report.unreadable_tables,
+        void_changes: report.void_changes,
         doubts_its_accounts: engine.doubts_its_accounts(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),

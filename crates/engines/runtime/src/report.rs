@@ -1,0 +1,22 @@
+//! What an engine has to tell an operator.
+
+use std::collections::BTreeMap;
+
+use synod_types::TxnId;
+
+use crate::Holdup;
+
+/// What an engine adds to a store's status, metrics and health checks. None of it changes what the runtime does, and the
+/// default is that of an engine with nothing to tell.
+#[derive(Clone, Debug, Default)]
+pub struct EngineReport {
+    /// Whether it is running a schema change, for which all later transactions wait.
+    pub is_changing_schema: bool,
+    /// What keeps a primary's writes from getting as far as their commits, if anything does.
+    pub holdup: Option<Holdup>,
+    /// The tables on which reads are known to fail, each with the error. Damage that a rebuild would mend is for
+    /// [`Engine::failed`](crate::Engine::failed) to report.
+    pub unreadable_tables: BTreeMap<String, String>,
+    /// The latest schema changes that the log has chosen, and that are void because they lost their primary.
+    pub void_changes: Vec<TxnId>,
+}
