@@ -2218,3 +2218,24 @@ Each of these now waits or is refused, so the tests that used them have changed.
 - The expected failure `mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` has become a test that the `PREPARE` is refused, as are the other ways to run such a write again.
 
 *Check: pending*
+
+### The general tests run on every engine
+
+Tests that ran only on the row store now run on MariaDB too, through `for_each_engine!`. On the row store they keep their workloads, limits and assertions, apart from the last two rows here.
+On MariaDB they demand what its documents promise, where that differs. Each difference is a field of `Engine` in `tests/system/support/engines.rs`.
+
+| Test | Difference |
+|---|---|
+| All that expect 1040 at the login of a member that is not fit to serve | MariaDB may admit the client. It must then call itself `recovering`, and give 1040 to a strong read and to a local one |
+| `failover::a_deposed_primary_refuses...`, `a_crashed_primary_serves_nothing...`, `forgotten_epochs` | MariaDB stores nothing unchosen, so no count or message of discarding is demanded. The rows must still be absent and the IDs aborted. Its waits last 5 s, so 1180 is allowed in place of 1290 once that long has passed |
+| `routing::a_deposed_primary_refuses_every_request...` | MariaDB may close a session with requests unread. Each answer that comes must be 1290, and no row may be committed |
+| `reads` | MariaDB reports no position in the protocol, so a commit's comes from `synod_last_commit()`. It is asked for local reads where the row store's are local by default. Its `synod_wait()` gives the 1205 that the row store gives at the read |
+| `store_disk::an_old_store_catches_up...`, `..._both_folders_old_catches_up` | MariaDB distrusts copied files, so it must be rebuilt, where the row store must not be |
+| `store_disk::another_clusters_folder...` | On both engines the folder is moved, and no longer copied. MariaDB replaces a copy before it compares it with the log |
+| `membership::force_restores_the_votes...` | On both engines it waits until every store answers. MariaDB takes SQL connections before that, and the command then refused, as it should |
+
+Tests that had a copy or a loop for each engine use the macro too. That changes only their names.
+
+The fault harness now reaches each engine through `dialect/`. It sends the same requests and makes the same checks. The fuzzer no longer writes `waits-N.txt` for the row store, where that held only an error.
+
+*Check: pending*

@@ -6,7 +6,7 @@ trimmed, it refused, and nothing could use the rows. The plan counts a store tha
 `member force` now refuses while a store that answers is ahead of the forced log, or a kept member's store does not answer, unless it is given `--give-up-rows`.
 `--adopt` takes a stopped store's folder, of either engine. It copies and checks the rows, and founds a cluster with them as a restore does. That also serves when every log is lost.
 
-The tests are `given_up_rows::rows_that_outlive_every_log_found_a_cluster_on_the_row_store` and `..._on_mariadb`.
+The tests are `given_up_rows::rows_that_outlive_every_log_found_a_cluster`, one for each engine.
 
 **Cost.** The rows go on in a new cluster, with new certificates and a new archive, and the old IDs read `forgotten`. A recovery with a store down needs one more word.
 

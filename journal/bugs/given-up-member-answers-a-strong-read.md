@@ -7,7 +7,7 @@ A confirmation now names its leader's epoch. If a recovery lies between that and
 waits for the local log to reach it, and asks whether it holds the rows' last transaction, and the last that the engine was given. If not, the read gets no position, and
 fails. Both engines go through that function.
 
-The tests are `given_up_rows::given_up_rows_answer_no_strong_read_on_the_row_store` and `..._on_mariadb`.
+The tests are `given_up_rows::a_store_that_was_given_up_answers_no_strong_read`, one for each engine.
 
 **Cost.** `Confirmed` has an added field, so it is decoded twice, and there is a new question. A new store beside an old log node asks twice, and is not
 protected. The check runs once after each recovery and each start. Speed was not measured.

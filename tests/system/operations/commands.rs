@@ -169,13 +169,13 @@ async fn status_answers_though_members_are_frozen() {
     assert!(began.elapsed().as_secs() < 2, "it took {:?}", began.elapsed());
 }
 
-#[tokio::test]
-async fn txn_and_tail_tell_what_was_committed() {
-    let cluster = Cluster::start().await;
+for_each_engine!(txn_and_tail_tell_what_was_committed);
+async fn txn_and_tail_tell_what_was_committed(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let mut session = cluster.connect_primary().await;
     session.query("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10)").await.unwrap();
     let committed = session.scalar("SELECT synod_txn_id()").await.unwrap();
-    let position = session.query("UPDATE t SET n = 11").await.unwrap().position.unwrap();
+    let position = engine.commit(&mut session, "UPDATE t SET n = 11").await;
     let abandoned = session.scalar("BEGIN; DELETE FROM t; SELECT synod_txn_id()").await.unwrap();
 
     assert_eq!(cluster.synod(&format!("txn {committed}")).await.ok(), "committed\n");
@@ -192,10 +192,10 @@ async fn txn_and_tail_tell_what_was_committed() {
     );
 }
 
-#[tokio::test]
-async fn tail_follows_through_a_failover_without_gap_or_repeat() {
+for_each_engine!(tail_follows_through_a_failover_without_gap_or_repeat);
+async fn tail_follows_through_a_failover_without_gap_or_repeat(engine: Engine) {
     use tokio::io::{AsyncBufReadExt, BufReader};
-    let cluster = Cluster::start().await;
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     let mut tail = tokio::process::Command::new(BINARY);
     tail.args(["tail", "--follow", "--dir"]).arg(cluster.folder.path());

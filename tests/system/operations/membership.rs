@@ -10,9 +10,9 @@ fn voters(report: &ClusterReport) -> Vec<u8> {
     report.members.iter().filter(|member| member.voter).map(|member| member.id.get()).collect()
 }
 
-#[tokio::test]
-async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_cluster_grows_to_five_replaces_its_primary_and_shrinks);
+async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     cluster.synod("member add").await.ok();
     cluster.synod("member add").await.ok();
@@ -30,9 +30,9 @@ async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn changes_finish_though_the_primary_dies_midway() {
-    let cluster = Cluster::start().await;
+for_each_engine!(changes_finish_though_the_primary_dies_midway);
+async fn changes_finish_though_the_primary_dies_midway(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     for (change, kill_at_size) in
         [("add 4", 4), ("add 5", 5), ("replace 2 --with 6", 6), ("remove 3", 4), ("remove 4", 3)]
@@ -63,11 +63,11 @@ async fn changes_finish_though_the_primary_dies_midway() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen() {
+for_each_engine!(a_removal_finishes_though_the_primary_dies_before_it_is_chosen);
+async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen(engine: Engine) {
     for is_heard in [false, true] {
         // The lease outlasts the time that the order is given to reach the primary.
-        let cluster = Cluster::of(5).set("lease=4s").proxied().start().await;
+        let cluster = engine.cluster(5).set("lease=4s").proxied().start().await;
         let payments = cluster.pay().await;
         let primary = cluster.primary().await;
         let leaver = cluster.others(primary)[0];
@@ -94,9 +94,9 @@ async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen() {
     }
 }
 
-#[tokio::test]
-async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile);
+async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     cluster.kill_member(3);
     cluster.synod("member remove 2").await.fails(1, "those that are down first");
@@ -106,9 +106,9 @@ async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_switchover_leaves_no_payment_in_doubt() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_switchover_leaves_no_payment_in_doubt);
+async fn a_switchover_leaves_no_payment_in_doubt(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     for to in [2, 3, 1, 3] {
         cluster.synod(&format!("switchover --to {to}")).await.ok();
@@ -125,9 +125,9 @@ async fn a_switchover_leaves_no_payment_in_doubt() {
     assert_eq!(stored, [[ledger.acknowledged.len().to_string()]]);
 }
 
-#[tokio::test]
-async fn every_member_restarts_in_turn_under_load() {
-    let cluster = Cluster::start().await;
+for_each_engine!(every_member_restarts_in_turn_under_load);
+async fn every_member_restarts_in_turn_under_load(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     for member in cluster.members() {
         for process in [store(member), log(member)] {
@@ -140,9 +140,9 @@ async fn every_member_restarts_in_turn_under_load() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member() {
-    let cluster = Cluster::start().await;
+for_each_engine!(force_says_what_may_be_lost_and_then_goes_on_with_one_member);
+async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let ledger = cluster.pay().await.finish().await;
     let safe = cluster.wait_until_settled().await.members[0].chosen.unwrap();
     cluster.kill_member(2);
@@ -171,9 +171,9 @@ async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member() {
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn force_restores_the_votes_of_members_that_came_back_empty() {
-    let cluster = Cluster::start().await;
+for_each_engine!(force_restores_the_votes_of_members_that_came_back_empty);
+async fn force_restores_the_votes_of_members_that_came_back_empty(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let ledger = cluster.pay().await.finish().await;
     cluster.wait_until_settled().await;
     [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
@@ -182,15 +182,17 @@ async fn force_restores_the_votes_of_members_that_came_back_empty() {
         cluster.restart(process).await;
     }
     cluster.wait_for("writes to stop", |report| report.primary.is_none() && voters(report) == [3]).await;
+    // A server may take SQL connections before its store answers, and the command rightly refuses until then.
+    cluster.wait_for("the stores", |report| report.members.iter().all(|it| it.store_error.is_none())).await;
 
     cluster.synod("member force --yes").await.ok();
     assert_eq!(voters(&cluster.wait_until_settled().await), [1, 2, 3]);
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits() {
-    let cluster = Cluster::start().await;
+for_each_engine!(after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits);
+async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     cluster.write("CREATE TABLE synod.t (id INT PRIMARY KEY)").await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);
@@ -198,7 +200,12 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
     let lost = session.scalar("SELECT synod_txn_id()").await.unwrap();
     session.query("INSERT INTO t VALUES (1)").await.unwrap();
     for member in [1, 2] {
-        cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM t").await.unwrap();
+        cluster
+            .connect(member)
+            .await
+            .query(format!("{}; SELECT * FROM t", engine.read_latest))
+            .await
+            .unwrap();
     }
     for member in [1, 2] {
         cluster.stop(store(member)).await;
@@ -222,39 +229,36 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
     assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
 }
 
-#[tokio::test]
-async fn a_new_member_has_the_aliases_and_the_options_file_of_the_others() {
-    for engine in ["rowstore", "mariadb"] {
-        let cluster = Cluster::laid_out_in(Home::new(1), "cluster");
-        let options = "--hosts 127.0.0.1 --alias ledger.example --set store.memory=64MiB";
-        let login = format!("--user {USER} --password {PASSWORD}");
-        cluster
-            .synod(&format!("init --engine {engine} --port {} {options} {login}", cluster.ports.0))
-            .await
-            .ok();
-        let first = MemberId::new(1);
-        cluster.folder.found(BINARY.as_ref(), first).unwrap();
-        if engine == "mariadb" {
-            let file = cluster.folder.member_folder(first).join("own.cnf");
-            std::fs::write(file, "[mariadbd]\nmax_heap_table_size = 1M\n").unwrap();
-            cluster.edit(1, |config| config.mariadb.options_file = Some("own.cnf".into()));
-        }
-        cluster.synod("up").await.ok();
-        cluster.synod("member add 2").await.ok();
+for_each_engine!(a_new_member_has_the_aliases_and_the_options_file_of_the_others);
+async fn a_new_member_has_the_aliases_and_the_options_file_of_the_others(
+    Engine { name: engine, .. }: Engine,
+) {
+    let cluster = Cluster::laid_out_in(Home::new(1), "cluster");
+    let options = "--hosts 127.0.0.1 --alias ledger.example --set store.memory=64MiB";
+    let login = format!("--user {USER} --password {PASSWORD}");
+    cluster.synod(&format!("init --engine {engine} --port {} {options} {login}", cluster.ports.0)).await.ok();
+    let first = MemberId::new(1);
+    cluster.folder.found(BINARY.as_ref(), first).unwrap();
+    if engine == "mariadb" {
+        let file = cluster.folder.member_folder(first).join("own.cnf");
+        std::fs::write(file, "[mariadbd]\nmax_heap_table_size = 1M\n").unwrap();
+        cluster.edit(1, |config| config.mariadb.options_file = Some("own.cnf".into()));
+    }
+    cluster.synod("up").await.ok();
+    cluster.synod("member add 2").await.ok();
 
-        let connect = format!(
-            "import pymysql, socket
+    let connect = format!(
+        "import pymysql, socket
 session = pymysql.connect(host='ledger.example', user='{USER}', password='{PASSWORD}', defer_connect=True,
     ssl_ca='{}', ssl_verify_cert=True, ssl_verify_identity=True)
 session.connect(socket.create_connection(('127.0.0.1', {})))",
-            cluster.config(2).tls.unwrap().ca.display(),
-            cluster.config(2).store.sql.port()
-        );
-        run(crate::rowstore::clients::PYTHON, &["-c", &connect]).await.ok();
-        if engine == "mariadb" {
-            let size = cluster.connect(2).await.scalar("SELECT @@max_heap_table_size").await.unwrap();
-            assert_eq!(size.to_string(), "1048576");
-        }
+        cluster.config(2).tls.unwrap().ca.display(),
+        cluster.config(2).store.sql.port()
+    );
+    run(crate::rowstore::clients::PYTHON, &["-c", &connect]).await.ok();
+    if engine == "mariadb" {
+        let size = cluster.connect(2).await.scalar("SELECT @@max_heap_table_size").await.unwrap();
+        assert_eq!(size.to_string(), "1048576");
     }
 }
 

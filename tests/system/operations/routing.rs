@@ -10,9 +10,9 @@ async fn assert_closed(session: &mut Connection) {
     timeout(PATIENCE, session.closed()).await.expect("the session is still open");
 }
 
-#[tokio::test]
-async fn the_router_leaves_a_frozen_primary_and_closes_its_sessions() {
-    let cluster = Cluster::start().await;
+for_each_engine!(the_router_leaves_a_frozen_primary_and_closes_its_sessions);
+async fn the_router_leaves_a_frozen_primary_and_closes_its_sessions(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let (old, mut session) = (cluster.primary().await, cluster.connect_primary().await);
     cluster.freeze_member(old);
 
@@ -23,9 +23,9 @@ async fn the_router_leaves_a_frozen_primary_and_closes_its_sessions() {
     assert_eq!(cluster.get(Process::Router, "/health").await.0, 200);
 }
 
-#[tokio::test]
-async fn the_router_closes_a_session_to_a_frozen_primary_though_no_other_can_be_elected() {
-    let cluster = Cluster::start().await;
+for_each_engine!(the_router_closes_a_session_to_a_frozen_primary_though_no_other_can_be_elected);
+async fn the_router_closes_a_session_to_a_frozen_primary_though_no_other_can_be_elected(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let (primary, mut session) =
         (cluster.primary().await, Connection::open(&cluster.router_options()).await.unwrap());
     cluster.kill(log(cluster.others(primary)[0]));
@@ -34,9 +34,9 @@ async fn the_router_closes_a_session_to_a_frozen_primary_though_no_other_can_be_
     assert_eq!(answer.unwrap_err().code(), None);
 }
 
-#[tokio::test]
-async fn without_a_majority_the_router_says_so() {
-    let cluster = Cluster::start().await;
+for_each_engine!(without_a_majority_the_router_says_so);
+async fn without_a_majority_the_router_says_so(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let primary = cluster.primary().await;
     // In the other order, a successor can be elected between the two.
     cluster.kill_member(cluster.others(primary)[0]);
@@ -48,11 +48,11 @@ async fn without_a_majority_the_router_says_so() {
         .await;
 }
 
-#[tokio::test]
-async fn a_deposed_primary_refuses_every_request_that_it_has_and_then_closes() {
+for_each_engine!(a_deposed_primary_refuses_every_request_that_it_has_and_then_closes);
+async fn a_deposed_primary_refuses_every_request_that_it_has_and_then_closes(engine: Engine) {
     const SESSIONS: usize = 50;
     const PIPELINED: usize = 60;
-    let cluster = Cluster::start().await;
+    let cluster = engine.cluster(3).start().await;
     cluster.connect_primary().await.query("CREATE TABLE t (id BIGINT PRIMARY KEY, v TEXT)").await.unwrap();
     let (old, mut sessions) = (cluster.primary().await, Vec::new());
     for _ in 0..SESSIONS {
@@ -71,7 +71,10 @@ async fn a_deposed_primary_refuses_every_request_that_it_has_and_then_closes() {
 
     for mut session in sessions {
         for _ in 0..PIPELINED {
-            assert_eq!(session.receive().await.unwrap().error.map(|error| error.code), Some(1290));
+            match session.receive().await {
+                Err(closed) if engine.leaves_requests_unread && closed.code().is_none() => break,
+                answer => assert_eq!(answer.unwrap().error.map(|error| error.code), Some(1290)),
+            }
         }
         assert_closed(&mut session).await;
     }
@@ -86,9 +89,9 @@ async fn load(cluster: &Cluster, options: &str) -> Json {
     report
 }
 
-#[tokio::test]
-async fn load_makes_exactly_the_payments_that_were_due() {
-    let cluster = Cluster::start().await;
+for_each_engine!(load_makes_exactly_the_payments_that_were_due);
+async fn load_makes_exactly_the_payments_that_were_due(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     for options in [
         "--skew uniform --payment transfer --style interactive",
         "--skew zipf --payment transfer --style interactive --for-update",
@@ -105,10 +108,10 @@ async fn load_makes_exactly_the_payments_that_were_due() {
     }
 }
 
-#[tokio::test]
-async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap() {
+for_each_engine!(load_carries_on_past_a_frozen_primary_and_reports_the_gap);
+async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap(engine: Engine) {
     for path in ["", "--router"] {
-        let cluster = Cluster::start().await;
+        let cluster = engine.cluster(3).start().await;
         let freeze_midway = async {
             let chosen =
                 |report: &ClusterReport| report.members.iter().filter_map(|member| member.chosen).max();
@@ -125,10 +128,10 @@ async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap() {
     }
 }
 
+for_each_engine!(the_router_says_so_too_when_the_majority_is_lost_during_a_failover);
 /// The two that are left may elect a successor before the second of them dies. That one leads until its lease ends.
-#[tokio::test]
-async fn the_router_says_so_too_when_the_majority_is_lost_during_a_failover() {
-    let cluster = Cluster::start().await;
+async fn the_router_says_so_too_when_the_majority_is_lost_during_a_failover(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     cluster.write("CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY)").await;
     let primary = cluster.primary().await;
     let (others, before) = (cluster.others(primary), cluster.status().await.epoch);

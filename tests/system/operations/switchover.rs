@@ -12,9 +12,9 @@ async fn total(cluster: &Cluster, metric: &str) -> f64 {
     total
 }
 
-#[tokio::test]
-async fn a_switchover_sees_every_sequenced_commit_through() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_switchover_sees_every_sequenced_commit_through);
+async fn a_switchover_sees_every_sequenced_commit_through(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay_with(32, 0).await;
     for _ in 0..6 {
         let next = cluster.wait_until_settled().await.primary.unwrap().get() % 3 + 1;
@@ -29,9 +29,9 @@ async fn a_switchover_sees_every_sequenced_commit_through() {
     assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
 }
 
-#[tokio::test]
-async fn a_primary_hands_over_before_it_stops() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_primary_hands_over_before_it_stops);
+async fn a_primary_hands_over_before_it_stops(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay_with(32, 0).await;
     let former = cluster.primary().await;
     assert!(cluster.stop(store(former)).await.success());
@@ -43,9 +43,9 @@ async fn a_primary_hands_over_before_it_stops() {
     assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
 }
 
-#[tokio::test]
-async fn every_member_is_restarted_in_turn_under_load() {
-    let cluster = Cluster::of(5).start().await;
+for_each_engine!(every_member_is_restarted_in_turn_under_load);
+async fn every_member_is_restarted_in_turn_under_load(engine: Engine) {
+    let cluster = engine.cluster(5).start().await;
     let payments = cluster.pay_with(16, 0).await;
     for member in cluster.members() {
         for process in [store(member), log(member)] {
@@ -60,9 +60,9 @@ async fn every_member_is_restarted_in_turn_under_load() {
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease() {
-    let cluster = Cluster::of(3).set("lease=3s").start().await;
+for_each_engine!(neither_a_large_transaction_nor_a_short_stall_costs_the_lease);
+async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease(engine: Engine) {
+    let cluster = engine.cluster(3).set("lease=3s").start().await;
     let payments = cluster.pay().await;
     let before = cluster.wait_until_settled().await;
     let primary = before.primary.unwrap().get();
@@ -85,10 +85,10 @@ async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease() {
     assert_eq!(cluster.status().await.epoch, before.epoch);
 }
 
-#[tokio::test]
-async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named() {
+for_each_engine!(a_primary_that_is_starved_of_cpu_is_replaced_and_named);
+async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named(engine: Engine) {
     // Under this lease no stall here comes near to losing it.
-    let cluster = Cluster::of(3).set("lease=2s").start().await;
+    let cluster = engine.cluster(3).set("lease=2s").start().await;
     let payments = cluster.pay_with(8, 0).await;
     let sick = cluster.primary().await;
     let starve = async {
@@ -114,9 +114,9 @@ async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need() {
-    let cluster = Cluster::start().await;
+for_each_engine!(the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need);
+async fn the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     let first = cluster.primary().await;
     let [barred, preferred] = cluster.others(first)[..] else { unreachable!() };

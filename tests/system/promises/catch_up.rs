@@ -10,8 +10,8 @@ const MEMO_BYTES: usize = 64 << 10;
 const LAG_PAYMENTS: usize = 1600;
 
 /// A cluster in which the member returned is dead and far behind.
-async fn with_a_member_far_behind() -> (Cluster, Payments, u8) {
-    let cluster = Cluster::start().await;
+async fn with_a_member_far_behind(engine: Engine) -> (Cluster, Payments, u8) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay_with(4, MEMO_BYTES).await;
     let behind = cluster.others(cluster.primary().await)[0];
     cluster.kill_member(behind);
@@ -19,9 +19,9 @@ async fn with_a_member_far_behind() -> (Cluster, Payments, u8) {
     (cluster, payments, behind)
 }
 
-#[tokio::test]
-async fn a_member_far_behind_catches_up_from_the_log_of_a_follower() {
-    let (cluster, payments, behind) = with_a_member_far_behind().await;
+for_each_engine!(a_member_far_behind_catches_up_from_the_log_of_a_follower);
+async fn a_member_far_behind_catches_up_from_the_log_of_a_follower(engine: Engine) {
+    let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let primary = cluster.primary().await;
     cluster.restart_member(behind).await;
     cluster.wait_for_output(log(behind), "filled in history").await;
@@ -37,9 +37,9 @@ async fn a_member_far_behind_catches_up_from_the_log_of_a_follower() {
     }
 }
 
-#[tokio::test]
-async fn a_member_far_behind_completes_the_majority_when_the_primary_dies() {
-    let (cluster, payments, behind) = with_a_member_far_behind().await;
+for_each_engine!(a_member_far_behind_completes_the_majority_when_the_primary_dies);
+async fn a_member_far_behind_completes_the_majority_when_the_primary_dies(engine: Engine) {
+    let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let primary = cluster.primary().await;
     cluster.kill_member(primary);
     // Its store stays down, so these payments cannot have waited for it to catch up.
@@ -54,9 +54,9 @@ async fn a_member_far_behind_completes_the_majority_when_the_primary_dies() {
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn catching_up_outlives_the_death_of_either_end() {
-    let (cluster, payments, behind) = with_a_member_far_behind().await;
+for_each_engine!(catching_up_outlives_the_death_of_either_end);
+async fn catching_up_outlives_the_death_of_either_end(engine: Engine) {
+    let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let follower = 6 - cluster.primary().await - behind;
     for victim in [follower, behind] {
         cluster.restart_member(behind).await;

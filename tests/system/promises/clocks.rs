@@ -7,9 +7,9 @@ use synod_types::Timestamp;
 
 use crate::support::*;
 
-#[tokio::test]
-async fn a_clock_that_is_far_ahead_is_named_and_gives_no_commit_its_time() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_clock_that_is_far_ahead_is_named_and_gives_no_commit_its_time);
+async fn a_clock_that_is_far_ahead_is_named_and_gives_no_commit_its_time(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let began = Timestamp::now();
     let ahead = cluster.others(cluster.primary().await)[0];
     let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();

@@ -10,8 +10,8 @@ use crate::support::*;
 
 const SUBJECT: &str = "synod.vault, row id = 10";
 
-async fn start(engine: &str) -> Cluster {
-    let setup = Cluster::of(3).options(&["--engine", engine]).set("store.compare_interval=1s");
+async fn start(engine: Engine) -> Cluster {
+    let setup = engine.cluster(3).set("store.compare_interval=1s");
     let cluster = setup.expecting_differences().start().await;
     let rows: Vec<_> = (10..5000).map(|id| format!("({id}, 100)")).collect();
     cluster.write("CREATE TABLE IF NOT EXISTS vault (id INT PRIMARY KEY, gold BIGINT)").await;
@@ -58,7 +58,8 @@ async fn expect_mended(cluster: &Cluster, member: u8) {
     cluster.wait_for("status to forget the kept rows", |report| !tells(report)).await;
 }
 
-async fn a_difference_is_found_and_mended_on_a_replica_and_on_the_primary(engine: &str) {
+for_each_engine!(a_difference_is_found_and_mended_on_a_replica_and_on_the_primary);
+async fn a_difference_is_found_and_mended_on_a_replica_and_on_the_primary(engine: Engine) {
     let cluster = start(engine).await;
     let payments = cluster.pay().await;
     let [first, second] = cluster.others(cluster.primary().await)[..] else { unreachable!() };
@@ -97,16 +98,6 @@ async fn a_difference_is_found_and_mended_on_a_replica_and_on_the_primary(engine
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn the_row_store_mends_a_difference() {
-    a_difference_is_found_and_mended_on_a_replica_and_on_the_primary("rowstore").await;
-}
-
-#[tokio::test]
-async fn mariadb_mends_a_difference() {
-    a_difference_is_found_and_mended_on_a_replica_and_on_the_primary("mariadb").await;
-}
-
 /// Waits until a pass that began after the call has ended.
 async fn wait_for_a_whole_pass(cluster: &Cluster) {
     let passes =
@@ -115,10 +106,11 @@ async fn wait_for_a_whole_pass(cluster: &Cluster) {
     wait_until("two passes to end", async || passes().await >= before + 2.0).await;
 }
 
-async fn nothing_is_found_through_schema_changes_and_failovers(engine: &str) {
+for_each_engine!(nothing_is_found_through_schema_changes_and_failovers);
+async fn nothing_is_found_through_schema_changes_and_failovers(engine: Engine) {
     let cluster = start(engine).await;
     let payments = cluster.pay().await;
-    if engine == "mariadb" {
+    if engine.name == "mariadb" {
         // All of these leave the primary with something that the replicas rightly lack.
         cluster
             .write(
@@ -161,16 +153,6 @@ async fn nothing_is_found_through_schema_changes_and_failovers(engine: &str) {
     for member in cluster.members() {
         ledger.check_member(&cluster, member).await;
     }
-}
-
-#[tokio::test]
-async fn the_row_store_raises_no_false_alarm() {
-    nothing_is_found_through_schema_changes_and_failovers("rowstore").await;
-}
-
-#[tokio::test]
-async fn mariadb_raises_no_false_alarm() {
-    nothing_is_found_through_schema_changes_and_failovers("mariadb").await;
 }
 
 /// The verdict lies among the rows, so a crash just after it is the same as this.

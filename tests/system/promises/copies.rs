@@ -11,16 +11,16 @@ use crate::support::*;
 const MEMO_BYTES: usize = 16 << 10;
 
 /// A cluster whose first transactions are in no log any more, and the payments that go on in it.
-async fn trimmed(members: u8) -> (Cluster, Payments) {
-    let cluster = Cluster::of(members).trimming().start().await;
+async fn trimmed(engine: Engine, members: u8) -> (Cluster, Payments) {
+    let cluster = engine.cluster(members).trimming().start().await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     cluster.wait_until_trimmed(Position(10)).await;
     (cluster, payments)
 }
 
-#[tokio::test]
-async fn a_removal_waits_until_the_remaining_voters_hold_the_data() {
-    let (cluster, payments) = trimmed(5).await;
+for_each_engine!(a_removal_waits_until_the_remaining_voters_hold_the_data);
+async fn a_removal_waits_until_the_remaining_voters_hold_the_data(engine: Engine) {
+    let (cluster, payments) = trimmed(engine, 5).await;
     cluster.synod("switchover --to 1").await.ok();
     for member in [4, 5] {
         cluster.kill(store(member));
@@ -53,9 +53,9 @@ async fn a_removal_waits_until_the_remaining_voters_hold_the_data() {
     }
 }
 
-#[tokio::test]
-async fn status_counts_copies_and_not_only_votes() {
-    let (cluster, payments) = trimmed(3).await;
+for_each_engine!(status_counts_copies_and_not_only_votes);
+async fn status_counts_copies_and_not_only_votes(engine: Engine) {
+    let (cluster, payments) = trimmed(engine, 3).await;
     let survives =
         |votes, data| move |report: &ClusterReport| report.survives == Some(Margin { votes, data });
     cluster.wait_for("a failure to spare", survives(Some(1), Some(1))).await;
@@ -98,10 +98,10 @@ impl Drop for StuckDisk {
     }
 }
 
+for_each_engine!(a_follower_whose_disk_is_stuck_is_no_copy);
 /// Member 3 goes on answering heartbeats, while the other logs are trimmed far beyond its own.
-#[tokio::test]
-async fn a_follower_whose_disk_is_stuck_is_no_copy() {
-    let (cluster, payments) = trimmed(3).await;
+async fn a_follower_whose_disk_is_stuck_is_no_copy(engine: Engine) {
+    let (cluster, payments) = trimmed(engine, 3).await;
     cluster.synod("switchover --to 1").await.ok();
     cluster.wait_until_settled().await;
     let Some(_stuck) = StuckDisk::of(&cluster, 3) else { return skip("cannot stop a thread") };
@@ -113,9 +113,9 @@ async fn a_follower_whose_disk_is_stuck_is_no_copy() {
     assert_eq!((report.members[2].copy, report.survives.unwrap().data), (Some(false), Some(0)));
 }
 
-#[tokio::test]
-async fn a_dead_member_is_replaced_after_the_log_has_been_trimmed() {
-    let (cluster, payments) = trimmed(3).await;
+for_each_engine!(a_dead_member_is_replaced_after_the_log_has_been_trimmed);
+async fn a_dead_member_is_replaced_after_the_log_has_been_trimmed(engine: Engine) {
+    let (cluster, payments) = trimmed(engine, 3).await;
     cluster.synod("switchover --to 1").await.ok();
     cluster.kill_member(3);
     // A new leader has never heard what the dead member needs, and so would keep all of the log for it.

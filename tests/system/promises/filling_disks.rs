@@ -337,12 +337,11 @@ async fn a_store_whose_room_is_taken_before_a_flush_waits_and_then_goes_on_by_it
 }
 
 /// Member 1 is the primary, with its log and its store on one small disk, and member 3 is dead.
-async fn start_with_a_dead_replica(engine: &str) -> Option<(Cluster, SmallDisk)> {
+async fn start_with_a_dead_replica(engine: Engine) -> Option<(Cluster, SmallDisk)> {
     if !SmallDisk::may_mount().await {
         return None;
     }
-    let setup =
-        Cluster::of(3).options(&["--engine", engine]).set("lease=4s").set("store.flush_interval=200ms");
+    let setup = engine.cluster(3).set("lease=4s").set("store.flush_interval=200ms");
     let setup = setup.set("log.segment_size=1MiB").set("log.retention_minimum=1MiB");
     let reserve = |section| format!("{section}.disk_reserve={RESERVE}B");
     let cluster = setup.set(&reserve("log")).set(&reserve("store")).create();
@@ -372,32 +371,30 @@ async fn write_memo(cluster: &Cluster, id: u64) {
         .await;
 }
 
-#[tokio::test]
-async fn log_that_is_kept_for_a_dead_replica_yields_to_writes() {
-    for engine in ["rowstore", "mariadb"] {
-        let Some((cluster, disk)) = start_with_a_dead_replica(engine).await else { return };
-        while bytes_in(&cluster.data(log(1))) < 64 * MIB {
-            write_memo(&cluster, 0).await;
-        }
-        // Half of the room would be over 32 MiB of log, and would leave writes about 1 MiB a second.
-        disk.leave(8 * MIB);
-        wait_until("the log to yield", async || {
-            write_memo(&cluster, 0).await;
-            bytes_in(&cluster.data(log(1))) < 16 * MIB
-        })
-        .await;
-
-        disk.make_room();
-        cluster.restart_member(3).await;
-        cluster.wait_until_settled().await;
-        cluster.synod("verify").await.ok();
+for_each_engine!(log_that_is_kept_for_a_dead_replica_yields_to_writes);
+async fn log_that_is_kept_for_a_dead_replica_yields_to_writes(engine: Engine) {
+    let Some((cluster, disk)) = start_with_a_dead_replica(engine).await else { return };
+    while bytes_in(&cluster.data(log(1))) < 64 * MIB {
+        write_memo(&cluster, 0).await;
     }
+    // Half of the room would be over 32 MiB of log, and would leave writes about 1 MiB a second.
+    disk.leave(8 * MIB);
+    wait_until("the log to yield", async || {
+        write_memo(&cluster, 0).await;
+        bytes_in(&cluster.data(log(1))) < 16 * MIB
+    })
+    .await;
+
+    disk.make_room();
+    cluster.restart_member(3).await;
+    cluster.wait_until_settled().await;
+    cluster.synod("verify").await.ok();
 }
 
 /// MariaDB changes its files in place, so it keeps no room for a compaction.
 #[tokio::test]
 async fn log_that_is_kept_for_a_dead_replica_leaves_room_for_the_row_stores_compaction() {
-    let Some((cluster, disk)) = start_with_a_dead_replica("rowstore").await else { return };
+    let Some((cluster, disk)) = start_with_a_dead_replica(Engine::ROW_STORE).await else { return };
     for id in 0..48 {
         write_memo(&cluster, id).await;
     }

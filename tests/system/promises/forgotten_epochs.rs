@@ -15,9 +15,9 @@ async fn set_lease(cluster: &Cluster, lease: Duration) {
     }
 }
 
-#[tokio::test]
-async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
-    let cluster = Cluster::of(3).no_tls().set("store.flush_interval=200ms").start().await;
+for_each_engine!(a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch);
+async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch(engine: Engine) {
+    let cluster = engine.cluster(3).no_tls().set("store.flush_interval=200ms").start().await;
     cluster.synod("switchover --to 1").await.ok();
     let epoch: Epoch = cluster.status().await.epoch;
     let payments = cluster.pay().await;
@@ -51,7 +51,9 @@ async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
     }
 
     cluster.restart_member(1).await;
-    cluster.wait_for_output(store(1), "the log has forgotten").await;
+    if engine.stores_unchosen {
+        cluster.wait_for_output(store(1), "the log has forgotten").await;
+    }
     ledger.check(&cluster).await;
     for (id, outcome) in [(committed, "committed"), (unused, "aborted")] {
         let told = cluster.connect(1).await.scalar(&format!("SELECT synod_txn_status('{id}')")).await;

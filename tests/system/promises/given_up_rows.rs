@@ -1,4 +1,4 @@
-//! Rows with commits that the log of a forced recovery lacks, on either engine.
+//! Rows with commits that the log of a forced recovery lacks, on every engine.
 
 use std::time::Duration;
 
@@ -14,9 +14,10 @@ async fn wait_until_it_shows(cluster: &Cluster, member: u8, value: &str) {
     wait_until(&format!("member {member} to show {value}"), shows).await;
 }
 
+for_each_engine!(a_store_that_was_given_up_answers_no_strong_read);
 /// Member 3's store serves on while its log node loses its folder, and is kept as an empty one.
-async fn a_store_that_was_given_up_answers_no_strong_read(setup: Setup, strong: &str) {
-    let cluster = setup.start().await;
+async fn a_store_that_was_given_up_answers_no_strong_read(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     cluster.synod("switchover --to 1").await.ok();
     cluster.write(TABLE).await;
     cluster.write("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 0); COMMIT").await;
@@ -27,7 +28,7 @@ async fn a_store_that_was_given_up_answers_no_strong_read(setup: Setup, strong: 
     }
     wait_until_it_shows(&cluster, 3, "9").await;
     let mut reader = cluster.connect(3).await;
-    reader.query(strong).await.unwrap();
+    reader.query(engine.least_strong_read).await.unwrap();
     cluster.freeze(store(3));
     cluster.kill(log(3));
     cluster.kill_member(1);
@@ -59,19 +60,10 @@ async fn a_store_that_was_given_up_answers_no_strong_read(setup: Setup, strong: 
     wait_until_it_shows(&cluster, 3, "100").await;
 }
 
-#[tokio::test]
-async fn given_up_rows_answer_no_strong_read_on_the_row_store() {
-    a_store_that_was_given_up_answers_no_strong_read(Cluster::of(3), "SET synod_read = 'latest'").await;
-}
-
-#[tokio::test]
-async fn given_up_rows_answer_no_strong_read_on_mariadb() {
-    a_store_that_was_given_up_answers_no_strong_read(mariadb(3), "SET wsrep_sync_wait = 1").await;
-}
-
+for_each_engine!(rows_that_outlive_every_log_found_a_cluster);
 /// Member 3 alone is left, and its log's folder is older than its rows.
-async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str) {
-    let old = setup.start().await;
+async fn rows_that_outlive_every_log_found_a_cluster(engine: Engine) {
+    let old = engine.cluster(3).start().await;
     old.synod("switchover --to 1").await.ok();
     old.write(TABLE).await;
     old.write("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 0); COMMIT").await;
@@ -91,10 +83,11 @@ async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str)
 
     let home = Home::new(1);
     let adopt = format!(
-        "up --dir {} --port {} --user {USER} --password {PASSWORD} --members 1 --set store.memory=64MiB --engine {engine} \
+        "up --dir {} --port {} --user {USER} --password {PASSWORD} --members 1 --set store.memory=64MiB --engine {} \
          --no-start --adopt {}",
         home.path().join("new").display(),
         home.port(),
+        engine.name,
         old.data(store(3)).display()
     );
     synod(&adopt).await.fails(1, "stop that first");
@@ -106,16 +99,6 @@ async fn rows_that_outlive_every_log_found_a_cluster(setup: Setup, engine: &str)
     new.folder.processes().into_iter().for_each(|process| new.spawn(process));
     new.write("UPDATE t SET id = 2").await;
     assert_eq!(new.write("SELECT id, v FROM t").await.text(), [["2", "7"]]);
-}
-
-#[tokio::test]
-async fn rows_that_outlive_every_log_found_a_cluster_on_the_row_store() {
-    rows_that_outlive_every_log_found_a_cluster(Cluster::of(3), "rowstore").await;
-}
-
-#[tokio::test]
-async fn rows_that_outlive_every_log_found_a_cluster_on_mariadb() {
-    rows_that_outlive_every_log_found_a_cluster(mariadb(3), "mariadb").await;
 }
 
 /// The options decide what an index on a virtual column holds, among much else.
@@ -142,9 +125,9 @@ async fn a_stores_rows_found_a_cluster_with_their_mariadb_options() {
     assert_eq!(new.write("SELECT @@time_zone").await.text(), [["+09:00"]]);
 }
 
-#[tokio::test]
-async fn a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of);
+async fn a_force_minds_the_store_of_a_member_that_its_log_has_never_heard_of(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);

@@ -109,17 +109,17 @@ async fn the_cluster_waits_for_the_only_other_copy(cluster: &Cluster, b: u8, har
     cluster.synod("verify").await.ok();
 }
 
-#[tokio::test]
-async fn the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_empty() {
-    let cluster = Cluster::start().await;
+for_each_engine!(the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_empty);
+async fn the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_empty(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let empty = |process| fs::remove_dir_all(cluster.data(process)).unwrap();
     the_cluster_waits_for_the_only_other_copy(&cluster, 2, || [log(2), store(2)].into_iter().for_each(empty))
         .await;
 }
 
-#[tokio::test]
-async fn the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_old() {
-    let cluster = Cluster::start().await;
+for_each_engine!(the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_old);
+async fn the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_returns_old(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let restore = back_up(&cluster, 2).await;
     the_cluster_waits_for_the_only_other_copy(&cluster, 2, || {
         [log(2), store(2)].into_iter().for_each(restore)

@@ -106,10 +106,10 @@ async fn a_disk_rolled_back_block_by_block_costs_no_commit() {
     }
 }
 
+for_each_engine!(files_restored_in_place_before_a_reboot_cost_no_commit);
 /// This leaves every inode as it was, as `rsync --inplace` and `dd` do, and needs no root.
-#[tokio::test]
-async fn files_restored_in_place_before_a_reboot_cost_no_commit() {
-    let cluster = Cluster::start().await;
+async fn files_restored_in_place_before_a_reboot_cost_no_commit(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let folder = cluster.data(log(2)).display().to_string();
     let restore = async || {
         shell(format!("cp -a {folder}.old/* {folder}")).await;
@@ -120,9 +120,9 @@ async fn files_restored_in_place_before_a_reboot_cost_no_commit() {
     assert!(advice.contains("casts no vote until it has heard from member 1"), "{advice}");
 }
 
-#[tokio::test]
-async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it() {
-    let cluster = Cluster::start().await;
+for_each_engine!(with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it);
+async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     cluster.kill_member(3);
     for member in [1, 2] {
@@ -148,10 +148,10 @@ async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(
     payments.finish().await.check(&cluster).await;
 }
 
+for_each_engine!(five_members_that_return_from_a_power_cut_at_different_times_go_on_unaided);
 /// Member 4 answers before member 5 is back, and so must answer again.
-#[tokio::test]
-async fn five_members_that_return_from_a_power_cut_at_different_times_go_on_unaided() {
-    let cluster = Cluster::of(5).start().await;
+async fn five_members_that_return_from_a_power_cut_at_different_times_go_on_unaided(engine: Engine) {
+    let cluster = engine.cluster(5).start().await;
     let payments = cluster.pay().await;
     payments.wait_for_more(100).await;
     for member in cluster.members() {

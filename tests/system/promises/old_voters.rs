@@ -1,11 +1,10 @@
-//! Disks that go back to a time when the voters were others, on both engines.
+//! Disks that go back to a time when the voters were others, on every engine.
 
 use synod_mysql_protocol::client::Connection;
 use synod_types::MemberId;
 
 use crate::support::*;
 
-const ENGINES: [&str; 2] = ["rowstore", "mariadb"];
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS payments (id INT PRIMARY KEY)";
 
 async fn in_folder_of(cluster: &Cluster, member: u8, line: &str) {
@@ -45,8 +44,8 @@ async fn payments_of(cluster: &Cluster, member: u8) -> Vec<String> {
 }
 
 /// Member 1 has a snapshot from when it was alone. Members 2 and 3 have joined since, and are down now.
-async fn grown_from_one(engine: &str) -> Cluster {
-    let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
+async fn grown_from_one(engine: Engine) -> Cluster {
+    let cluster = engine.cluster(1).start().await;
     cluster.write(CREATE).await;
     take_snapshot(&cluster, 1).await;
     cluster.restart(log(1)).await;
@@ -57,21 +56,19 @@ async fn grown_from_one(engine: &str) -> Cluster {
     cluster
 }
 
-#[tokio::test]
-async fn a_former_sole_voter_that_is_rolled_back_does_not_lead_alone() {
-    for engine in ENGINES {
-        let cluster = grown_from_one(engine).await;
-        cluster.kill_member(2);
-        cluster.kill_member(3);
-        boot_from_snapshot(&cluster, 1).await;
-        expect_waiting(&cluster, 1, 1).await;
+for_each_engine!(a_former_sole_voter_that_is_rolled_back_does_not_lead_alone);
+async fn a_former_sole_voter_that_is_rolled_back_does_not_lead_alone(engine: Engine) {
+    let cluster = grown_from_one(engine).await;
+    cluster.kill_member(2);
+    cluster.kill_member(3);
+    boot_from_snapshot(&cluster, 1).await;
+    expect_waiting(&cluster, 1, 1).await;
 
-        cluster.restart_member(2).await;
-        cluster.restart_member(3).await;
-        cluster.wait_until_settled().await;
-        for member in cluster.members() {
-            assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member} on {engine}");
-        }
+    cluster.restart_member(2).await;
+    cluster.restart_member(3).await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member}");
     }
 }
 
@@ -79,7 +76,9 @@ async fn a_former_sole_voter_that_is_rolled_back_does_not_lead_alone() {
 /// further by the time that they meet, the difference shows only when the hole between is filled.
 #[tokio::test]
 async fn a_member_whose_log_differs_stops_and_keeps_its_files() {
-    for (engine, later) in [("rowstore", vec![]), ("rowstore", vec!["3"]), ("mariadb", vec!["3"])] {
+    for (engine, later) in
+        [(Engine::ROW_STORE, vec![]), (Engine::ROW_STORE, vec!["3"]), (Engine::MARIADB, vec!["3"])]
+    {
         let cluster = grown_from_one(engine).await;
         for id in &later {
             cluster.write(&format!("INSERT INTO payments VALUES ({id})")).await;
@@ -122,59 +121,60 @@ async fn a_member_whose_log_differs_stops_and_keeps_its_files() {
         cluster.restart_member(1).await;
         cluster.wait_until_settled().await;
         for member in cluster.members() {
-            assert_eq!(payments_of(&cluster, member).await, [&["1"], &later[..]].concat(), "on {engine}");
+            assert_eq!(
+                payments_of(&cluster, member).await,
+                [&["1"], &later[..]].concat(),
+                "on {}",
+                engine.name
+            );
         }
     }
 }
 
+for_each_engine!(two_of_four_that_missed_a_removal_do_not_end_a_survey);
 /// Four voters are what three become in the middle of `synod member replace`.
-#[tokio::test]
-async fn two_of_four_that_missed_a_removal_do_not_end_a_survey() {
-    for engine in ENGINES {
-        // The leader outlasts the loss of its majority by half a lease, and the removal must be ordered meanwhile.
-        let cluster = Cluster::of(4).options(&["--engine", engine]).set("lease=16s").start().await;
-        cluster.write(CREATE).await;
-        let leader = cluster.wait_until_settled().await.primary.unwrap().get();
-        let [forgetful, stale, removed] = cluster.others(leader)[..] else { unreachable!() };
-        cluster.kill(log(stale));
-        cluster.kill(log(removed));
-        take_snapshot(&cluster, forgetful).await;
-        let order = async || cluster.admin(leader).remove_member(MemberId::new(removed)).await.is_ok();
-        wait_until("the removal", order).await;
-        cluster.write("INSERT INTO payments VALUES (1)").await;
+async fn two_of_four_that_missed_a_removal_do_not_end_a_survey(engine: Engine) {
+    // The leader outlasts the loss of its majority by half a lease, and the removal must be ordered meanwhile.
+    let cluster = engine.cluster(4).set("lease=16s").start().await;
+    cluster.write(CREATE).await;
+    let leader = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [forgetful, stale, removed] = cluster.others(leader)[..] else { unreachable!() };
+    cluster.kill(log(stale));
+    cluster.kill(log(removed));
+    take_snapshot(&cluster, forgetful).await;
+    let order = async || cluster.admin(leader).remove_member(MemberId::new(removed)).await.is_ok();
+    wait_until("the removal", order).await;
+    cluster.write("INSERT INTO payments VALUES (1)").await;
 
-        cluster.kill(log(leader));
-        boot_from_snapshot(&cluster, forgetful).await;
-        cluster.restart(log(stale)).await;
-        cluster.restart(log(removed)).await;
-        expect_waiting(&cluster, forgetful, leader).await;
+    cluster.kill(log(leader));
+    boot_from_snapshot(&cluster, forgetful).await;
+    cluster.restart(log(stale)).await;
+    cluster.restart(log(removed)).await;
+    expect_waiting(&cluster, forgetful, leader).await;
 
-        cluster.restart(log(leader)).await;
-        cluster.wait_until_settled().await;
-        for member in [leader, forgetful, stale] {
-            assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member} on {engine}");
-        }
+    cluster.restart(log(leader)).await;
+    cluster.wait_until_settled().await;
+    for member in [leader, forgetful, stale] {
+        assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member}");
     }
 }
 
+for_each_engine!(a_voter_that_was_left_alone_does_not_go_on_with_the_one_that_missed_its_removal);
 /// The leader would drain the other voter by itself. Here that is done first, so that it can miss only the removal.
-#[tokio::test]
-async fn a_voter_that_was_left_alone_does_not_go_on_with_the_one_that_missed_its_removal() {
-    for engine in ENGINES {
-        let cluster = Cluster::of(2).options(&["--engine", engine]).set("lease=16s").start().await;
-        cluster.write(CREATE).await;
-        let leader = cluster.wait_until_settled().await.primary.unwrap().get();
-        let removed = MemberId::new(cluster.others(leader)[0]);
-        cluster.admin(leader).drain(removed, true).await.unwrap();
-        cluster.kill(log(removed.get()));
-        take_snapshot(&cluster, leader).await;
-        wait_until("the removal", async || cluster.admin(leader).remove_member(removed).await.is_ok()).await;
-        cluster.write("INSERT INTO payments VALUES (1)").await;
+async fn a_voter_that_was_left_alone_does_not_go_on_with_the_one_that_missed_its_removal(engine: Engine) {
+    let cluster = engine.cluster(2).set("lease=16s").start().await;
+    cluster.write(CREATE).await;
+    let leader = cluster.wait_until_settled().await.primary.unwrap().get();
+    let removed = MemberId::new(cluster.others(leader)[0]);
+    cluster.admin(leader).drain(removed, true).await.unwrap();
+    cluster.kill(log(removed.get()));
+    take_snapshot(&cluster, leader).await;
+    wait_until("the removal", async || cluster.admin(leader).remove_member(removed).await.is_ok()).await;
+    cluster.write("INSERT INTO payments VALUES (1)").await;
 
-        boot_from_snapshot(&cluster, leader).await;
-        cluster.restart(log(removed.get())).await;
-        expect_waiting(&cluster, leader, leader).await;
-    }
+    boot_from_snapshot(&cluster, leader).await;
+    cluster.restart(log(removed.get())).await;
+    expect_waiting(&cluster, leader, leader).await;
 }
 
 #[tokio::test]
@@ -188,34 +188,32 @@ async fn after_a_reboot_up_says_what_a_cluster_of_one_needs() {
     cluster.synod("up").await.ok();
 }
 
-#[tokio::test]
-async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for() {
-    for engine in ENGINES {
-        let cluster = Cluster::of(3).options(&["--engine", engine]).start().await;
-        cluster.write(CREATE).await;
-        cluster.write("INSERT INTO payments VALUES (1)").await;
-        assert!(cluster.synod("member vouch").await.ok().contains("Nothing was changed"));
-        for member in cluster.members() {
-            cluster.kill_member(member);
-            cluster.clear_memory(member);
-        }
-        for member in [1, 2] {
-            cluster.restart_member(member).await;
-        }
-        for member in [1, 2] {
-            expect_waiting(&cluster, member, 3).await;
-        }
-        assert!(cluster.status().await.advice[0].contains("`synod member vouch`"));
-
-        cluster.synod("member vouch").await.ok();
-        cluster.write("INSERT INTO payments VALUES (2)").await;
-
-        // Unlike one that `force` has given up, the third member keeps its vote.
-        let before = cluster.admin(1).status().await.unwrap().view.membership;
-        assert_eq!(before.voters().count(), 3);
-        cluster.restart_member(3).await;
-        cluster.wait_until_settled().await;
-        assert_eq!(cluster.admin(3).status().await.unwrap().view.membership, before);
-        assert_eq!(payments_of(&cluster, 3).await, ["1", "2"]);
+for_each_engine!(after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for);
+async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
+    cluster.write(CREATE).await;
+    cluster.write("INSERT INTO payments VALUES (1)").await;
+    assert!(cluster.synod("member vouch").await.ok().contains("Nothing was changed"));
+    for member in cluster.members() {
+        cluster.kill_member(member);
+        cluster.clear_memory(member);
     }
+    for member in [1, 2] {
+        cluster.restart_member(member).await;
+    }
+    for member in [1, 2] {
+        expect_waiting(&cluster, member, 3).await;
+    }
+    assert!(cluster.status().await.advice[0].contains("`synod member vouch`"));
+
+    cluster.synod("member vouch").await.ok();
+    cluster.write("INSERT INTO payments VALUES (2)").await;
+
+    // Unlike one that `force` has given up, the third member keeps its vote.
+    let before = cluster.admin(1).status().await.unwrap().view.membership;
+    assert_eq!(before.voters().count(), 3);
+    cluster.restart_member(3).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.admin(3).status().await.unwrap().view.membership, before);
+    assert_eq!(payments_of(&cluster, 3).await, ["1", "2"]);
 }

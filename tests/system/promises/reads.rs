@@ -1,6 +1,7 @@
 //! What reads see, on the primary and on replicas, and what becomes of a commit whose answer is lost.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use synod_mysql_protocol::client::Connection;
 
@@ -21,22 +22,26 @@ async fn set(cluster: &Cluster, n: u64) -> u64 {
 }
 
 /// The counter and the position at which it was read, or the error's code.
-async fn read(session: &mut Connection) -> Result<(u64, u64), Option<u16>> {
+async fn read(engine: Engine, session: &mut Connection) -> Result<(u64, u64), Option<u16>> {
     let reply =
         session.query("SELECT n, synod_position() FROM counter").await.map_err(|error| error.code())?;
     let [n, position] = [0, 1].map(|column| reply.text()[0][column].parse().unwrap());
-    assert_eq!(reply.position, Some(position), "the session state reports another position");
+    assert_eq!(
+        reply.position,
+        engine.tracks_positions.then_some(position),
+        "the session state reports another position"
+    );
     Ok((n, position))
 }
 
 async fn status(cluster: &Cluster, member: u8, txn: &str) -> String {
-    let sql = format!("SET synod_wait_ms = {}; SELECT synod_txn_status('{txn}')", PATIENCE.as_millis());
+    let sql = format!("{}; SELECT synod_txn_status('{txn}')", (cluster.engine(member).limit_waits)(PATIENCE));
     cluster.connect(member).await.scalar(sql).await.unwrap().to_string()
 }
 
-#[tokio::test]
-async fn every_member_holds_the_same_transactions_in_the_same_order() {
-    let cluster = Cluster::start().await;
+for_each_engine!(every_member_holds_the_same_transactions_in_the_same_order);
+async fn every_member_holds_the_same_transactions_in_the_same_order(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
     payments.wait_for_more(300).await;
     let former = cluster.primary().await;
@@ -63,20 +68,19 @@ async fn every_member_holds_the_same_transactions_in_the_same_order() {
     assert!(ledger.acknowledged.iter().all(|id| paid.contains(id)));
 }
 
-#[tokio::test]
-async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged() {
-    let cluster = with_a_counter(Cluster::of(3)).await;
+for_each_engine!(a_strong_read_on_any_member_sees_the_commit_just_acknowledged);
+async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged(engine: Engine) {
+    let cluster = with_a_counter(engine.cluster(3)).await;
     let mut sessions = Vec::new();
     for member in cluster.members() {
         let mut session = cluster.connect(member).await;
-        session.query("SET synod_read = 'latest'").await.unwrap();
+        session.query(engine.read_latest).await.unwrap();
         sessions.push(session);
     }
     let mut writer = cluster.connect_primary().await;
     for n in 1..=600 {
-        let committed =
-            writer.query(format!("UPDATE counter SET n = {n} WHERE id = 1")).await.unwrap().position;
-        assert_eq!(read(&mut sessions[n as usize % 3]).await, Ok((n, committed.unwrap())));
+        let committed = engine.commit(&mut writer, &format!("UPDATE counter SET n = {n} WHERE id = 1")).await;
+        assert_eq!(read(engine, &mut sessions[n as usize % 3]).await, Ok((n, committed)));
     }
 }
 
@@ -90,12 +94,12 @@ async fn a_session_that_will_not_wait_can_still_read_on_the_primary() {
     }
 }
 
-#[tokio::test]
-async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read() {
-    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+for_each_engine!(a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read);
+async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read(engine: Engine) {
+    let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let former = cluster.primary().await;
     let mut session = cluster.connect(former).await;
-    session.query("SET synod_wait_ms = 300").await.unwrap();
+    session.query((engine.limit_waits)(Duration::from_millis(300))).await.unwrap();
     cluster.freeze_member(former);
     cluster.isolate(former);
     cluster.primary_other_than(former).await;
@@ -107,49 +111,58 @@ async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read() {
     assert!(answer.is_err(), "it answered {answer:?}");
 }
 
-#[tokio::test]
-async fn a_read_with_a_minimum_position_waits_or_is_refused() {
-    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+for_each_engine!(a_read_with_a_minimum_position_waits_or_is_refused);
+async fn a_read_with_a_minimum_position_waits_or_is_refused(engine: Engine) {
+    let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let replica = cluster.others(cluster.primary().await)[0];
-    let mut session = cluster.connect(replica).await;
+    let mut session = cluster.connect_for_local_reads(replica).await;
     cluster.isolate(replica);
     let committed = set(&cluster, 1).await;
-    assert_eq!(read(&mut session).await, Ok((0, committed - 1)), "a plain read is stale, and says so");
+    assert_eq!(
+        read(engine, &mut session).await,
+        Ok((0, committed - 1)),
+        "a plain read is stale, and says so"
+    );
     wait_until("the replica to own up", async || {
         cluster.get(store(replica), "/health/replica").await.0 == 503
     })
     .await;
 
-    session.query(format!("SET synod_min_position = {committed}; SET synod_wait_ms = 100")).await.unwrap();
-    assert_eq!(read(&mut session).await, Err(Some(1205)));
-    session.query(format!("SET synod_wait_ms = {}", PATIENCE.as_millis())).await.unwrap();
-    let (answer, ()) = tokio::join!(read(&mut session), async { cluster.heal() });
+    let mut read_within = async |wait| {
+        match session.query((engine.read_from)(committed, wait)).await {
+            Err(error) if engine.waits_in_read_from => return Err(error.code()),
+            asked => asked.unwrap(),
+        };
+        read(engine, &mut session).await
+    };
+    assert_eq!(read_within(Duration::from_millis(100)).await, Err(Some(1205)));
+    let (answer, ()) = tokio::join!(read_within(PATIENCE), async { cluster.heal() });
     assert_eq!(answer, Ok((1, committed)));
 }
 
-#[tokio::test]
-async fn a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again() {
+for_each_engine!(a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again);
+async fn a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again(engine: Engine) {
     // Nothing is flushed, so a kill takes the rows back to the start. So does the log node's loss.
-    let cluster = with_a_counter(Cluster::of(3).proxied().set("store.flush_interval=1h")).await;
+    let cluster = with_a_counter(engine.cluster(3).proxied().set("store.flush_interval=1h")).await;
     let replica = cluster.others(cluster.primary().await)[0];
     let committed = set(&cluster, 7).await;
-    let mut session = cluster.connect(replica).await;
-    wait_until("the replica to show it", async || read(&mut session).await == Ok((7, committed))).await;
+    let mut session = cluster.connect_for_local_reads(replica).await;
+    wait_until("the replica to show it", async || read(engine, &mut session).await == Ok((7, committed)))
+        .await;
 
     cluster.isolate(replica);
     cluster.restart_member(replica).await;
     for _ in 0..40 {
-        let refusal = Connection::open(&cluster.options(replica)).await.expect_err("it serves too early");
-        assert_eq!(refusal.code(), Some(1040));
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        cluster.assert_serves_nobody(replica, "counter").await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
     cluster.heal();
-    assert_eq!(read(&mut cluster.connect(replica).await).await, Ok((7, committed)));
+    assert_eq!(read(engine, &mut cluster.connect_for_local_reads(replica).await).await, Ok((7, committed)));
 }
 
-#[tokio::test]
-async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good() {
-    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+for_each_engine!(a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good);
+async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good(engine: Engine) {
+    let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let former = cluster.primary().await;
     let witness = cluster.others(former)[0];
     let (mut chosen, mut unsent) = (cluster.connect(former).await, cluster.connect(former).await);
@@ -160,7 +173,7 @@ async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good
     let (chosen_id, unsent_id) = (begin(&mut chosen, 2).await, begin(&mut unsent, 3).await);
 
     // The first commit is chosen, but its store never hears of that.
-    let mut reader = cluster.connect(witness).await;
+    let mut reader = cluster.connect_for_local_reads(witness).await;
     cluster.link(Link::Own(former)).cut_replies();
     chosen.send("COMMIT");
     chosen.flush().await.unwrap();
@@ -180,15 +193,15 @@ async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good
     }
 }
 
-#[tokio::test]
-async fn asking_about_an_open_transaction_aborts_it_for_good() {
-    let cluster = with_a_counter(Cluster::of(3)).await;
+for_each_engine!(asking_about_an_open_transaction_aborts_it_for_good);
+async fn asking_about_an_open_transaction_aborts_it_for_good(engine: Engine) {
+    let cluster = with_a_counter(engine.cluster(3)).await;
     let primary = cluster.primary().await;
     for member in cluster.members() {
         let mut session = cluster.connect(primary).await;
         let txn = session.scalar("BEGIN; UPDATE counter SET n = 9 WHERE id = 1; SELECT synod_txn_id()").await;
         assert_eq!(status(&cluster, member, &txn.unwrap().to_string()).await, "aborted");
         assert!(session.query("COMMIT").await.is_err());
-        assert_eq!(read(&mut cluster.connect(primary).await).await.unwrap().0, 0);
+        assert_eq!(read(engine, &mut cluster.connect(primary).await).await.unwrap().0, 0);
     }
 }

@@ -20,8 +20,8 @@ struct LeftBehind {
 }
 
 impl LeftBehind {
-    async fn new() -> Self {
-        let cluster = Cluster::of(3).trimming().proxied().start().await;
+    async fn new(engine: Engine) -> Self {
+        let cluster = engine.cluster(3).trimming().proxied().start().await;
         let payments = cluster.pay_with(4, MEMO_BYTES).await;
         let member = cluster.others(cluster.primary().await)[0];
         cluster.kill(store(member));
@@ -93,17 +93,22 @@ async fn disk_use_levels_off_although_a_member_is_dead() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_store_behind_the_trim_point_is_rebuilt_and_can_lead() {
-    let behind = LeftBehind::new().await;
+for_each_engine!(a_store_behind_the_trim_point_is_rebuilt_and_can_lead);
+async fn a_store_behind_the_trim_point_is_rebuilt_and_can_lead(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let (cluster, member) = (&behind.cluster, behind.member);
     cluster.write("CREATE TABLE IF NOT EXISTS synod.marks (id INT PRIMARY KEY)").await;
-    let end_with = async |how: &str| {
+    let begin = async || {
         let mut session = cluster.connect_primary().await;
         let txn = session.scalar("BEGIN; INSERT INTO marks VALUES (1); SELECT synod_txn_id()").await;
-        (txn.unwrap(), session.query(how).await.unwrap().position.unwrap_or_default())
+        (txn.unwrap(), session)
     };
-    let ((rolled_back, _), (committed, position)) = (end_with("ROLLBACK").await, end_with("COMMIT").await);
+    let (rolled_back, mut session) = begin().await;
+    session.query("ROLLBACK").await.unwrap();
+    drop(session);
+    let (committed, mut session) = begin().await;
+    let position = engine.commit(&mut session, "COMMIT").await;
+    drop(session);
     cluster.wait_until_trimmed(Position(position)).await;
 
     cluster.restart(store(member)).await;
@@ -116,9 +121,9 @@ async fn a_store_behind_the_trim_point_is_rebuilt_and_can_lead() {
     behind.check().await;
 }
 
-#[tokio::test]
-async fn a_transfer_shows_its_progress_and_resumes_after_the_recipient_dies() {
-    let behind = LeftBehind::new().await;
+for_each_engine!(a_transfer_shows_its_progress_and_resumes_after_the_recipient_dies);
+async fn a_transfer_shows_its_progress_and_resumes_after_the_recipient_dies(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let (cluster, member) = (&behind.cluster, behind.member);
     behind.stall_transfer().await;
     let report = cluster.status().await;
@@ -133,9 +138,9 @@ async fn a_transfer_shows_its_progress_and_resumes_after_the_recipient_dies() {
     behind.check().await;
 }
 
-#[tokio::test]
-async fn a_transfer_resumes_after_the_donor_restarts() {
-    let behind = LeftBehind::new().await;
+for_each_engine!(a_transfer_resumes_after_the_donor_restarts);
+async fn a_transfer_resumes_after_the_donor_restarts(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let donor = behind.stall_transfer().await;
     behind.cluster.restart(store(donor)).await;
     behind.cluster.heal();
@@ -143,9 +148,9 @@ async fn a_transfer_resumes_after_the_donor_restarts() {
     behind.check().await;
 }
 
-#[tokio::test]
-async fn a_transfer_moves_to_another_donor_when_the_first_stays_dead() {
-    let behind = LeftBehind::new().await;
+for_each_engine!(a_transfer_moves_to_another_donor_when_the_first_stays_dead);
+async fn a_transfer_moves_to_another_donor_when_the_first_stays_dead(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let donor = behind.stall_transfer().await;
     behind.cluster.kill(store(donor));
     behind.cluster.heal();
@@ -154,10 +159,10 @@ async fn a_transfer_moves_to_another_donor_when_the_first_stays_dead() {
     behind.check().await;
 }
 
+for_each_engine!(a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one);
 /// The budget stays small, so the log is not kept for the checkpoint.
-#[tokio::test]
-async fn a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one() {
-    let behind = LeftBehind::new().await;
+async fn a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let (cluster, member) = (&behind.cluster, behind.member);
     behind.payments.wait_for_more(4 * MIB as usize / MEMO_BYTES).await;
     for donor in cluster.others(member) {
@@ -177,9 +182,9 @@ async fn a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one() 
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
-    let behind = LeftBehind::new().await;
+for_each_engine!(a_part_that_was_damaged_between_two_runs_is_fetched_again);
+async fn a_part_that_was_damaged_between_two_runs_is_fetched_again(engine: Engine) {
+    let behind = LeftBehind::new(engine).await;
     let (cluster, member) = (&behind.cluster, behind.member);
     behind.stall_transfer().await;
     let part = eventually("a file to be half fetched", async || {
@@ -203,7 +208,7 @@ async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
 /// The replica is asked first, and has not yet read the block that is damaged.
 #[tokio::test]
 async fn damage_in_a_donors_files_is_not_installed_and_the_next_donor_is_asked() {
-    let LeftBehind { cluster, payments, member } = LeftBehind::new().await;
+    let LeftBehind { cluster, payments, member } = LeftBehind::new(Engine::ROW_STORE).await;
     let ledger = payments.finish().await;
     let primary = cluster.primary().await;
     let donor = cluster.others(primary).into_iter().find(|&other| other != member).unwrap();

@@ -14,8 +14,13 @@ async fn position(session: &mut Connection) -> u64 {
 }
 
 /// Brings the primary's `processes` back with an old copy of their folders, or with none.
-async fn come_back_with_less(processes: &[fn(u8) -> Process], has_copy: bool, is_trimmed: bool) {
-    let setup = if is_trimmed { Cluster::of(3).trimming() } else { Cluster::of(3) };
+async fn come_back_with_less(
+    engine: Engine,
+    processes: &[fn(u8) -> Process],
+    has_copy: bool,
+    is_trimmed: bool,
+) {
+    let setup = if is_trimmed { engine.cluster(3).trimming() } else { engine.cluster(3) };
     let cluster = setup.proxied().start().await;
     let payments = cluster.pay_with(4, if is_trimmed { 16 << 10 } else { 0 }).await;
     payments.wait_for_more(200).await;
@@ -42,47 +47,47 @@ async fn come_back_with_less(processes: &[fn(u8) -> Process], has_copy: bool, is
     cluster.isolate(member);
     cluster.restart_member(member).await;
     payments.wait_for_more(500).await;
-    let refusal = Connection::open(&cluster.options(member)).await.expect_err("it serves too early");
-    assert_eq!(refusal.code(), Some(1040));
+    cluster.assert_serves_nobody(member, "accounts").await;
     cluster.heal();
     assert!(position(&mut cluster.connect(member).await).await >= shown, "its position went backward");
-    assert_eq!(cluster.metric(store(member), "synod_store_rebuilds_total").await > 0.0, is_trimmed);
+    let needs_rebuild = is_trimmed || (has_copy && engine.distrusts_copies);
+    assert_eq!(cluster.metric(store(member), "synod_store_rebuilds_total").await > 0.0, needs_rebuild);
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn an_empty_store_catches_up_from_the_log() {
-    come_back_with_less(&[store], false, false).await;
+for_each_engine!(an_empty_store_catches_up_from_the_log);
+async fn an_empty_store_catches_up_from_the_log(engine: Engine) {
+    come_back_with_less(engine, &[store], false, false).await;
 }
 
-#[tokio::test]
-async fn an_empty_store_is_rebuilt_where_the_log_is_trimmed() {
-    come_back_with_less(&[store], false, true).await;
+for_each_engine!(an_empty_store_is_rebuilt_where_the_log_is_trimmed);
+async fn an_empty_store_is_rebuilt_where_the_log_is_trimmed(engine: Engine) {
+    come_back_with_less(engine, &[store], false, true).await;
 }
 
-#[tokio::test]
-async fn an_old_store_catches_up_from_the_log() {
-    come_back_with_less(&[store], true, false).await;
+for_each_engine!(an_old_store_catches_up_from_the_log);
+async fn an_old_store_catches_up_from_the_log(engine: Engine) {
+    come_back_with_less(engine, &[store], true, false).await;
 }
 
-#[tokio::test]
-async fn a_member_with_both_folders_empty_is_rebuilt() {
-    come_back_with_less(&[store, log], false, true).await;
+for_each_engine!(a_member_with_both_folders_empty_is_rebuilt);
+async fn a_member_with_both_folders_empty_is_rebuilt(engine: Engine) {
+    come_back_with_less(engine, &[store, log], false, true).await;
 }
 
-#[tokio::test]
-async fn a_member_with_both_folders_old_catches_up() {
-    come_back_with_less(&[store, log], true, false).await;
+for_each_engine!(a_member_with_both_folders_old_catches_up);
+async fn a_member_with_both_folders_old_catches_up(engine: Engine) {
+    come_back_with_less(engine, &[store, log], true, false).await;
 }
 
-#[tokio::test]
-async fn a_member_with_both_folders_old_is_rebuilt_where_the_log_is_trimmed() {
-    come_back_with_less(&[store, log], true, true).await;
+for_each_engine!(a_member_with_both_folders_old_is_rebuilt_where_the_log_is_trimmed);
+async fn a_member_with_both_folders_old_is_rebuilt_where_the_log_is_trimmed(engine: Engine) {
+    come_back_with_less(engine, &[store, log], true, true).await;
 }
 
-#[tokio::test]
-async fn a_second_process_on_a_folder_is_refused() {
-    let cluster = Cluster::of(1).start().await;
+for_each_engine!(a_second_process_on_a_folder_is_refused);
+async fn a_second_process_on_a_folder_is_refused(engine: Engine) {
+    let cluster = engine.cluster(1).start().await;
     let twin = cluster.folder.member_file(cluster.config(1).member).with_file_name("twin.toml");
     std::fs::copy(cluster.folder.member_file(cluster.config(1).member), &twin).unwrap();
     let elsewhere = PortBlock::claim(1);
@@ -94,10 +99,10 @@ async fn a_second_process_on_a_folder_is_refused() {
     cluster.write("CREATE DATABASE IF NOT EXISTS unharmed").await;
 }
 
-#[tokio::test]
-async fn another_clusters_folder_is_refused_and_its_rows_are_never_served() {
+for_each_engine!(another_clusters_folder_is_refused_and_its_rows_are_never_served);
+async fn another_clusters_folder_is_refused_and_its_rows_are_never_served(engine: Engine) {
     // Both are idle at the same position, so only the running checksum tells their rows apart.
-    let (ours, theirs) = (Cluster::start().await, Cluster::of(1).start().await);
+    let (ours, theirs) = (engine.cluster(3).start().await, engine.cluster(1).start().await);
     for (cluster, whose) in [(&ours, "ours"), (&theirs, "theirs")] {
         let sql =
             format!("CREATE TABLE whose (name VARCHAR(9) PRIMARY KEY); INSERT INTO whose VALUES ('{whose}')");
@@ -108,7 +113,8 @@ async fn another_clusters_folder_is_refused_and_its_rows_are_never_served() {
     ours.kill(store(member));
     let folder = ours.data(store(member));
     std::fs::remove_dir_all(&folder).unwrap();
-    copy_folder(&theirs.data(store(1)), &folder);
+    // An engine may distrust a copy for being one, and would then never compare it with the log.
+    std::fs::rename(theirs.data(store(1)), &folder).unwrap();
 
     ours.spawn(store(member));
     assert_eq!(ours.exit_status(store(member)).await.code(), Some(1));

@@ -8,8 +8,8 @@ const MIB: u64 = 1 << 20;
 const MEMO_BYTES: usize = 16 << 10;
 const PAYMENTS_PER_MIB: usize = 64;
 
-async fn with_a_short_log(budget: &str) -> Cluster {
-    let setup = Cluster::of(3).set("log.segment_size=256KiB").set("log.retention_minimum=1MiB");
+async fn with_a_short_log(engine: Engine, budget: &str) -> Cluster {
+    let setup = engine.cluster(3).set("log.segment_size=256KiB").set("log.retention_minimum=1MiB");
     setup.set(&format!("log.retention_budget={budget}")).set("store.flush_interval=200ms").start().await
 }
 
@@ -29,9 +29,9 @@ async fn write_and_level_off(cluster: &Cluster, payments: &Payments, mib: usize,
     }
 }
 
-#[tokio::test]
-async fn the_log_levels_off_far_below_its_budget_while_every_member_keeps_up() {
-    let cluster = with_a_short_log("64GiB").await;
+for_each_engine!(the_log_levels_off_far_below_its_budget_while_every_member_keeps_up);
+async fn the_log_levels_off_far_below_its_budget_while_every_member_keeps_up(engine: Engine) {
+    let cluster = with_a_short_log(engine, "64GiB").await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     for _ in 0..3 {
         write_and_level_off(&cluster, &payments, 24, &[1, 2, 3], 16 * MIB).await;
@@ -39,9 +39,9 @@ async fn the_log_levels_off_far_below_its_budget_while_every_member_keeps_up() {
     payments.finish().await.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_dead_member_costs_no_more_than_the_budget_and_is_rebuilt_when_it_returns() {
-    let cluster = with_a_short_log("16MiB").await;
+for_each_engine!(a_dead_member_costs_no_more_than_the_budget_and_is_rebuilt_when_it_returns);
+async fn a_dead_member_costs_no_more_than_the_budget_and_is_rebuilt_when_it_returns(engine: Engine) {
+    let cluster = with_a_short_log(engine, "16MiB").await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     let dead = cluster.others(cluster.primary().await)[0];
     cluster.kill_member(dead);
@@ -56,9 +56,9 @@ async fn a_dead_member_costs_no_more_than_the_budget_and_is_rebuilt_when_it_retu
     assert!(cluster.output(store(dead)).contains("checkpoint"));
 }
 
-#[tokio::test]
-async fn outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn() {
-    let cluster = with_a_short_log("4MiB").await;
+for_each_engine!(outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn);
+async fn outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn(engine: Engine) {
+    let cluster = with_a_short_log(engine, "4MiB").await;
     cluster.write("CREATE TABLE early (id INT PRIMARY KEY)").await;
     let mut outcomes = Vec::new();
     for (row, end, outcome) in [(1, "COMMIT", "committed"), (2, "", "aborted")] {
@@ -90,9 +90,9 @@ async fn outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn
     ledger.check(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_log_node_that_starts_alone_without_its_entries_waits_for_its_peers_outcomes() {
-    let cluster = Cluster::start().await;
+for_each_engine!(a_log_node_that_starts_alone_without_its_entries_waits_for_its_peers_outcomes);
+async fn a_log_node_that_starts_alone_without_its_entries_waits_for_its_peers_outcomes(engine: Engine) {
+    let cluster = engine.cluster(3).start().await;
     let id = cluster.connect_primary().await.scalar("SELECT synod_txn_id()").await.unwrap().to_string();
     let outcomes = [(id, "aborted")];
     assert_outcomes(&cluster, 1, &outcomes).await;
@@ -123,7 +123,7 @@ async fn assert_outcomes(cluster: &Cluster, member: u8, outcomes: &[(String, &st
 
 #[tokio::test]
 async fn tail_names_a_dropped_table_from_the_oldest_position_on_with_no_store_running() {
-    let cluster = with_a_short_log("64GiB").await;
+    let cluster = with_a_short_log(Engine::ROW_STORE, "64GiB").await;
     let mut session = cluster.connect_primary().await;
     // Long names make a table map that even rows of some kilobytes mostly go without.
     let spare: String = (0..4).map(|column| format!(", c{column:060} INT")).collect();

@@ -14,9 +14,9 @@ use crate::operations::runbook::disputes::{
 use crate::support::*;
 
 /// Three members with three accounts: the cluster, its primary, and its replicas.
-pub async fn ledger(engine: &str, compare_interval: &str) -> (Cluster, u8, [u8; 2]) {
+pub async fn ledger(engine: Engine, compare_interval: &str) -> (Cluster, u8, [u8; 2]) {
     // The lease is long, so that the primary stays where it is. A donor is then the other replica.
-    let setup = Cluster::of(3).options(&["--engine", engine, "--lease", "3s"]).expecting_differences();
+    let setup = engine.cluster(3).options(&["--lease", "3s"]).expecting_differences();
     let cluster = setup.set(&format!("store.compare_interval={compare_interval}")).start().await;
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
@@ -56,7 +56,7 @@ async fn make_a_copy(cluster: &Cluster, copy: u8) {
 }
 
 /// A cluster in which one replica has a wrong row and the other has copied it, with the right member and the wrong one.
-async fn with_a_copy_of_a_wrong_member(engine: &str) -> (Cluster, u8, u8) {
+async fn with_a_copy_of_a_wrong_member(engine: Engine) -> (Cluster, u8, u8) {
     let (cluster, right, [wrong, copy]) = ledger(engine, "0s").await;
     spoil(&cluster, wrong).await;
     cluster.wait_until_settled().await;
@@ -66,7 +66,8 @@ async fn with_a_copy_of_a_wrong_member(engine: &str) -> (Cluster, u8, u8) {
     (cluster, right, wrong)
 }
 
-async fn a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison(engine: &str) {
+for_each_engine!(a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison);
+async fn a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison(engine: Engine) {
     let (cluster, right, _) = with_a_copy_of_a_wrong_member(engine).await;
     begin_comparing(&cluster).await;
     // The first of these may be from the middle of a pass. The others are from after its end.
@@ -81,17 +82,8 @@ async fn a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison(engine: &str
     assert_eq!((&*first_balance(&cluster, right).await, kept(&cluster, right)), ("100", vec![]));
 }
 
-#[tokio::test]
-async fn a_copy_has_no_vote_in_a_comparison_on_the_row_store() {
-    a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison("rowstore").await;
-}
-
-#[tokio::test]
-async fn a_copy_has_no_vote_in_a_comparison_on_mariadb() {
-    a_wrong_member_and_its_copy_outvote_nobody_in_a_comparison("mariadb").await;
-}
-
-async fn a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record(engine: &str) {
+for_each_engine!(a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record);
+async fn a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record(engine: Engine) {
     let (cluster, right, wrong) = with_a_copy_of_a_wrong_member(engine).await;
     cluster.synod(&format!("switchover --to {wrong}")).await.ok();
     let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
@@ -100,16 +92,6 @@ async fn a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record(engine: &s
 
     cluster.synod(&format!("dispute void {position} --yes")).await.ok();
     assert_eq!((&*first_balance(&cluster, right).await, kept(&cluster, right)), ("100", vec![]));
-}
-
-#[tokio::test]
-async fn a_copy_has_no_vote_on_a_later_record_on_the_row_store() {
-    a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record("rowstore").await;
-}
-
-#[tokio::test]
-async fn a_copy_has_no_vote_on_a_later_record_on_mariadb() {
-    a_wrong_member_and_its_copy_outvote_nobody_on_a_later_record("mariadb").await;
 }
 
 async fn wait_until_mended(cluster: &Cluster, member: u8) {
@@ -127,7 +109,8 @@ async fn wait_until_cleared(cluster: &Cluster, member: u8) {
     .await;
 }
 
-async fn a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared(engine: &str) {
+for_each_engine!(a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared);
+async fn a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared(engine: Engine) {
     let (cluster, primary, [wrong, _]) = ledger(engine, "1s").await;
     spoil(&cluster, wrong).await;
     wait_until_mended(&cluster, wrong).await;
@@ -158,18 +141,8 @@ async fn a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_
 }
 
 #[tokio::test]
-async fn a_member_that_is_outvoted_again_serves_nothing_on_the_row_store() {
-    a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared("rowstore").await;
-}
-
-#[tokio::test]
-async fn a_member_that_is_outvoted_again_serves_nothing_on_mariadb() {
-    a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared("mariadb").await;
-}
-
-#[tokio::test]
 async fn a_copy_does_not_wait_for_the_rest_between_two_passes() {
-    let (cluster, primary, [copy, _]) = ledger("rowstore", "24h").await;
+    let (cluster, primary, [copy, _]) = ledger(Engine::ROW_STORE, "24h").await;
     let passes = async || cluster.metric(store(primary), "synod_store_comparison_passes").await;
     // Each table makes the rest 2 s longer, so that it outlasts this test's patience.
     for table in 0..60 {

@@ -15,6 +15,7 @@
 //! the test failed, prints the end of their messages. `SYNOD_TEST_KEEP=1` keeps its folder.
 
 mod cluster;
+mod engines;
 mod force;
 mod inspect;
 mod ordinary;
@@ -34,6 +35,8 @@ use synod_types::MemberId;
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::cluster::{Cluster, Setup};
+pub use self::engines::Engine;
+pub(crate) use self::engines::for_each_engine;
 pub use self::inspect::http_get;
 pub use self::ordinary::OrdinaryServer;
 pub use self::payments::{Ledger, Payments};

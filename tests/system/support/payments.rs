@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use synod_config::EngineKind;
 use synod_mysql_protocol::client::{Connection, Options};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -113,14 +112,8 @@ impl Ledger {
 
     /// Asserts that a member has every acknowledged payment, no refused one, and balances to match.
     pub async fn check_member(&self, cluster: &Cluster, member: u8) {
-        // These are the stand-in's own. MariaDB's reads are strong by default.
-        let settings = match cluster.config(member).engine {
-            EngineKind::Postgres => unreachable!("these payments speak the protocol of MySQL"),
-            EngineKind::RowStore => {
-                format!("SET synod_read = 'latest'; SET synod_wait_ms = {}", PATIENCE.as_millis())
-            }
-            EngineKind::MariaDb => "DO 0; DO 0".into(),
-        };
+        let engine = cluster.engine(member);
+        let settings = format!("{}; {}", engine.read_latest, (engine.limit_waits)(PATIENCE));
         let sql =
             format!("{settings}; BEGIN; SELECT id, balance FROM accounts; SELECT id FROM payments; COMMIT");
         let response = super::eventually(&format!("member {member} to read the books"), async || {

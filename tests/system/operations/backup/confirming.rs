@@ -13,7 +13,7 @@ fn create(cluster: &Cluster) -> String {
 
 #[tokio::test]
 async fn a_backup_of_a_wrong_member_fails_and_is_not_restored() {
-    let ((cluster, _, [wrong, _]), place) = (ledger("rowstore", "0s").await, Place::folder());
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::ROW_STORE, "0s").await, Place::folder());
     spoil(&cluster, wrong).await;
     cluster.wait_until_settled().await;
     place.synod(&create(&cluster)).await.fails(1, "synod.account");
@@ -23,7 +23,7 @@ async fn a_backup_of_a_wrong_member_fails_and_is_not_restored() {
 
 #[tokio::test]
 async fn a_backup_is_confirmed_under_load_though_a_third_member_is_wrong_or_down() {
-    let ((cluster, _, [_, third]), place) = (ledger("rowstore", "0s").await, Place::folder());
+    let ((cluster, _, [_, third]), place) = (ledger(Engine::ROW_STORE, "0s").await, Place::folder());
     spoil(&cluster, third).await;
     cluster.wait_until_settled().await;
     let writing = async {
@@ -50,7 +50,7 @@ async fn a_backup_is_confirmed_under_load_though_a_third_member_is_wrong_or_down
 /// The members agree again once the table is empty, but the backup has the wrong row.
 #[tokio::test]
 async fn a_table_that_is_emptied_before_the_comparison_confirms_no_backup() {
-    let ((cluster, _, [wrong, _]), place) = (ledger("mariadb", "0s").await, Place::folder());
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
     spoil(&cluster, wrong).await;
     let backup = place.spawn(&format!("{} --rate 50MiB", create(&cluster)));
     wait_until("the copy to begin", async || place.list().await["backups"][0]["whole"] == false).await;

@@ -49,8 +49,8 @@ impl Place {
 }
 
 impl Small {
-    async fn on(engine: &str) -> Self {
-        let (cluster, place) = (Cluster::of(1).options(&["--engine", engine]).start().await, Place::folder());
+    async fn on(engine: Engine) -> Self {
+        let (cluster, place) = (engine.cluster(1).start().await, Place::folder());
         cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
         let add_segment = async |id| {
             cluster
@@ -120,17 +120,8 @@ fn positions(ranges: &Value) -> Vec<u64> {
     ranges.as_array().unwrap().iter().flat_map(range).collect()
 }
 
-#[tokio::test]
-async fn no_one_file_costs_more_than_its_own_points_or_shortens_a_restore() {
-    harm_every_file("rowstore").await;
-}
-
-#[tokio::test]
-async fn no_one_file_costs_more_than_its_own_points_or_shortens_a_restore_on_mariadb() {
-    harm_every_file("mariadb").await;
-}
-
-async fn harm_every_file(engine: &str) {
+for_each_engine!(no_one_file_costs_more_than_its_own_points_or_shortens_a_restore);
+async fn no_one_file_costs_more_than_its_own_points_or_shortens_a_restore(engine: Engine) {
     let small = Small::on(engine).await;
     let Small { place, earlier, oldest, newest, end } = &small;
     let mut cases = Vec::new();
@@ -239,18 +230,18 @@ async fn a_place_that_is_empty_or_behind_is_refused_and_the_log_waits_for_the_re
 
 #[tokio::test]
 async fn a_backup_of_a_damaged_page_is_not_restorable_and_costs_no_other() {
-    archive_a_damaged_page("rowstore", &[""]).await;
+    archive_a_damaged_page(Engine::ROW_STORE, &[""]).await;
 }
 
 /// The scrub cannot check a compressed table's pages, so the server must.
 #[tokio::test]
 async fn a_backup_of_a_damaged_page_is_not_restorable_and_costs_no_other_on_mariadb() {
-    archive_a_damaged_page("mariadb", &["", "ALTER TABLE ballast ROW_FORMAT = COMPRESSED"]).await;
+    archive_a_damaged_page(Engine::MARIADB, &["", "ALTER TABLE ballast ROW_FORMAT = COMPRESSED"]).await;
 }
 
 /// The page goes bad on the member's disk while its checkpoint waits to be read, so the archive's checksums are right.
-async fn archive_a_damaged_page(engine: &str, preparations: &[&str]) {
-    let (cluster, place) = (Cluster::of(1).options(&["--engine", engine]).start().await, Place::folder());
+async fn archive_a_damaged_page(engine: Engine, preparations: &[&str]) {
+    let (cluster, place) = (engine.cluster(1).start().await, Place::folder());
     add_ballast(&cluster, 0..12).await;
     place.back_up(&cluster).await;
     let good = end_of_log(&cluster).await;

@@ -18,18 +18,9 @@ fn forms() -> Vec<String> {
     forms
 }
 
-#[tokio::test]
-async fn every_command_does_what_the_document_says() {
-    follow_the_document("rowstore").await;
-}
-
-#[tokio::test]
-async fn every_command_does_what_the_document_says_on_mariadb() {
-    follow_the_document("mariadb").await;
-}
-
-async fn follow_the_document(engine: &str) {
-    let (cluster, place) = (Cluster::of(1).options(&["--engine", engine]).start().await, Place::folder());
+for_each_engine!(every_command_does_what_the_document_says);
+async fn every_command_does_what_the_document_says(engine: Engine) {
+    let (cluster, place) = (engine.cluster(1).start().await, Place::folder());
     cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
     let insert = async |id| {
         cluster

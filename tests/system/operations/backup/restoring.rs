@@ -8,19 +8,10 @@ use synod_types::Position;
 use super::{Place, add_ballast, end_of_log, scalar, tail};
 use crate::support::*;
 
-#[tokio::test]
-async fn a_table_that_is_dropped_under_load_comes_back_with_every_payment() {
-    undo_a_drop("rowstore").await;
-}
-
-#[tokio::test]
-async fn a_table_that_is_dropped_under_load_comes_back_with_every_payment_on_mariadb() {
-    undo_a_drop("mariadb").await;
-}
-
+for_each_engine!(a_table_that_is_dropped_under_load_comes_back_with_every_payment);
 /// On the way, the primary and the archiver are each killed.
-async fn undo_a_drop(engine: &str) {
-    let (cluster, place) = (Cluster::of(3).options(&["--engine", engine]).start().await, Place::folder());
+async fn a_table_that_is_dropped_under_load_comes_back_with_every_payment(engine: Engine) {
+    let (cluster, place) = (engine.cluster(3).start().await, Place::folder());
     let payments = cluster.pay().await;
     let archiver = place.follow(&cluster).await;
     place.back_up(&cluster).await;

@@ -16,7 +16,7 @@ async fn wait_for_standing(place: &Place, index: usize, standing: &str) {
 }
 
 /// A cluster that does not compare, with a right backup and a later one of a wrong member, and that member.
-async fn with_a_wrong_backup(engine: &str) -> (Cluster, Place, Background, u8) {
+async fn with_a_wrong_backup(engine: Engine) -> (Cluster, Place, Background, u8) {
     let ((cluster, _, [wrong, _]), place) = (ledger(engine, "0s").await, Place::folder());
     let archiver = place.follow(&cluster).await;
     place.back_up_unconfirmed(&cluster).await;
@@ -29,7 +29,8 @@ async fn with_a_wrong_backup(engine: &str) -> (Cluster, Place, Background, u8) {
     (cluster, place, archiver, wrong)
 }
 
-async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: &str) {
+for_each_engine!(a_backup_of_a_wrong_member_replaces_no_right_one);
+async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: Engine) {
     let (cluster, place, archiver, wrong) = with_a_wrong_backup(engine).await;
 
     // No member knows yet, but the two backups contradict each other.
@@ -56,20 +57,10 @@ async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: &str) {
     assert!(place.synod(&format!("backup prune --keep 1 {MODEST}")).await.ok().contains("dropped: 2"));
 }
 
-#[tokio::test]
-async fn a_backup_needs_a_second_witness_on_the_row_store() {
-    a_backup_of_a_wrong_member_replaces_no_right_one("rowstore").await;
-}
-
-#[tokio::test]
-async fn a_backup_needs_a_second_witness_on_mariadb() {
-    a_backup_of_a_wrong_member_replaces_no_right_one("mariadb").await;
-}
-
 /// The table is gone before the members compare it, so their passes say nothing about the backups before that.
 #[tokio::test]
 async fn a_pass_confirms_no_backup_whose_table_was_dropped_in_between() {
-    let (cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
+    let (cluster, place, _archiver, _) = with_a_wrong_backup(Engine::ROW_STORE).await;
     cluster.write("DROP TABLE account").await;
     cluster.wait_until_settled().await;
     place.back_up_unconfirmed(&cluster).await;
@@ -106,7 +97,7 @@ async fn a_backup_is_compared_even_if_it_is_confirmed() {
 
 #[tokio::test]
 async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() {
-    let ((cluster, _, [_, replica]), place) = (ledger("rowstore", "1s").await, Place::folder());
+    let ((cluster, _, [_, replica]), place) = (ledger(Engine::ROW_STORE, "1s").await, Place::folder());
     let archiver = place.follow(&cluster).await;
     place.back_up_unconfirmed(&cluster).await;
     wait_for_standing(&place, 0, "confirmed").await;
@@ -132,7 +123,7 @@ async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() 
 
 #[tokio::test]
 async fn a_restore_has_no_wrong_row_that_nobody_has_noticed() {
-    let (_cluster, place, _archiver, _) = with_a_wrong_backup("rowstore").await;
+    let (_cluster, place, _archiver, _) = with_a_wrong_backup(Engine::ROW_STORE).await;
     place.try_restore(1, "").await.1.fails(1, "has other rows in synod.account");
     let right = place.list().await["backups"][0]["name"].as_str().unwrap().to_owned();
     assert_balances(&place.restore(1, &format!("--backup {right}")).await, "100 99 100").await;
@@ -149,15 +140,9 @@ async fn assert_a_first_backup_gives_no_wrong_row(cluster: &Cluster, wrong: u8) 
     assert!(restored.concat() == ["100"; 3], "the restore has the wrong row: {restored:?}");
 }
 
-#[tokio::test]
-async fn a_restore_of_a_first_backup_has_no_wrong_row() {
-    let (cluster, _, [wrong, _]) = ledger("rowstore", "0s").await;
-    assert_a_first_backup_gives_no_wrong_row(&cluster, wrong).await;
-}
-
-#[tokio::test]
-async fn a_restore_of_a_first_backup_has_no_wrong_row_on_mariadb() {
-    let (cluster, _, [wrong, _]) = ledger("mariadb", "0s").await;
+for_each_engine!(a_restore_of_a_first_backup_has_no_wrong_row);
+async fn a_restore_of_a_first_backup_has_no_wrong_row(engine: Engine) {
+    let (cluster, _, [wrong, _]) = ledger(engine, "0s").await;
     assert_a_first_backup_gives_no_wrong_row(&cluster, wrong).await;
 }
 
@@ -165,7 +150,7 @@ async fn a_restore_of_a_first_backup_has_no_wrong_row_on_mariadb() {
 /// has the same wrong row, and is no witness.
 #[tokio::test]
 async fn a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later() {
-    let ((first, ..), place) = (ledger("rowstore", "0s").await, Place::folder());
+    let ((first, ..), place) = (ledger(Engine::ROW_STORE, "0s").await, Place::folder());
     place.back_up(&first).await;
     let (cluster, run) = place.try_restore(3, "--lease 3s --set store.compare_interval=0s").await;
     run.ok();
@@ -187,7 +172,7 @@ async fn a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later() 
 
 /// What `verify` says once a member has run `sql` alone, and has been backed up.
 async fn verify_after(sql: &str) -> Run {
-    let ((cluster, _, [wrong, _]), place) = (ledger("mariadb", "0s").await, Place::folder());
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
     let _archiver = place.follow(&cluster).await;
     place.back_up_unconfirmed(&cluster).await;
     cluster.write("UPDATE account SET balance = 99 WHERE id = 2").await;

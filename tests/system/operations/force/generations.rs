@@ -6,13 +6,6 @@ use synod_types::{Generation, MemberId};
 
 use super::*;
 
-on_both_engines!(
-    members_that_were_never_powered_off_serve_only_those_who_know_nothing_of_the_recovery,
-    members_that_were_powered_off_serve_nobody,
-    force_refuses_while_a_member_that_it_would_give_up_may_run,
-    a_force_that_was_broken_off_is_run_again,
-);
-
 async fn is_routed(cluster: &Cluster) -> bool {
     Connection::open(&cluster.router_options()).await.is_ok()
 }
@@ -28,12 +21,13 @@ async fn forced(setup: Setup) -> (Cluster, TxnId) {
     (cluster, paid)
 }
 
+for_each_engine!(members_that_were_never_powered_off_serve_only_those_who_know_nothing_of_the_recovery);
 /// No member can prevent the second cluster: it sees just what it would if member 1 had died. There is no TLS here, so no
 /// revocation helps to keep the two apart.
 async fn members_that_were_never_powered_off_serve_only_those_who_know_nothing_of_the_recovery(
     engine: Engine,
 ) {
-    let (cluster, paid) = forced(engine(3).no_tls()).await;
+    let (cluster, paid) = forced(engine.cluster(3).no_tls()).await;
     for member in [2, 3] {
         cluster.restart_member(member).await;
     }
@@ -74,8 +68,9 @@ async fn members_that_were_never_powered_off_serve_only_those_who_know_nothing_o
     }
 }
 
+for_each_engine!(members_that_were_powered_off_serve_nobody);
 async fn members_that_were_powered_off_serve_nobody(engine: Engine) {
-    let (cluster, _) = forced(engine(3).no_tls()).await;
+    let (cluster, _) = forced(engine.cluster(3).no_tls()).await;
     for member in [2, 3] {
         cluster.clear_memory(member);
         cluster.restart_member(member).await;
@@ -92,8 +87,9 @@ async fn members_that_were_powered_off_serve_nobody(engine: Engine) {
     }
 }
 
+for_each_engine!(force_refuses_while_a_member_that_it_would_give_up_may_run);
 async fn force_refuses_while_a_member_that_it_would_give_up_may_run(engine: Engine) {
-    let cluster = engine(3).start().await;
+    let cluster = engine.cluster(3).start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     cluster.kill_member(2);
@@ -115,9 +111,10 @@ async fn force_refuses_while_a_member_that_it_would_give_up_may_run(engine: Engi
     assert!(!cluster.generation_file().exists());
 }
 
+for_each_engine!(a_force_that_was_broken_off_is_run_again);
 /// The first attempt has taken only member 1 into its generation. A kept member later loses its disk, and rejoins by itself.
 async fn a_force_that_was_broken_off_is_run_again(engine: Engine) {
-    let cluster = engine(3).start().await;
+    let cluster = engine.cluster(3).start().await;
     cluster.write(TABLE).await;
     let paid = commit(&cluster, 1).await;
     cluster.wait_until_settled().await;

@@ -1,10 +1,11 @@
 //! `synod member force`: what it says beforehand is true, and afterwards every member agrees.
 
+mod generations;
+
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use synod_config::EngineKind;
 use synod_types::{Outcome, Position, TxnId};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -13,36 +14,6 @@ use crate::support::*;
 
 const MEMO_BYTES: usize = 16 << 10;
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY, memo LONGTEXT)";
-
-/// Makes a test for each engine of functions that take a cluster's setup by its size.
-macro_rules! on_both_engines {
-    ($($test:ident),* $(,)?) => {$(
-        mod $test {
-            #[tokio::test]
-            async fn on_the_row_store() {
-                super::$test(crate::support::Cluster::of).await;
-            }
-
-            #[tokio::test]
-            async fn on_mariadb() {
-                super::$test(crate::mariadb::mariadb).await;
-            }
-        }
-    )*};
-}
-
-mod generations;
-
-on_both_engines!(
-    the_runbook_recovers_a_lost_majority_on_a_trimmed_log,
-    force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy,
-    a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log,
-    force_names_a_refused_transaction_that_it_would_commit,
-    force_ends_the_wait_of_members_that_have_rebooted,
-    a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again,
-);
-
-type Engine = fn(u8) -> Setup;
 
 /// Commits one row, and returns the transaction's ID.
 async fn commit(cluster: &Cluster, row: u32) -> TxnId {
@@ -59,10 +30,7 @@ async fn commit(cluster: &Cluster, row: u32) -> TxnId {
 
 async fn rows(cluster: &Cluster, member: u8) -> Vec<String> {
     eventually(&format!("member {member} to show its rows"), async || {
-        let strong = match cluster.config(member).engine {
-            EngineKind::MariaDb => "SET wsrep_sync_wait = 1",
-            _ => "SET synod_read = 'latest'",
-        };
+        let strong = cluster.engine(member).least_strong_read;
         let reply = cluster.connect(member).await.query(&format!("{strong}; SELECT id FROM t")).await;
         Some(reply.ok()?.text().concat())
     })
@@ -93,7 +61,7 @@ async fn wait_until_outcomes_are_saved(cluster: &Cluster, member: u8) {
 
 /// Three members, whose logs have been trimmed, and what the payers were told.
 async fn with_a_trimmed_log(engine: Engine) -> (Cluster, Ledger) {
-    let cluster = engine(3).trimming().start().await;
+    let cluster = engine.cluster(3).trimming().start().await;
     cluster.write(TABLE).await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     payments.wait_for_more(200).await;
@@ -108,6 +76,7 @@ fn diverged(cluster: &Cluster, process: Process) -> Vec<PathBuf> {
     files_in(&cluster.data(process)).into_iter().filter(is_diverged).collect()
 }
 
+for_each_engine!(the_runbook_recovers_a_lost_majority_on_a_trimmed_log);
 /// Follows "A lost majority" in docs/operating/force.md, step by step.
 async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
     let (cluster, ledger) = with_a_trimmed_log(engine).await;
@@ -169,6 +138,7 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
     }
 }
 
+for_each_engine!(force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy);
 async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy(engine: Engine) {
     let (cluster, ledger) = with_a_trimmed_log(engine).await;
     cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
@@ -183,8 +153,9 @@ async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy(engine
     ledger.check(&cluster).await;
 }
 
+for_each_engine!(a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log);
 async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log(engine: Engine) {
-    let cluster = engine(3).start().await;
+    let cluster = engine.cluster(3).start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);
@@ -207,9 +178,9 @@ async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forc
     }
 }
 
-#[tokio::test]
-async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet() {
-    let cluster = Cluster::of(3).set("log.segment_size=256KiB").start().await;
+for_each_engine!(force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet);
+async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet(engine: Engine) {
+    let cluster = engine.cluster(3).set("log.segment_size=256KiB").start().await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
     payments.wait_for_more(200).await;
     payments.finish().await;
@@ -221,9 +192,10 @@ async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet(
     cluster.force("--yes").await.fails(1, "could never serve");
 }
 
+for_each_engine!(force_names_a_refused_transaction_that_it_would_commit);
 async fn force_names_a_refused_transaction_that_it_would_commit(engine: Engine) {
     // The lease outlasts the time that the commit takes to reach the primary's own log.
-    let cluster = engine(3).set("lease=3s").proxied().start().await;
+    let cluster = engine.cluster(3).set("lease=3s").proxied().start().await;
     let primary = cluster.primary().await;
     cluster.write(TABLE).await;
     let mut session = cluster.connect(primary).await;
@@ -242,10 +214,11 @@ async fn force_names_a_refused_transaction_that_it_would_commit(engine: Engine) 
     assert_eq!(rows(&cluster, primary).await, ["1"]);
 }
 
+for_each_engine!(force_ends_the_wait_of_members_that_have_rebooted);
 async fn force_ends_the_wait_of_members_that_have_rebooted(engine: Engine) {
     // Two of three are a majority, and yet each waits for the third.
     for size in [5, 3] {
-        let cluster = engine(size).start().await;
+        let cluster = engine.cluster(size).start().await;
         let ledger = cluster.pay().await.finish().await;
         cluster.wait_until_settled().await;
         cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
@@ -260,9 +233,10 @@ async fn force_ends_the_wait_of_members_that_have_rebooted(engine: Engine) {
     }
 }
 
+for_each_engine!(a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again);
 /// Without TLS the first recovery revokes nothing, so that the operator can still reach the members that it gave up.
 async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again(engine: Engine) {
-    let cluster = engine(3).no_tls().start().await;
+    let cluster = engine.cluster(3).no_tls().start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
@@ -313,9 +287,9 @@ async fn link_without_entries(target: String) -> String {
     address
 }
 
-#[tokio::test]
-async fn a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes() {
-    let cluster = Cluster::of(3).no_tls().start().await;
+for_each_engine!(a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes);
+async fn a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes(engine: Engine) {
+    let cluster = engine.cluster(3).no_tls().start().await;
     cluster.write(TABLE).await;
     cluster.wait_until_settled().await;
     cluster.members().into_iter().for_each(|member| cluster.kill_member(member));

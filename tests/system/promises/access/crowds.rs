@@ -190,55 +190,49 @@ async fn guess(router: SocketAddr, greeted: Arc<AtomicU64>) {
     }
 }
 
-#[tokio::test]
-async fn a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out() {
+for_each_engine!(a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out);
+async fn a_crowd_that_guesses_passwords_through_a_router_keeps_no_other_address_out(engine: Engine) {
     crate::support::raise_file_limit();
-    for engine in ["rowstore", "mariadb"] {
-        let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
-        let (greeted, mut strangers) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
-        (0..800).for_each(|_| drop(strangers.spawn(guess(cluster.ports.router(), greeted.clone()))));
-        wait_until("the crowd", async || greeted.load(Relaxed) >= 800).await;
-        let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
-        let before = denied().await;
-        Connection::open(&cluster.router_options()).await.unwrap();
-        assert!(denied().await - before < 400.0, "on {engine}, the login has waited behind the crowd");
-        wait_until("the guesses to be checked", async || denied().await > before).await;
-    }
+    let cluster = engine.cluster(1).start().await;
+    let (greeted, mut strangers) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
+    (0..800).for_each(|_| drop(strangers.spawn(guess(cluster.ports.router(), greeted.clone()))));
+    wait_until("the crowd", async || greeted.load(Relaxed) >= 800).await;
+    let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
+    let before = denied().await;
+    Connection::open(&cluster.router_options()).await.unwrap();
+    assert!(denied().await - before < 400.0, "the login has waited behind the crowd");
+    wait_until("the guesses to be checked", async || denied().await > before).await;
 }
 
-#[tokio::test]
-async fn nor_does_one_that_guesses_within_tls() {
+for_each_engine!(nor_does_one_that_guesses_within_tls);
+async fn nor_does_one_that_guesses_within_tls(engine: Engine) {
     crate::support::raise_file_limit();
-    for engine in ["mariadb", "rowstore"] {
-        let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
-        let ca = std::fs::read(cluster.folder.path().join("tls/admin/ca.pem")).unwrap();
-        let right = cluster.router_options().tls(Tls::trusting(&ca).unwrap());
-        let wrong = Options { password: "guess".into(), ..right.clone() };
-        assert_eq!(Connection::open(&wrong).await.unwrap_err().code(), Some(1045));
-        let mut tasks = JoinSet::new();
-        for wrong in vec![wrong; 800] {
-            tasks.spawn(async move {
-                loop {
-                    let _ = tokio::join!(
-                        Connection::open(&wrong),
-                        tokio::time::sleep(Duration::from_millis(100))
-                    );
-                }
-            });
-        }
-        let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
-        wait_until("the crowd", async || denied().await > 300.0).await;
-
-        let (relay, router) =
-            (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.ports.router());
-        let right = Options { address: relay.local_addr().unwrap().to_string(), ..right };
+    let cluster = engine.cluster(1).start().await;
+    let ca = std::fs::read(cluster.folder.path().join("tls/admin/ca.pem")).unwrap();
+    let right = cluster.router_options().tls(Tls::trusting(&ca).unwrap());
+    let wrong = Options { password: "guess".into(), ..right.clone() };
+    assert_eq!(Connection::open(&wrong).await.unwrap_err().code(), Some(1045));
+    let mut tasks = JoinSet::new();
+    for wrong in vec![wrong; 800] {
         tasks.spawn(async move {
-            let (mut client, mut router) =
-                (relay.accept().await.unwrap().0, connect_from_elsewhere(router).await.unwrap());
-            let _ = tokio::io::copy_bidirectional(&mut client, &mut router).await;
+            loop {
+                let _ =
+                    tokio::join!(Connection::open(&wrong), tokio::time::sleep(Duration::from_millis(100)));
+            }
         });
-        let before = denied().await;
-        Connection::open(&right).await.unwrap();
-        assert!(denied().await - before < 400.0, "on {engine}, the login has waited behind the crowd");
     }
+    let denied = async || cluster.metric(store(1), "synod_sql_denied_logins_total").await;
+    wait_until("the crowd", async || denied().await > 300.0).await;
+
+    let (relay, router) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.ports.router());
+    let right = Options { address: relay.local_addr().unwrap().to_string(), ..right };
+    tasks.spawn(async move {
+        let (mut client, mut router) =
+            (relay.accept().await.unwrap().0, connect_from_elsewhere(router).await.unwrap());
+        let _ = tokio::io::copy_bidirectional(&mut client, &mut router).await;
+    });
+    let before = denied().await;
+    Connection::open(&right).await.unwrap();
+    assert!(denied().await - before < 400.0, "the login has waited behind the crowd");
 }
