@@ -2143,6 +2143,7 @@ A MariaDB store now takes a file whose time of modification has changed since it
 A new test demands that such a copy is neither served nor sent, also after a restart, and then has the same balance once an operator has vouched for it. `a_copy_that_is_written_over_the_old_files_is_replaced` is no longer expected to fail,
 and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
 `adoption::a_prepared_transaction_cannot_be_ended_outside_the_log` runs a server by hand on a stopped store, and now removes `synod-origin` afterwards, as an operator would have to.
+The three tests of torn free pages in `mariadb::false_alarms` keep the file's time too. Without that the member was rebuilt as a copy, and they mostly passed without meeting the page. So `assert_no_rows_were_replaced` now also fails for a copy.
 
 *Check: pending*
 

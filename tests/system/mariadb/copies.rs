@@ -46,7 +46,7 @@ async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
     cluster.wait_until_settled().await;
 }
 
-fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
+pub fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
     let open = std::fs::File::options().write(true).open(file).unwrap();
     keeping_its_time(file, || open.write_all_at(bytes, at as u64).unwrap());

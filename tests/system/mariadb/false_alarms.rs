@@ -9,7 +9,7 @@ use synod_mariadb_audit::{Client, REHEARSAL, Session};
 use synod_mariadb_server::{Before, Stamp};
 
 use super::caches::assert_alike;
-use super::copies::outgrow_the_log;
+use super::copies::{outgrow_the_log, overwrite};
 use super::schema::assert_no_rows_were_replaced;
 use super::write_sets::play;
 use super::{as_owner, behind_the_logs_back, mariadb};
@@ -259,8 +259,7 @@ async fn a_torn_page_that_is_free_costs_neither_the_rows_nor_their_copies() {
     let pages = std::fs::read(&path).unwrap();
     let is_free = |page: &usize| pages[174 + page / 4] >> (page % 4 * 2) & 1 == 1;
     let free = (4..pages.len() / PAGE_BYTES).find(is_free).unwrap();
-    let file = std::fs::File::options().write(true).open(&path).unwrap();
-    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
+    overwrite(&path, free * PAGE_BYTES, &pages[3 * PAGE_BYTES..][..4096]);
     let scrub = synod_mariadb_audit::find_damaged_page(path.parent().unwrap(), &mut |_| true, &mut || Ok(()));
     assert_eq!(scrub.unwrap(), None);
     cluster.restart(store(replica)).await;
@@ -292,8 +291,7 @@ async fn a_torn_free_page_of_a_compressed_table_spoils_no_copy() {
     let path = folder(&cluster, replica).join("t.ibd");
     let pages = std::fs::read(&path).unwrap();
     assert_eq!(pages[175] & 1, 1, "the index began at page 4, which is free");
-    let file = std::fs::File::options().write(true).open(&path).unwrap();
-    file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], 4 * PAGE_BYTES as u64).unwrap();
+    overwrite(&path, 4 * PAGE_BYTES, &pages[3 * PAGE_BYTES..][..4096]);
     cluster.restart(store(replica)).await;
     cluster.wait_until_settled().await;
 
@@ -336,11 +334,10 @@ async fn a_torn_free_page_of_the_system_tablespace_or_an_undo_file_costs_no_rows
         };
         // The last is the least likely to be used again meanwhile.
         let free = (192..pages.len() / PAGE_BYTES).rfind(is_free).unwrap();
-        let file = std::fs::File::options().write(true).open(&path).unwrap();
-        file.write_all_at(&[7; 99], (3 * PAGE_BYTES + 4096) as u64).unwrap();
+        overwrite(&path, 3 * PAGE_BYTES + 4096, &[7; 99]);
         assert!(scrub().is_some(), "a page in use does not count as damage");
-        file.write_all_at(&pages[3 * PAGE_BYTES..][..PAGE_BYTES], 3 * PAGE_BYTES as u64).unwrap();
-        file.write_all_at(&pages[3 * PAGE_BYTES..][..4096], (free * PAGE_BYTES) as u64).unwrap();
+        overwrite(&path, 3 * PAGE_BYTES, &pages[3 * PAGE_BYTES..][..PAGE_BYTES]);
+        overwrite(&path, free * PAGE_BYTES, &pages[3 * PAGE_BYTES..][..4096]);
         assert_eq!(scrub(), None, "a free page counts as damage");
     }
     cluster.restart(store(replica)).await;

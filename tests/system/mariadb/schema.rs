@@ -11,7 +11,9 @@ pub const DISGUISE: &str = "SET STATEMENT lock_wait_timeout = 86400 FOR";
 pub async fn assert_no_rows_were_replaced(cluster: &Cluster, members: &[u8]) {
     cluster.wait_until_settled().await;
     for &member in members {
-        assert!(!cluster.output(store(member)).contains("rebuilding them"), "member {member} lost its rows");
+        let output = cluster.output(store(member));
+        assert!(!output.contains("rebuilding them"), "member {member} lost its rows");
+        assert!(!output.contains("files are a copy"), "member {member} took its rows for a copy");
     }
 }
 
