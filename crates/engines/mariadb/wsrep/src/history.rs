@@ -5,6 +5,8 @@
 //! changes. In the second case the statement [gets a later time](note_read). Any change that is still too early is
 //! [refused](refusal).
 
+use std::cell::RefCell;
+
 use crate::abi::Opaque;
 use crate::changes::Change;
 use crate::definition::{FIELD_FLAGS, field};
@@ -21,6 +23,11 @@ const FOR_EVER: u64 = (1 << 31) * clock::MILLION - 1;
 
 const TIMED_OUT: u32 = 1205;
 const NOT_SUPPORTED: u32 = 1235;
+
+thread_local! {
+    /// A statement, and the tables that it has found to have no versions. It keeps them open until it ends.
+    static PLAIN_TABLES: RefCell<(u64, Vec<Opaque>)> = const { RefCell::new((0, Vec::new())) };
+}
 
 /// The time in the column of `record` that has this flag, in microseconds. A table without versions has none.
 ///
@@ -39,6 +46,26 @@ unsafe fn time_in(table: Opaque, record: Opaque, flag: u32) -> Option<u64> {
     Some(seconds * clock::MILLION + fraction)
 }
 
+/// The start of the version in `record`. The columns of a table without versions are searched only once in a statement.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and `record` one of its records.
+unsafe fn start_of(thread: &Thread, table: Opaque, record: Opaque) -> Option<u64> {
+    PLAIN_TABLES.with_borrow_mut(|(statement, tables)| {
+        let current = thread.statement();
+        if std::mem::replace(statement, current) != current {
+            tables.clear();
+        }
+        if tables.contains(&table) {
+            return None;
+        }
+        // SAFETY: the caller vouches for them.
+        let start = unsafe { time_in(table, record, ROW_START) };
+        tables.extend(start.is_none().then_some(table));
+        start
+    })
+}
+
 /// The thread has read a row into `record`. If it may change that row, and another statement has done so since this one began,
 /// it goes on with the present time.
 ///
@@ -50,7 +77,7 @@ pub(crate) unsafe fn note_read(thread: &Thread, table: Opaque, record: Opaque) {
         let is_met = field::<[Opaque; 2]>(table, TABLE_RECORDS)[1] == record;
         // A `REPLACE` has dated its new row by now, so its time must stay.
         if (thread.is_updating_or_deleting() || (is_met && thread.is_inserting()))
-            && let Some(start) = time_in(table, record, ROW_START)
+            && let Some(start) = start_of(thread, table, record)
             && start > clock::now_of(thread)
             && start < clock::time_of_day()
             && thread.is_replicated()
