@@ -24,4 +24,18 @@ Both checks lie in hooks that existed, in `history.rs`.
 
 **Cost.** A row that a wrong clock has dated cannot be changed until that time, except by a session that sets `timestamp` beyond it. A session that sets `timestamp` back gets the same error.
 The rows of one statement can have two times. `NOW()` is still the primary's own clock, so it can go backward at a failover, as it does when a stock server's clock is set back.
-An `UPDATE` or a `DELETE` looks through the table's columns once for each row that it reads. That was not measured.
+
+**Plain tables.** At first an `UPDATE` or a `DELETE` looked through the table's columns for each row that it read. A statement now remembers the tables that have no versions.
+The server's own flag would be cheaper still, but it lies at an offset that no start could verify. This is the library's share of `perf`'s samples in scans that change nothing, one run each:
+
+| | 0f3f3aec | at first | now |
+|---|--:|--:|--:|
+| `UPDATE`, 5 columns | 4.4% | 5.2% | 6.4% |
+| `UPDATE`, 201 columns | 1.2% | 6.8% | 1.7% |
+| a `DELETE`'s subquery, 201 columns | 3.2% | 16.8% | 5.0% |
+
+**Attack.** Twelve sessions changed three rows in each of six versioned tables: plain, partitioned in three ways, with triggers, and with a stored unique column. They used joins, upserts, `REPLACE` and `LOAD DATA`.
+At 0f3f3aec each table lost 77 to 116 of about 1,300 versions. With the fix the three members stayed equal, and one version in 14,000 was still lost.
+The server also drops a version that begins *at* the statement's time, and two sessions can begin in the same microsecond. That now counts as too early, unless the statement has made the version itself or the session has fixed its time.
+`a_version_is_kept_that_another_statement_has_dated_to_the_same_microsecond` lost the version without that. A statement that has already made one version still takes any of its microsecond for its own.
+With deletions, about one version in 100 began before the deleted one had ended, since an insert that waits for a deletion keeps its time. No version is lost by that, so it was left.

@@ -68,3 +68,37 @@ async fn a_statement_that_waits_for_a_row_keeps_the_version_that_was_made_meanwh
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// Two statements may begin in the same microsecond. Here the second learns the first one's time, and takes it.
+#[tokio::test]
+async fn a_version_is_kept_that_another_statement_has_dated_to_the_same_microsecond() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(&format!("{SCHEMA}; CREATE TABLE clock (time DECIMAL(16, 6) PRIMARY KEY)")).await;
+    let function = "CREATE FUNCTION one() RETURNS INT BEGIN
+        INSERT IGNORE clock VALUES (UNIX_TIMESTAMP(NOW(6))); DO GET_LOCK('turn', 60), RELEASE_LOCK('turn'); RETURN 1; END";
+    cluster.write(function).await;
+    let (mut first, mut second) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    play(&mut second, "SET SESSION TRANSACTION ISOLATION LEVEL READ UNCOMMITTED").await;
+    for steps in [
+        "INSERT price VALUES (one(), 3, 0) ON DUPLICATE KEY UPDATE cents = 3",
+        "1205 REPLACE price VALUES (one(), 3, 0) | REPLACE price VALUES (1, 3, 0)",
+    ] {
+        play(&mut second, "DELETE FROM clock | DELETE FROM price | DELETE HISTORY FROM price").await;
+        play(&mut second, "INSERT price VALUES (1, 1, 0) | DO GET_LOCK('turn', 60)").await;
+        let overtake = async {
+            wait_until("the time", async || ask(&mut second, "SELECT COUNT(*) FROM clock").await == "1")
+                .await;
+            let time = ask(&mut second, "SELECT time FROM clock").await;
+            play(&mut second, &format!("SET timestamp = {time}4 | UPDATE price SET cents = 2")).await;
+            play(&mut second, "SET timestamp = DEFAULT | DO RELEASE_LOCK('turn')").await;
+        };
+        tokio::join!(play(&mut first, steps), overtake);
+        assert_eq!(ask(&mut first, VERSIONS).await, "1,2,3", "{steps}");
+    }
+    // A statement may still replace its own version, and so may a session that has fixed its time.
+    play(&mut first, "REPLACE price VALUES (1, 4, 0), (1, 5, 0) | SET timestamp = UNIX_TIMESTAMP() + 60")
+        .await;
+    let time = ask(&mut first, "UPDATE price SET cents = 6; SELECT @@timestamp").await;
+    play(&mut second, &format!("SET timestamp = {time} | UPDATE price SET cents = 7")).await;
+    assert_eq!(ask(&mut first, VERSIONS).await, "1,2,3,5,7");
+}

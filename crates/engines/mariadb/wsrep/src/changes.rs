@@ -460,6 +460,9 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     unsafe {
         if error == 0 || after > before {
             row.note(handler, change, before, after, began.elapsed());
+            if error == 0 {
+                crate::history::note_change(&session.thread, table, change);
+            }
             TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
         } else if let Some(insert) = unlogged.filter(|_| after == before) {
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.

@@ -48,15 +48,16 @@ pub(crate) fn time_of_day() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
+/// Whether the session has fixed its time with `SET timestamp`.
+pub(crate) fn is_fixed(thread: &Thread) -> bool {
+    // SAFETY: the search has shown where the word is, and only the session's own thread changes it.
+    PLACE.get().is_some_and(|place| unsafe { *thread.0.cast::<u64>().add(place + 2) != 0 })
+}
+
 /// Gives the thread's statement the present time, unless the session has fixed one.
 pub(crate) fn advance(thread: &Thread) {
-    let Some(&place) = PLACE.get() else { return };
+    let Some(&place) = PLACE.get().filter(|_| !is_fixed(thread)) else { return };
+    let now = time_of_day().max(now_of(thread) + 1);
     // SAFETY: the search has shown where the words are, and only the session's own thread changes them.
-    unsafe {
-        let words = thread.0.cast::<u64>().add(place);
-        if *words.add(2) == 0 {
-            let now = time_of_day().max(now_of(thread) + 1);
-            words.cast::<[u64; 2]>().write([now / MILLION, now % MILLION]);
-        }
-    }
+    unsafe { thread.0.cast::<u64>().add(place).cast::<[u64; 2]>().write([now / MILLION, now % MILLION]) };
 }

@@ -1,11 +1,11 @@
 //! Keeps the history of system-versioned tables whole, and the same on every member.
 //!
-//! The server ends a row's version at the time of the statement. If that lies before the version's start, it drops the version
+//! The server ends a row's version at the time of the statement. Unless that lies after the version's start, it drops the version
 //! without a word. That happens after a primary whose clock was ahead, and when a statement waits for a row that a later one
 //! changes. In the second case the statement [gets a later time](note_read). Any change that is still too early is
 //! [refused](refusal).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use crate::abi::Opaque;
 use crate::changes::Change;
@@ -27,6 +27,15 @@ const NOT_SUPPORTED: u32 = 1235;
 thread_local! {
     /// A statement, and the tables that it has found to have no versions. It keeps them open until it ends.
     static PLAIN_TABLES: RefCell<(u64, Vec<Opaque>)> = const { RefCell::new((0, Vec::new())) };
+    /// The start of the last version that this thread has made.
+    static LAST_START: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Whether the thread's statement comes too early to end a version that has this start. Another statement may have begun in
+/// the same microsecond. But a statement may replace its own version, and a session that fixes its time gets what it asks for.
+fn is_too_early(thread: &Thread, start: u64) -> bool {
+    let now = clock::now_of(thread);
+    start > now || (start == now && LAST_START.get() != now && !clock::is_fixed(thread))
 }
 
 /// The time in the column of `record` that has this flag, in microseconds. A table without versions has none.
@@ -78,7 +87,7 @@ pub(crate) unsafe fn note_read(thread: &Thread, table: Opaque, record: Opaque) {
         // A `REPLACE` has dated its new row by now, so its time must stay.
         if (thread.is_updating_or_deleting() || (is_met && thread.is_inserting()))
             && let Some(start) = start_of(thread, table, record)
-            && start > clock::now_of(thread)
+            && is_too_early(thread, start)
             && start < clock::time_of_day()
             && thread.is_replicated()
         {
@@ -106,12 +115,12 @@ pub(crate) unsafe fn refusal(thread: &Thread, table: Opaque, change: Change) -> 
     };
     let ((start, end), now) = (old, clock::now_of(thread));
     // Neither `DELETE HISTORY` nor an update of columns without versioning ends a version.
-    if end < FOR_EVER || new == Some(old) {
+    if end < FOR_EVER || (new == Some(old) && start != now) {
         return None;
     }
     // A trigger may have moved the statement's time after the new version was dated. The two versions would then overlap.
     let is_misdated = new.is_some_and(|(new_start, _)| ![start, now].contains(&new_start));
-    (start > now || is_misdated).then(|| {
+    (is_too_early(thread, start) || is_misdated).then(|| {
         let ahead = start.saturating_sub(now) as f64 / clock::MILLION as f64;
         let why = format!(
             "this row's version begins {ahead:.3} s after the statement's time, so its history would be lost; roll back and \
@@ -119,4 +128,18 @@ pub(crate) unsafe fn refusal(thread: &Thread, table: Opaque, change: Change) -> 
         );
         (TIMED_OUT, why)
     })
+}
+
+/// InnoDB has made this change.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and the change's records its own.
+pub(crate) unsafe fn note_change(thread: &Thread, table: Opaque, change: Change) {
+    if let Change::Insert(new) | Change::Update { new, .. } = change
+        // SAFETY: the caller vouches for them.
+        && let Some(start) = unsafe { start_of(thread, table, new) }
+        && start == clock::now_of(thread)
+    {
+        LAST_START.set(start);
+    }
 }
