@@ -3,7 +3,7 @@
 **Problem.** InnoDB numbers a document when its row is written and indexes it at the commit, and assumes that both happen in one order. Where they do not, [a phrase misses the row](bugs/phrase-misses-a-late-row.md),
 and [a crash loses its words](bugs/fulltext-loses-late-rows.md). Those pages list the repairs after the fact that were tried. Each left a window.
 
-**Decision.** Make the assumption true. On the primary, a transaction takes a *turn* before its first change that can number a document, and keeps it until it has committed or is aborted (`provider/src/turns.rs`).
+**Decision.** Make the assumption true. On the primary, a transaction takes a *turn* before its first change that can number a document, and keeps it until it has committed or is aborted (`provider/src/commit/fulltext_turns.rs`).
 An applier begins a write set that names such a table only when all before it has committed.
 
 A trial with eight writers and eight kills showed that both halves are needed. With overlap, a word missed 38 to 169 of about 40,000 rows and a phrase half of them, in four runs.

@@ -4,7 +4,7 @@ The rules for tables judge only what a statement makes. So three kinds of table 
 replicas restarted, and they failed on a `DELETE`. [Two inserts](two-inserts-stop-all-writes.md) into partitions with a key `WITHOUT OVERLAPS` stopped them. And `DELETE HISTORY` beside a `FULLTEXT` index could crash them.
 Who found it was not recorded.
 
-Now the primary judges each row before InnoDB changes it (`provider/src/inherited.rs`), and refuses only the use that does the harm. An update of a parent's or a child's other columns goes on,
+Now the primary judges each row before InnoDB changes it (`provider/src/legacy/inherited.rs`), and refuses only the use that does the harm. An update of a parent's or a child's other columns goes on,
 and so does a child without a parent, and a session without `foreign_key_checks`. As for new keys, InnoDB's dictionary and the definitions decide, and no cache.
 
 We did not make `synod finish-upgrade` wait for such tables. That would mend nothing, and would keep the holes open that it closes.

@@ -1,0 +1,56 @@
+//! The check that every write set passes before it is sequenced: it is well formed, and it has exactly the rows that
+//! InnoDB would commit. Once a wrong one is in the log, a majority agrees on it, so no later comparison could mend that.
+
+use std::time::Duration;
+
+use synod_mariadb_record::{Draft, Summary};
+use synod_types::MAX_TXN_BYTES;
+use wsrep::{Effort, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+
+/// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
+const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Duration::MAX };
+/// The documents promise a failover in 10 s after this many rows. Beyond those entries only the primary's own time tells
+/// whether a replica can do that.
+const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, time: Duration::from_secs(6) };
+
+/// Holds the thread's write set against its changes in InnoDB.
+pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summary, Failure> {
+    if draft.bytes() > MAX_TXN_BYTES {
+        return Err(Failure::too_large());
+    }
+    let Some(changed) = thread.changed_rows() else {
+        return Err(refusal(member, thread, "InnoDB has undone some of its statements by itself"));
+    };
+    let effort = thread.effort();
+    let is_within = |limit: Effort| {
+        effort.rows <= limit.rows && effort.entries <= limit.entries && effort.time <= limit.time
+    };
+    if !is_within(MAX_EFFORT) && !is_within(PROMISED_EFFORT) {
+        return Err(Failure::too_much_effort(MAX_EFFORT, PROMISED_EFFORT));
+    }
+    let Some(summary) = draft.summarize() else {
+        return Err(refusal(
+            member,
+            thread,
+            "the server's record of its changes is malformed, or lacks columns",
+        ));
+    };
+    if summary.digest != changed {
+        let why = format!("the server has recorded {}, and InnoDB has {changed}", summary.digest);
+        return Err(refusal(member, thread, &why));
+    }
+    Ok(summary)
+}
+
+/// Tells the operator that the thread's transaction must not commit, and returns what to tell the client.
+pub fn refusal(member: &Member, thread: &Thread, why: &str) -> Failure {
+    let cause =
+        "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
+    let why = format!("{why}{}", if crate::rules::examined::has_met_overlap(thread) { cause } else { "" });
+    member.counters.refused_write_sets.inc();
+    tracing::warn!("refused the write set of session {} of {}: {why}", thread.connection(), thread.user());
+    Failure::new(failure::ABORTED, format!("the transaction was rolled back, since {why}"))
+}

@@ -1,0 +1,117 @@
+//! Strong reads. All sessions that wait share one round to a majority, and each is woken once, when this member has
+//! committed the position that the round confirmed.
+
+pub mod freshness;
+pub mod one_shot;
+pub mod snapshots;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use synod_runtime::Runtime;
+use synod_types::Position;
+use tokio::sync::Notify;
+use wsrep::Thread;
+
+use crate::engine::MariaDb;
+use crate::failure::{self, Failure};
+use crate::member::{Member, WAIT};
+use crate::park::{Ticket, block_on_unless};
+use crate::session;
+
+#[derive(Default)]
+pub struct Reads {
+    /// Those that wait for the next round. One that is under way may have missed a commit from before they came.
+    waiting: Mutex<Vec<Arc<Ticket<Position>>>>,
+    has_waiters: Notify,
+}
+
+/// Runs one round after another, while there is anybody to wait for them.
+pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
+    loop {
+        member.reads.has_waiters.notified().await;
+        let tickets = std::mem::take(&mut *member.reads.waiting.lock());
+        if !tickets.is_empty() {
+            let (confirmed, epoch) = runtime.confirm_in_epoch().await;
+            let position = member.schema.needed_for_reads(confirmed, epoch);
+            member.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
+        }
+    }
+}
+
+/// Waits until this member shows every commit that was acknowledged before the call.
+pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+    let position = confirm(member, thread)?;
+    session::with(thread, |local| local.freshness.note_wait());
+    Ok(position)
+}
+
+/// The same, where that does not count for the session's current request.
+pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+    confirm_within(member, thread, WAIT)
+}
+
+pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Result<Position, Failure> {
+    let admission = session::with(thread, |local| local.session.admission(member))?;
+    let (ticket, began) = (Ticket::new(), Instant::now());
+    let mut waiting = member.reads.waiting.lock();
+    if waiting.len() == waiting.capacity() {
+        // A round lasts as long as there is no majority, and sessions give up and come back meanwhile.
+        waiting.retain(|ticket| Arc::strong_count(ticket) > 1);
+    }
+    waiting.push(ticket.clone());
+    let is_first = waiting.len() == 1;
+    drop(waiting);
+    if is_first {
+        member.reads.has_waiters.notify_one();
+    }
+    let role_changed = || admission.is_over().then(|| member.role_changed(&admission));
+    let position = block_on_unless(ticket.answered(|position| member.order.position() >= position), || {
+        let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
+        role_changed()
+            .or_else(|| Failure::of_interruption(thread))
+            .or_else(|| (began.elapsed() > limit).then(|| Failure::new(failure::TIMED_OUT, why)))
+    })?;
+    role_changed().map_or(Ok(position), Err)
+}
+
+/// Whether `query` is a `SELECT` or a `DO` of nothing but variables, plain literals, and those of Synod's functions that read
+/// no rows. It then needs no majority, so that a client can still ask a member that is cut off for its role.
+pub fn reads_no_rows(query: &[u8]) -> bool {
+    const HARMLESS: [&str; 8] = [
+        "do",
+        "select",
+        "limit",
+        "synod_last_commit",
+        "synod_role",
+        "synod_txn_id",
+        "synod_txn_status",
+        "synod_wait",
+    ];
+    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"_@.".contains(byte);
+    let is_harmless = |word: &[u8]| {
+        word.starts_with(b"@")
+            || word.iter().all(u8::is_ascii_digit)
+            || HARMLESS.iter().any(|harmless| word.eq_ignore_ascii_case(harmless.as_bytes()))
+    };
+    query.split(|byte| !is_in_word(byte)).all(is_harmless)
+        && query.iter().all(|byte| is_in_word(byte) || b" \t\r\n(),'-?;".contains(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_query_that_cannot_reach_a_table_goes_without_a_majority() {
+        for query in ["SELECT synod_txn_status('21-7')", "select @@version_comment limit 1", "SELECT 1"] {
+            assert!(reads_no_rows(query.as_bytes()), "{query}");
+        }
+        for query in
+            ["SELECT 1 FROM t", "SELECT f()", "SELECT `1`()", "SELECT synod_position()", "SELECT 1 /*!x*/"]
+        {
+            assert!(!reads_no_rows(query.as_bytes()), "{query}");
+        }
+    }
+}

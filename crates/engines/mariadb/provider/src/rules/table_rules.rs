@@ -1,0 +1,257 @@
+//! Judges the table that a schema change is about to leave, as the server has parsed it.
+//!
+//! The statement is in the log by then. A refusal fails it before it has changed anything, so its result is void. A
+//! replica that runs it without a result applies the same rules, and so comes to the same end.
+
+use std::path::Path;
+
+use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
+use wsrep::{HarmOfDefaults, NewTable, Sql, SqlError, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::rules::definitions;
+use crate::rules::expressions::{is_listed, is_repeatable};
+
+/// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
+const CASCADES: u8 = 15;
+
+pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
+    definitions::if_all_are_read(|| check_as_read(member, table))?
+}
+
+fn check_as_read(member: &Member, table: &NewTable) -> Result<(), Failure> {
+    let Some(definition) = Definition::parse(&table.definition) else {
+        return Err(Failure::unrepeatable(
+            "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
+        ));
+    };
+    // A replica would scan all of a table without a key for each row that changes, and keep its rows in another order.
+    if !definition.has_primary_key && !definition.is_sequence {
+        return Err(Failure::new(failure::NO_PRIMARY_KEY, "a table needs a primary key to be replicated"));
+    }
+    // Sessions share an open table, whose default keeps a pointer to the variable of a session that may have ended.
+    if definition.defaults.iter().any(|(_, default)| names_user_variable(default)) {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a DEFAULT from a user variable can crash the server; name the variable in the INSERT or in a trigger",
+        ));
+    }
+    if table.has_data_directory {
+        return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
+    }
+    // InnoDB takes no number below one that has committed, and transactions do not commit in the order of their inserts.
+    if definition.has_document_id {
+        return Err(Failure::unrepeatable(
+            "replicas would refuse an FTS_DOC_ID that commits after a higher one; rename that column, and InnoDB keeps its own",
+        ));
+    }
+    if definition.has_hashed_key && !definition.partitioning.is_empty() {
+        return Err(Failure::unrepeatable(
+            "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",
+        ));
+    }
+    if definition.has_period_key && !definition.partitioning.is_empty() {
+        return Err(Failure::unrepeatable(
+            "replicas would misjudge a key WITHOUT OVERLAPS in a partitioned table; do without the partitions",
+        ));
+    }
+    // When a statement is run again, `open_table` writes through a link to the `TABLE` that it had the last time.
+    if has_default_from_sequence(&definition) {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
+        ));
+    }
+    // The optimizer's stack for a range is one entry short.
+    if Indexes::parse(&table.definition)
+        .is_some_and(|it| it.most_parts() > synod_mariadb_audit::MOST_KEY_PARTS)
+    {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
+        ));
+    }
+    if may_vary_by_default(&definition)
+        && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
+    {
+        return Err(Failure::unrepeatable(
+            "DEFAULT() in a virtual column may not be constant here, which would corrupt a key; write the value out, or make the column STORED",
+        ));
+    }
+    crate::rules::foreign_keys::check_table(member, table)?;
+    check_versioning(member, table, &definition)?;
+    match unrepeatable_filling(table, &definition) {
+        Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
+        _ => Ok(()),
+    }
+}
+
+/// A virtual column's constants are in the server's time zone, but an `ALTER TABLE` would fill its index in the session's.
+pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    // A column's `DEFAULT()` is a constant too. The present time is none.
+    let is_of_constant = |call: &[&[u8]]| {
+        call[0] == b"default" || (call[0] == b"unix_timestamp" && !b"`)".contains(&call[2][0]))
+    };
+    let reads_zone =
+        |(_, text): &(usize, Vec<u8>)| Vec::from_iter(tokens(text)).windows(3).any(is_of_constant);
+    if thread.is_altering_table()
+        && !table.is_instant
+        && Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(reads_zone))
+        && thread.overridden_variables().iter().any(|it| it == "time_zone")
+    {
+        return Err(Failure::unrepeatable(
+            "a virtual column's constant would be read in this time zone; first SET time_zone = DEFAULT",
+        ));
+    }
+    Ok(())
+}
+
+/// An `ALTER TABLE` that may fill a column works out the constants of each `IN` with its own date and modes, as earlier builds do.
+/// It must not fill an index from those, since every other statement takes the server's.
+pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    if table.is_instant || !thread.may_fill_column() {
+        return Ok(());
+    }
+    let has_own_mode = thread.overridden_variables().iter().any(|it| it == "sql_mode");
+    let is_plain = |token: &&[u8]| {
+        is_listed(", - null date timestamp", token) || matches!(token[0], b'\'' | b'.' | b'_' | b'0'..=b'9')
+    };
+    let may_vary = |(_, text): &(usize, Vec<u8>)| {
+        let words = Vec::from_iter(tokens(text));
+        (2..words.len()).filter(|&at| words[at - 2] == b"in" && words[at - 1] == b"(").any(|at| {
+            let mut list = words[at..].iter().take_while(|it| **it != b")");
+            // A mode can round the fraction of a second.
+            !list.all(|it| is_plain(it) && !(has_own_mode && it.contains(&b'.')))
+        })
+    };
+    if Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(may_vary))
+        && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
+    {
+        return Err(Failure::unrepeatable(
+            "a virtual column's IN would take this statement's date and modes; say DEFAULT or STORED only in a change that is instant, or before the key is made",
+        ));
+    }
+    Ok(())
+}
+
+/// Whether a virtual column may come out otherwise each time. The server takes `DEFAULT(column)` for a constant, so a key would
+/// get entries that nothing finds again.
+pub fn may_vary_by_default(definition: &Definition) -> bool {
+    !definition.defaults.is_empty()
+        && definition.virtual_columns.iter().any(|(_, text)| tokens(text).any(|token| token == b"default"))
+}
+
+/// What an earlier build may have given the table at `path`. A temporary table's path is absolute.
+pub fn harm_of_defaults(thread: &Thread, path: &Path) -> Result<HarmOfDefaults, Failure> {
+    let read = || path.is_relative().then(|| definitions::read(path.with_extension("frm"))).flatten();
+    let file = match definitions::if_all_are_read(read) {
+        Ok(file) => file.unwrap_or_default(),
+        Err(failure) if thread.is_remote() && !thread.is_changing_schema() => return Err(failure),
+        // The log must go on, but no client may get this table afterwards.
+        Err(_) => return Ok(HarmOfDefaults { is_tied: true, ..HarmOfDefaults::default() }),
+    };
+    let Some(definition) = Definition::parse(&file) else { return Ok(HarmOfDefaults::default()) };
+    let indexes = Indexes::parse(&file).filter(|_| may_vary_by_default(&definition));
+    Ok(HarmOfDefaults {
+        is_tied: definition.defaults.iter().any(|(_, default)| names_user_variable(default)),
+        uses_sequence: has_default_from_sequence(&definition),
+        unsound_keys: indexes.iter().flat_map(Indexes::keys_on_virtual_columns).map(|(at, _)| 1 << at).sum(),
+    })
+}
+
+fn has_default_from_sequence(definition: &Definition) -> bool {
+    let mut words = definition.defaults.iter().flat_map(|(_, default)| tokens(default));
+    words.any(|word| is_listed("lastval nextval setval", word))
+}
+
+/// The server's own variables have two `@`.
+fn names_user_variable(printed: &[u8]) -> bool {
+    Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)
+}
+
+fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) -> Result<(), Failure> {
+    let Some(versioning) = definition.versioning else { return Ok(()) };
+    if versioning == Versioning::TransactionIds {
+        return Err(Failure::unrepeatable(
+            "transaction IDs differ between members; version the table by timestamps",
+        ));
+    }
+    // `REPLACE` and then `DELETE HISTORY` remove one document twice, and a replica may apply both in one transaction.
+    if definition.has_fulltext_key {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a FULLTEXT index on a system-versioned table can crash the replicas; keep the text in a table of its own",
+        ));
+    }
+    let mut words = tokens(&definition.partitioning);
+    let is_by_time = words.any(|word| word == b"SYSTEM_TIME");
+    if is_by_time && words.any(|word| word == b"LIMIT" || word == b"AUTO") {
+        return Err(Failure::unrepeatable(
+            "each member would begin a partition at another row; partition by INTERVAL, and without AUTO",
+        ));
+    }
+    let gains_versioning = original_definition(table).is_some_and(|it| it.versioning.is_none());
+    if table.gains_cascade || (gains_versioning && has_cascade(member, table)) {
+        return Err(Failure::unrepeatable(
+            "each member would keep another history; version it without cascades",
+        ));
+    }
+    Ok(())
+}
+
+/// Why members would give the table's present rows different values, if they would.
+fn unrepeatable_filling(table: &NewTable, definition: &Definition) -> Option<&'static str> {
+    table.original.as_ref()?;
+    if table.columns.iter().any(|column| column.gains_auto_increment) {
+        return Some("each member might number the rows otherwise; make a new table, and insert into that");
+    }
+    for (index, default) in &definition.defaults {
+        let is_used = table.columns.get(*index).is_none_or(|column| column.is_new || column.loses_nulls);
+        if is_used && !is_repeatable(default) {
+            return Some(
+                "each member might fill the column otherwise; add it, UPDATE it, and SET DEFAULT in a later statement",
+            );
+        }
+    }
+    None
+}
+
+fn original_definition(table: &NewTable) -> Option<Definition> {
+    Definition::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)
+}
+
+fn has_rows(member: &Member, table: &NewTable) -> bool {
+    let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
+    let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
+    let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
+    may_find(member, format!("SELECT 1 FROM {name} {history} LIMIT 1"))
+}
+
+fn has_cascade(member: &Member, table: &NewTable) -> bool {
+    let name = table.original.as_deref().map(innodb_name).unwrap_or_default();
+    let keys = "information_schema.INNODB_SYS_FOREIGN";
+    may_find(member, format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
+}
+
+/// InnoDB names a table by its path, in which the server has spelled out any quote.
+pub fn innodb_name(path: &Path) -> String {
+    path.to_string_lossy().trim_start_matches("./").into()
+}
+
+/// Is false only if the query surely gives no row. The schema change may have locked its table even against readers.
+pub fn may_find(member: &Member, query: String) -> bool {
+    look(member, move |sql| sql.query(&query)).is_none_or(|rows| !rows.is_empty())
+}
+
+/// Runs `read` in a session of its own. Gives `None` if that fails.
+pub fn look<T: Send + 'static>(
+    member: &Member,
+    read: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
+) -> Option<T> {
+    let work = move |sql: &mut Sql| {
+        sql.query("SET NAMES utf8mb4, sql_mode = '', lock_wait_timeout = 1")?;
+        read(sql)
+    };
+    Sql::spawn(&member.server, "synod-rules", work).ok()?.join().expect("a panic ends the process").ok()
+}

@@ -1,0 +1,155 @@
+//! Stops the statements that would change the schema on this member alone, since the server does not offer them to the log.
+//!
+//! The server offers `CREATE TABLE ... SELECT` only as rows, after it has made the table. It also goes on with a
+//! `CREATE OR REPLACE` that it has refused for its engine. Neither is looked for: no table is made or dropped outside
+//! a logged change, whatever the statement is. But a crash would finish a drop that is stopped only at the last moment, so
+//! those two are also stopped before they open a table.
+
+use synod_mariadb_server::{Marker, tokens};
+use synod_runtime::Fault;
+use wsrep::{Subject, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::rules::expressions::is_listed;
+use crate::rules::statement_text;
+use crate::session::{self, Local};
+
+/// The server's errors for an engine that it does not know, and for one that it does not replicate.
+const WRONG_ENGINE: [u32; 2] = [1286, 4165];
+
+/// Whether the thread's statement works on tables, and the other members know nothing of it.
+fn is_changing_tables(thread: &Thread) -> bool {
+    thread.subject() == Some(Subject::Tables) && thread.is_replicated() && !thread.is_changing_schema()
+}
+
+fn refusal() -> Failure {
+    let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
+    Failure::new(failure::NOT_SUPPORTED, advice)
+}
+
+/// The thread is about to run a `CREATE TABLE`.
+pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
+    if !is_changing_tables(thread) {
+        return Ok(());
+    }
+    thread.with_query(|text| match may_replace_table(text).then(|| statement_text::ambiguity(thread, text)) {
+        Some(Some(why)) => Err(Failure::unrepeatable(why)),
+        Some(None) if has_query(text) => Err(refusal()),
+        // It would be refused later too, but would lock the name and write a definition first, which others could see.
+        None if has_query(text)
+            && !may_be_temporary(text)
+            && statement_text::ambiguity(thread, text).is_none() =>
+        {
+            Err(refusal())
+        }
+        _ => Ok(()),
+    })
+}
+
+/// Is false only if a `CREATE TABLE` surely replaces no table but a temporary one. The server may skip an executable comment,
+/// and may see a quote or a comment end elsewhere than we do.
+fn may_replace_table(statement: &[u8]) -> bool {
+    let is_in_doubt = |word: &[u8]| {
+        let before = &statement[..word.as_ptr().addr() - statement.as_ptr().addr()];
+        before.windows(3).any(|it| it == b"/*!" || it == b"*M!")
+            || before.iter().any(|it| b"\\\x7f".contains(it))
+    };
+    let mut words = tokens(statement).skip_while(|word| !is_listed("create", word));
+    let kind = words.find(|word| !is_listed("create or replace", word));
+    !kind.is_some_and(|word| is_listed("temporary", word) && !is_in_doubt(word))
+        && statement.windows(7).any(|it| it.eq_ignore_ascii_case(b"replace"))
+}
+
+fn may_be_temporary(creation: &[u8]) -> bool {
+    tokens(creation).any(|word| is_listed("temporary", word))
+}
+
+fn has_query(creation: &[u8]) -> bool {
+    // A partition's `VALUES` come after its name.
+    let is_query = |words: &[&[u8]]| is_listed("values", words[2]) && !is_listed("partition", words[0]);
+    let words = Vec::from_iter(tokens(creation));
+    let has_bounds = |words: &[&[u8]]| words.get(3).is_some_and(|it| is_listed("less in", it));
+    // The server ends a number such as `1.0` or `1e0` before a letter.
+    let follows_number = |word: &[u8]| {
+        let (number, rest) = word.split_at(word.len().saturating_sub(6));
+        let is_number = number.iter().all(|it| b"0123456789.eE".contains(it));
+        is_number && number.iter().any(u8::is_ascii_digit) && is_listed("select values", rest)
+    };
+    words.iter().any(|word| is_listed("select", word) || follows_number(word))
+        || words.windows(4).any(|it| is_query(it) && !has_bounds(it))
+}
+
+/// The thread is about to make a table of InnoDB's.
+pub fn before_creation(thread: &Thread) -> Result<(), Failure> {
+    if is_changing_tables(thread) { Err(refusal()) } else { Ok(()) }
+}
+
+/// The thread is about to drop a table. It may take back one that it has just made.
+pub fn before_drop(thread: &Thread) -> Result<(), Failure> {
+    if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
+        return Err(refusal());
+    }
+    Ok(())
+}
+
+/// The thread has dropped a table, which [`before_drop`] should have made impossible outside a logged change.
+pub fn after_drop(member: &Member, thread: &Thread) {
+    if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
+        // The marker keeps these rows from being used if the process dies before they are set aside.
+        let _ = Marker::Started(member.order.position()).write(".".as_ref(), None);
+        member.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
+    }
+}
+
+/// The thread has made a table. Outside a logged change that is not InnoDB's, and the server removes it after an error.
+pub fn after_creation(thread: &Thread) {
+    if is_changing_tables(thread) {
+        session::with(thread, Local::note_made_table);
+        stop(thread, refusal());
+    }
+}
+
+/// The thread is about to alter a table. The server does not log `DISCARD TABLESPACE` and `IMPORT TABLESPACE`, nor
+/// an `OPTIMIZE` that says `LOCAL`. A rebuilt table allows other instant changes than one that is not.
+pub fn before_alter(thread: &Thread) {
+    if thread.subject() == Some(Subject::Maintenance)
+        && thread.is_replicated()
+        && !thread.is_changing_schema()
+    {
+        stop(thread, Failure::unrepeatable("it would rebuild the table on one member; leave out LOCAL"));
+    } else if is_changing_tables(thread) && thread.is_remote() {
+        stop(thread, Failure::unrepeatable("it works on the files of one member"));
+    }
+}
+
+/// The thread has locked a table. The server never logs `ALTER PROCEDURE` and `ALTER FUNCTION`.
+pub fn before_table(thread: &Thread) {
+    if thread.is_altering_routine() {
+        stop(
+            thread,
+            Failure::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
+        );
+    }
+}
+
+/// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times
+/// out, it does not log the statement, and yet runs it. So it does a `CREATE TABLE` whose engine it has refused.
+pub fn before_error(thread: &Thread, code: u32) {
+    let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
+    if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
+        thread.interrupt();
+    }
+    if WRONG_ENGINE.contains(&code)
+        && thread.is_creating_table()
+        && is_changing_tables(thread)
+        && thread.with_query(may_replace_table)
+    {
+        thread.interrupt();
+    }
+}
+
+fn stop(thread: &Thread, failure: Failure) {
+    session::refuse(thread, failure);
+    thread.interrupt();
+}

@@ -1,0 +1,85 @@
+//! Ends a schema change that holds up writes for long. It changes nothing then, so replicas skip it.
+//!
+//! The clock must not fail an ordinary migration on a slow disk or a busy machine. So it starts only when InnoDB is
+//! about to go through the rows, and only if there are so many that a quick machine would need about that long.
+//! Few rows can take long too, as with a costly expression, and a failover would wait as long again. So work counts there.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use wsrep::{Allowance, Pass, Subject, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::rules::table_rules;
+
+const LIMIT: Duration = Duration::from_secs(1);
+/// The processor's time for small tables. A replica needs as much, and may have to finish the change before it first.
+const SMALL_WORK: Duration = Duration::from_secs(4);
+/// A table is small if it is so in both ways. Its files lack the rows that InnoDB has yet to write.
+const LARGE_BYTES: u64 = 32 << 20;
+const LARGE_ROWS: u64 = 200_000;
+
+thread_local! {
+    /// The last statement and table that were measured, and whether that is large. Each of its partitions would ask again.
+    static MEASURED: RefCell<Option<(u64, PathBuf, bool)>> = const { RefCell::new(None) };
+}
+
+/// The thread's schema change is about to go through the rows of the table at `path`. A session's own limit counts from
+/// now, for any table.
+pub fn start(member: &Member, thread: &Thread, path: &Path, pass: Pass) {
+    // Any other statement reads only the row of a sequence, and may have several steps.
+    let can_be_undone = thread.is_altering_table()
+        || thread.is_dropping_index()
+        || thread.subject() == Some(Subject::Maintenance);
+    if !can_be_undone || member.schema.connection() != Some(thread.connection()) {
+        return;
+    }
+    let allowance = match thread.time_limit() {
+        Some(limit) => Allowance::Time(limit),
+        None if is_large(member, thread.statement(), path) => Allowance::Time(LIMIT),
+        None => Allowance::Work(SMALL_WORK),
+    };
+    thread.limit_pass(pass, allowance);
+}
+
+fn is_large(member: &Member, statement: u64, path: &Path) -> bool {
+    MEASURED.with_borrow_mut(|measured| {
+        measured.take_if(|(its_statement, its_path, _)| *its_statement != statement || its_path != path);
+        let measure = || bytes_of(path) >= LARGE_BYTES || has_many_rows(member, path);
+        let (_, _, is_large) = measured.get_or_insert_with(|| (statement, path.into(), measure()));
+        *is_large
+    })
+}
+
+fn has_many_rows(member: &Member, path: &Path) -> bool {
+    let name = table_rules::innodb_name(path);
+    let rows = format!(
+        "SELECT SUM(NUM_ROWS) AS total FROM information_schema.INNODB_SYS_TABLESTATS \
+         WHERE SUBSTRING_INDEX(NAME, '#P#', 1) = BINARY '{name}' HAVING total >= {LARGE_ROWS}"
+    );
+    table_rules::may_find(member, rows)
+}
+
+/// The error to give in place of the server's, if the limit has stopped the thread's statement.
+pub fn explain(thread: &Thread, code: u32) -> Option<Failure> {
+    let advice = "this held up all writes for too long, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
+                  or allow it longer with SET max_statement_time = SECONDS";
+    let is_interruption = [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&code);
+    let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();
+    (is_interruption && is_ours).then(|| Failure::new(failure::STATEMENT_TIMEOUT, advice))
+}
+
+/// The size of the files of the table at `path`, which has no extension, and of its partitions.
+fn bytes_of(path: &Path) -> u64 {
+    let table = path.file_name().unwrap_or_default().as_encoded_bytes();
+    let Some(Ok(files)) = path.parent().map(std::fs::read_dir) else { return 0 };
+    let mut bytes = 0;
+    for file in files.flatten() {
+        if let Some([b'.' | b'#', ..]) = file.file_name().as_encoded_bytes().strip_prefix(table) {
+            bytes += file.metadata().map_or(0, |it| it.len());
+        }
+    }
+    bytes
+}

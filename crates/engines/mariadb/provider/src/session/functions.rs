@@ -1,0 +1,188 @@
+//! Synod's SQL functions.
+
+use std::time::{Duration, Instant};
+
+use synod_config::Access;
+use synod_mariadb_audit::RowSum;
+use synod_runtime::{Admission, Role};
+use synod_types::{Position, TxnId};
+use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
+
+use crate::failure::{self, Failure};
+use crate::member::{Member, WAIT};
+use crate::park::block_on_unless;
+use crate::session::{self, refuse};
+
+export_function!("synod_last_commit", [], Integer, last_commit);
+export_function!("synod_panic", [], Integer, panic);
+export_function!("synod_position", [], Integer, position);
+export_function!("synod_role", [], Text, role);
+export_function!("synod_snapshot", [], Integer, snapshot);
+export_function!("synod_txn_id", [], Text, txn_id);
+export_function!("synod_txn_status", [Text], Text, txn_status);
+export_function!("synod_wait", [Integer, Integer], Integer, wait);
+
+pub const TEXT_FUNCTIONS: &[&str] = &["synod_role", "synod_txn_id", "synod_txn_status"];
+export_aggregate!("synod_sum", Sum);
+
+/// What members compare their rows by.
+#[derive(Default)]
+struct Sum(RowSum);
+
+impl Aggregate for Sum {
+    fn add<'a>(&mut self, values: impl Iterator<Item = Option<&'a [u8]>>) {
+        self.0.add_row(values);
+    }
+
+    fn text(&self) -> String {
+        self.0.to_string()
+    }
+}
+
+fn answer<T>(
+    thread: &Thread,
+    work: impl FnOnce(&'static Member) -> Result<T, Failure>,
+) -> Result<T, Refusal> {
+    work(Member::get()).map_err(|failure| refuse(thread, failure))
+}
+
+/// Rehearses a bug. It exists only once the machine's owner has run `CREATE FUNCTION`, and only on the socket file.
+fn panic(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    assert!(thread.is_remote(), "synod_panic() was called");
+    Err(refuse(thread, Failure::new(failure::NOT_SUPPORTED, "this works only on the socket file")))
+}
+
+fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    Ok(session::with(thread, |local| local.last_commit.0))
+}
+
+/// Stands for the position of a snapshot that was taken beside a stuck commit.
+pub const UNKNOWN_POSITION: u64 = u64::MAX;
+
+/// Whether a statement's snapshot must be at an exact position. That is worth a wait only if a client may hear of it. But a view
+/// or a stored function can ask for it in any statement, and after the snapshot has been taken.
+pub fn may_ask_for_position(thread: &Thread) -> bool {
+    const NAME: &[u8] = b"synod_position";
+    let names_it = |statement: &[u8]| statement.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME));
+    thread.is_remote() || thread.is_replicated() || (thread.is_selecting() && thread.with_query(names_it))
+}
+
+/// That of the session's snapshot, or else the member's.
+///
+/// A member that is still recovering has no position to give: it might be below one that it gave before a crash.
+fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        session::with(thread, |local| local.session.admission(member))?;
+        match thread.snapshot_position() {
+            Some(position) => if_known(position),
+            None => {
+                // A locking read gets a commit's rows a moment before the member has its position.
+                member.snapshots.between_commits(|| ());
+                Ok(member.order.position().0)
+            }
+        }
+    })
+}
+
+fn if_known(position: u64) -> Result<u64, Failure> {
+    let why = "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again";
+    if position == UNKNOWN_POSITION { Err(Failure::new(failure::TIMED_OUT, why)) } else { Ok(position) }
+}
+
+/// A session that has a role keeps it until it is closed.
+fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
+    let member = Member::get();
+    let admission =
+        thread.is_remote().then(|| session::with(thread, |local| local.session.admission(member)));
+    // This also waits until the server is ready for that role.
+    let shown = member.shown_role();
+    let own = |it: Admission<_>| if it.primary().is_some() { Role::Primary } else { Role::Replica };
+    Ok(admission.and_then(Result::ok).map_or(shown, own).to_string())
+}
+
+/// Takes the transaction's snapshot, unless it has one, and returns its exact position. Later commits wait
+/// for that instant, and never for the client.
+fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        if !thread.has_begun() {
+            return Err(Failure::new(failure::BAD_ARGUMENT, "call synod_snapshot right after BEGIN"));
+        }
+        if !thread.keeps_snapshot() {
+            let why = "later reads would not use this snapshot; begin the transaction at REPEATABLE READ";
+            return Err(Failure::new(failure::NOT_SUPPORTED, why));
+        }
+        session::with(thread, |local| local.session.admission(member))?;
+        let hold = member.order.hold_in_turn();
+        let began = Instant::now();
+        let late =
+            || Failure::new(failure::TIMED_OUT, "a schema change or a large commit is under way; try again");
+        block_on_unless(member.order.reached(hold.position), || {
+            Failure::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
+        })?;
+        let earlier = thread.snapshot_position();
+        thread.begin_snapshot();
+        earlier.map_or(Ok(hold.position.0), if_known)
+    })
+}
+
+fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
+    answer(thread, |member| {
+        let sequencer = member.sequencer_for(thread)?;
+        // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
+        if thread.is_in_denied_transaction() {
+            return Err(Failure::denied_before());
+        }
+        session::with(thread, |local| {
+            let (session, owner) = (local.session.clone(), local.user.clone());
+            Ok(local.id.get_or_reserve(thread, || sequencer.reserve(session, owner)).id.to_string())
+        })
+    })
+}
+
+fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
+    answer(thread, |member| {
+        let id = match arguments {
+            [Value::Text(text)] => String::from_utf8_lossy(text).parse::<TxnId>().ok(),
+            _ => None,
+        };
+        let id =
+            id.ok_or(Failure::new(failure::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'"))?;
+        let is_admin = |name: &str| match &member.config.users[..] {
+            [] => true,
+            users => users.iter().any(|user| user.name == name && user.access == Access::Admin),
+        };
+        let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
+        let runtime = member.runtime().ok_or_else(Failure::recovering)?;
+        let lookup = member.tasks.spawn(async move {
+            crate::session::lookup::outcome(member, runtime, id, user.as_deref()).await
+        });
+        let outcome = block_on_unless(lookup, || Failure::of_interruption(thread))?;
+        Ok(outcome.expect("a lookup does not panic").to_string())
+    })
+}
+
+/// Returns the position that the member has reached. It fails if the session would still read older rows.
+fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        let &[Value::Integer(position @ 0..), Value::Integer(limit @ 0..)] = arguments else {
+            return Err(Failure::new(failure::BAD_ARGUMENT, "synod_wait takes a position and milliseconds"));
+        };
+        let admission = session::with(thread, |local| local.session.admission(member))?;
+        let (began, limit) = (Instant::now(), Duration::from_millis(limit as u64));
+        let late =
+            || Failure::new(failure::TIMED_OUT, format!("this member has not reached position {position}"));
+        block_on_unless(member.order.reached(Position(position as u64)), || {
+            (admission.is_over().then(|| member.role_changed(&admission)))
+                .or_else(|| Failure::of_interruption(thread))
+                .or_else(|| (began.elapsed() >= limit).then(late))
+        })?;
+        let is_too_old = |snapshot| snapshot < position as u64 || snapshot == UNKNOWN_POSITION;
+        if position > 0 && thread.snapshot_position().is_some_and(is_too_old) {
+            let why = format!(
+                "this transaction's snapshot may be older than position {position}; roll back, and wait before reading"
+            );
+            return Err(Failure::new(failure::TIMED_OUT, why));
+        }
+        Ok(member.order.position().0)
+    })
+}

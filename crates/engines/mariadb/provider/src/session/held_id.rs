@@ -1,0 +1,252 @@
+//! The ID that a session holds for its open or next transaction, and when that is spent.
+//!
+//! A commit uses the ID up. Any other end of its transaction spends it, so that it reads `aborted` for ever. But a client
+//! that takes an ID and then calls a stored program cannot see that program's transactions. If a handler there tries
+//! again and commits, `aborted` would make the client pay twice. If it only notes the failure, `committed` would stand for
+//! a payment that was never made. So an ID speaks for exactly one transaction. Once that has failed, any later commit of
+//! the call goes under the ID's [sequel](TxnId::sequel), and the ID then reads `unclear`.
+//!
+//! Nor can a client see that a program has ended its open transaction. The ID is then kept in the same way, until the client
+//! ends that transaction itself, hears that it has failed, or asks again.
+
+use synod_types::TxnId;
+use wsrep::Thread;
+
+use crate::commit::sequencer::Reservation;
+
+#[derive(Default)]
+pub struct HeldId {
+    reservation: Option<Reservation>,
+    /// Whether the client held it when it sent the current statement, and that runs a program or found no transaction open.
+    is_for_whole_statement: bool,
+    /// Whether the client held it then for a transaction that it took to be open.
+    is_for_clients_transaction: bool,
+    /// Whether `autocommit` was off then, or a `BEGIN` in force.
+    was_manual: bool,
+    /// Whether a program has got it after ending its transaction, and may have passed it on as the ID of the client's next.
+    /// A block that has only read counts as such a program, since it may have been a check before the payment.
+    is_given_again: bool,
+    /// Whether that statement has entered a stored program.
+    has_run_program: bool,
+    /// Whether the client's current statement has asked for it.
+    was_asked_for: bool,
+    /// Whether it is spent at the end of the client's statement, unless that commits.
+    has_failed: bool,
+    /// Whether the current transaction has tried to write, or has met an error.
+    has_tried: bool,
+    /// Whether it has met an error or undone some work. Any other that logs nothing leaves a program's ID to the next.
+    has_lost_work: bool,
+    /// Whether the current statement has ended a transaction without a commit in the log.
+    has_abandoned: bool,
+    /// Whether the ID's own transaction is over, and its program goes on or has left another one open.
+    is_outlived: bool,
+    /// Whether a `BEGIN` was in force when the last statement ended.
+    had_begun: bool,
+    /// Whether the transaction has used a table, or tried to. With `autocommit` off, nothing else shows that one is open.
+    has_used_table: bool,
+    /// Whether a transaction was open when the last statement ended.
+    was_left_open: bool,
+    /// Whether a `LOCK TABLES` was in force then.
+    had_locked_tables: bool,
+}
+
+/// How a statement has left its session.
+pub struct Ending {
+    pub has_failed: bool,
+    /// Its error says that the transaction is over, and no later one has written.
+    pub is_denied: bool,
+    pub ends_request: bool,
+    /// With `autocommit` it is a transaction of its own, even if it has changed nothing. A failed `SET` or `SHOW` is none.
+    pub is_attempt: bool,
+    /// It is a `CALL`, or a block that the client has sent.
+    pub is_call: bool,
+    pub is_block: bool,
+    /// It is a stored program's, or is prepared, so the client's own statement has yet to end.
+    pub is_nested: bool,
+    /// It is a `BEGIN`, a schema change or the like.
+    pub commits_first: bool,
+    pub has_locked_tables: bool,
+    /// It is a `COMMIT` or a `ROLLBACK` of the whole transaction.
+    pub ends_transaction: bool,
+    /// It is a `ROLLBACK`, of the whole transaction or to a savepoint.
+    pub is_rollback: bool,
+    /// It is a function's or a trigger's, so even with `autocommit` its transaction goes on.
+    pub leaves_transaction_running: bool,
+    pub has_begun: bool,
+    pub is_autocommitting: bool,
+}
+
+impl HeldId {
+    /// The ID for `synod_txn_id()`.
+    pub fn get_or_reserve(&mut self, thread: &Thread, reserve: impl FnOnce() -> Reservation) -> &Reservation {
+        if self.is_outlived && !self.has_run_program {
+            // The client itself asks for the ID of what the program has left open, or of its next transaction.
+            (self.reservation, self.is_outlived, self.is_for_clients_transaction) = (None, false, false);
+        }
+        self.is_given_again |= self.is_outlived
+            || (self.has_failed && (self.is_for_clients_transaction || self.is_in_manual_call()));
+        if self.reservation.is_none() {
+            self.is_given_again = false;
+            // No statement ends when the server answers a request with an abort that came while the session was idle.
+            // The end of that transaction must not spend the ID of the next.
+            self.had_begun = thread.has_begun();
+            self.was_left_open &= !thread.is_autocommitting();
+        }
+        (self.has_failed, self.was_asked_for) = (false, true);
+        self.reservation.get_or_insert_with(reserve)
+    }
+
+    pub fn get(&self) -> Option<TxnId> {
+        self.reservation.as_ref().map(|it| it.id)
+    }
+
+    /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
+    pub fn watch_for_program(&mut self, thread: &Thread) {
+        self.has_run_program |= self.reservation.is_some() && thread.is_in_program();
+        if self.has_run_program && self.is_for_clients_transaction && !self.is_for_whole_statement {
+            self.is_for_whole_statement = true;
+            // No later transaction has what the client itself has done in this one.
+            self.has_lost_work |= self.has_used_table;
+        }
+    }
+
+    /// The ID, if it cannot speak for the transaction that is about to commit.
+    pub fn outlived(&self) -> Option<TxnId> {
+        self.get().filter(|_| self.is_outlived)
+    }
+
+    /// The transaction has been rolled back. That is a loss if it had written, or has met an error.
+    pub fn note_rollback(&mut self, thread: &Thread, is_loss: bool) {
+        self.watch_for_program(thread);
+        self.abandon();
+        // It may have failed in a `SET` or an `IF`, and then no statement ends before a handler's first commit.
+        self.is_outlived |= is_loss && self.is_for_whole_statement && thread.is_in_program();
+    }
+
+    /// Gives it up, for a commit or for good.
+    pub fn take(&mut self) -> Option<Reservation> {
+        (self.is_outlived, self.is_given_again) = (false, false);
+        (self.is_for_whole_statement, self.is_for_clients_transaction) = (false, false);
+        self.has_failed = false;
+        self.has_used_table = false;
+        self.reservation.take()
+    }
+
+    /// The request's last answer is about to leave. Its client may look the ID up before the server reports the request's
+    /// end, and a lookup closes a session that still holds it.
+    pub fn before_last_answer(&mut self, thread: &Thread, is_denied: impl FnOnce() -> bool) {
+        let may_go_on = (self.is_outlived && !thread.is_autocommitting()) || self.may_client_go_on();
+        if self.has_failed && (!may_go_on || is_denied()) {
+            self.reservation = None;
+        }
+    }
+
+    /// Whether the client may take a transaction to be open after its statement, or the ID for its next one's. With `autocommit` off, a call begins one.
+    fn may_client_go_on(&self) -> bool {
+        self.is_for_clients_transaction
+            || self.is_given_again
+            || (self.is_in_manual_call() && !self.was_asked_for)
+    }
+
+    /// Whether the client held it, and had no `autocommit`, when it sent a statement that has entered a program.
+    fn is_in_manual_call(&self) -> bool {
+        self.was_manual && self.is_for_whole_statement && self.has_run_program
+    }
+
+    /// A schema change has committed what was open. If that wrote nothing, its ID must not go to the schema change.
+    pub fn begin_schema_change(&mut self) {
+        if self.was_left_open {
+            self.abandon();
+            self.is_outlived |= self.is_for_whole_statement;
+        }
+    }
+
+    /// The statement has committed what was open, and may yet fail.
+    pub fn note_implicit_commit(&mut self) {
+        if self.was_left_open {
+            self.abandon();
+        }
+    }
+
+    pub fn use_table(&mut self) {
+        self.has_used_table = true;
+    }
+
+    pub fn note_lost_work(&mut self) {
+        self.has_lost_work = true;
+    }
+
+    /// The transaction has ended without a commit in the log.
+    pub fn abandon(&mut self) {
+        if self.is_for_whole_statement {
+            (self.has_failed, self.has_abandoned) = (true, true);
+            self.has_used_table = false;
+        } else {
+            self.take();
+        }
+    }
+
+    pub fn end_statement(&mut self, ending: &Ending) {
+        let was_open = self.is_open();
+        let has_left_begin = self.had_begun && !ending.has_begun;
+        self.had_begun = ending.has_begun;
+        let has_unlocked = std::mem::replace(&mut self.had_locked_tables, ending.has_locked_tables)
+            && !ending.has_locked_tables;
+        let is_explicit_end = ending.ends_transaction && (was_open || !ending.is_autocommitting);
+        let is_implicit_end =
+            self.was_left_open && (ending.commits_first || has_unlocked || ending.is_autocommitting);
+        if has_left_begin || ((is_explicit_end || is_implicit_end) && !ending.has_failed) {
+            self.abandon();
+        }
+        if ending.is_autocommitting {
+            self.has_used_table = false;
+            self.is_given_again |= ending.is_block
+                && self.is_for_whole_statement
+                && !(ending.has_failed || self.has_failed || self.was_asked_for);
+            // It may have failed before InnoDB heard of it. A handler may also go on, and the statement around it commit.
+            // A call may fetch the ID of the client's next transaction, so it spends only one that it has not asked for.
+            self.has_failed |= ending.is_attempt || (ending.is_call && !self.was_asked_for);
+            // A program that turns `autocommit` on ends its client's transaction, even one that has used no table.
+            self.has_failed |= self.is_in_manual_call();
+        } else {
+            // It may have failed before it opened a table, but its client will still take it for a part of a transaction.
+            self.has_used_table |=
+                ending.has_failed && (ending.is_attempt || ending.is_call) && self.reservation.is_some();
+        }
+        self.was_left_open = self.is_open();
+        if ending.has_failed || ending.is_rollback {
+            self.note_lost_work();
+        }
+        self.has_tried |= ending.is_attempt || self.has_lost_work;
+        let is_over = std::mem::take(&mut self.has_abandoned)
+            || (ending.is_autocommitting && !ending.leaves_transaction_running);
+        self.has_tried &= !is_over;
+        let has_missed = is_over && std::mem::take(&mut self.has_lost_work);
+        if ending.is_nested && !ending.ends_request {
+            self.is_outlived |= has_missed && self.is_for_whole_statement;
+            return;
+        }
+        let may_go_on = self.may_client_go_on();
+        self.was_manual = !ending.is_autocommitting;
+        (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);
+        // The program may have left a later transaction for the client to commit.
+        self.has_tried &= self.is_outlived && self.is_open() && !ending.is_denied;
+        // The client may also go on in a transaction that the program has ended.
+        let is_ended = (ending.ends_transaction || ending.commits_first) && !self.is_given_again;
+        let is_over_unseen = may_go_on
+            && (self.is_outlived || self.has_failed || self.is_given_again)
+            && !ending.is_denied
+            && !is_ended;
+        self.has_failed |= is_over_unseen;
+        self.is_outlived = self.has_tried || is_over_unseen;
+        if self.has_failed && !self.is_outlived {
+            self.take();
+        }
+        self.is_for_whole_statement = self.reservation.is_some() && !self.is_open();
+        self.is_for_clients_transaction = self.reservation.is_some() && (self.is_open() || is_over_unseen);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.had_begun || self.has_used_table
+    }
+}
