@@ -4,7 +4,7 @@ The author of [the fix for ranges without padding](range-over-a-nopad-key-misses
 
 **Cause.** The optimizer takes a `BETWEEN` with equal bounds for an equality. It compares them in the session's collation, unless the column says that it is binary.
 
-**Fix.** A column of text says so when it is asked for that purpose (`wsrep/src/between.rs`).
+**Fix.** A column of text says so when it is asked for that purpose (`wsrep/src/workarounds/between.rs`).
 
 **Test.** `mariadb::plans::a_between_whose_bounds_differ_only_for_its_column_finds_every_row`.
 

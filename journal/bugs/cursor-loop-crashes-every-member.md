@@ -5,7 +5,7 @@ or a time limit gave the error. A stock server crashes too, in `Field_row::sp_pr
 
 **Cause.** The loop's first step learns the row's columns. When it fails, the handler returns to the next step, and the row is used although it was never made.
 
-**Fix.** `wsrep/src/row_types.rs` has such a handler return to the failed step itself. If that fails again, its error is fatal to the request. So no
+**Fix.** `wsrep/src/workarounds/row_types.rs` has such a handler return to the failed step itself. If that fails again, its error is fatal to the request. So no
 program gets past the step without a row, be it a block, a procedure, a function or a trigger. Failing only the fetch would have left `r.x` and
 `ROW TYPE OF`, which use the same missing row.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The server's `DO` rolls its work back after any error, clears that, and says OK.
 
-**Fix.** No `DO` hides a refusal of one of Synod's functions, or the error of an interruption. That is raised again before the answer, or before a program's next statement (`wsrep/src/cleared.rs`),
+**Fix.** No `DO` hides a refusal of one of Synod's functions, or the error of an interruption. That is raised again before the answer, or before a program's next statement (`wsrep/src/session/cleared.rs`),
 also if it arose within a stored function. A program's handler can take it as it can any other. A `DO` still passes over the server's other errors.
 
 **Test.** `mariadb::dropped_errors::a_do_hides_no_refusal_of_a_function_and_no_interruption`, which was seen to fail without the fix.

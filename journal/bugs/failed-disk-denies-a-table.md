@@ -9,7 +9,7 @@ Synod did the like itself: while it could not read the foreign keys, rows passed
 
 **Fix.** A failed read is never "nothing there".
 
-- If the server cannot open, look up, list or read a definition or a database's folder, for any cause but its absence, a client's statement is interrupted. Whichever error comes of that becomes 1040 (`wsrep/src/unread.rs`).
+- If the server cannot open, look up, list or read a definition or a database's folder, for any cause but its absence, a client's statement is interrupted. Whichever error comes of that becomes 1040 (`wsrep/src/files/unread.rs`).
   A schema change that is under way keeps the server's error, since that is logged and compared.
 - Synod's rules read definitions through one function, which notes a failure. A verdict that rests on one becomes 1040, and is not kept (`provider/src/rules/definitions.rs`).
   An applier that needs a definition for a `FULLTEXT` index restarts instead, since a refusal there would count as a difference.

@@ -7,7 +7,7 @@
 **Cause.** An `INSERT` or `REPLACE` of values takes only a negative result for a failure to send its row, and the method that sends gives a positive one. After the last row the statement
 believes that it has succeeded, and clears the error on its way to the binlog's code. A stock server does the same with `--log-bin`.
 
-**Fix.** A statement whose expression has failed fails. For those two statements that method's failure is made negative (`wsrep/src/returning.rs`), so the server rolls back as after any other error.
+**Fix.** A statement whose expression has failed fails. For those two statements that method's failure is made negative (`wsrep/src/session/returning.rs`), so the server rolls back as after any other error.
 
 **Test.** `mariadb::dropped_errors::an_insert_whose_returning_fails_changes_nothing`, which was seen to fail without the fix.
 

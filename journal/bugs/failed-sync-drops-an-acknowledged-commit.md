@@ -6,7 +6,7 @@ the transaction, but the primary lacked it. The next payment was built on the ol
 **Cause.** With a savepoint the server commits in two phases, and syncs `tc.log` after the record is chosen. If that fails, it has InnoDB roll back.
 InnoDB leaves the commit order after a rollback just as after a commit, and we checked only the intent on entering it.
 
-**Fix.** `wsrep/src/chosen.rs` follows each chosen transaction, a session's or an applier's. The server starts over if InnoDB is asked to roll it back, if
+**Fix.** `wsrep/src/innodb/chosen.rs` follows each chosen transaction, a session's or an applier's. The server starts over if InnoDB is asked to roll it back, if
 InnoDB's commit gives an error, or if it leaves the order without InnoDB having been asked to commit. A check on leaving alone would be too late, since
 a rollback frees the rows for the next payment.
 

@@ -7,7 +7,7 @@ A `NEXTVAL()` that waited for the log made that certain.
 
 **Cause.** Many parts of the server give up at an interruption without an error, and it forgets the interruption once the statement has its OK. Synod had mended that only for a `DELETE` that changed nothing.
 
-**Fix.** A statement that was interrupted before its end fails, and changes nothing (`wsrep/src/interruptions.rs`). A query, a write, a `DO` or the making of a temporary table is refused before it is sequenced,
+**Fix.** A statement that was interrupted before its end fails, and changes nothing (`wsrep/src/session/interruptions.rs`). A query, a write, a `DO` or the making of a temporary table is refused before it is sequenced,
 or rolled back where InnoDB would end it. A query also fails before the end of its result. Once a statement is certified or prepared, no interruption fails it. `COMMIT`, `CALL` and schema changes are as before.
 
 **Test.** `mariadb::dropped_errors::an_interrupted_statement_fails_and_changes_nothing`, which was seen to fail without the fix.
@@ -23,7 +23,7 @@ The test is `mariadb::dropped_errors::nothing_goes_on_with_the_value_of_an_inter
 We built a check as the server cleans up the statement's columns, which asked what InnoDB had been told. It gave 1969 in a session that had used InnoDB, and still OK in any other, since InnoDB is told nothing of those.
 It would also have run for each column of every statement, so it was undone.
 
-**Fix of that.** A client's temporary table must be InnoDB's, and any other gets 1235 as its engine is asked to make it (`wsrep/src/temporary.rs`). The server's own tables for sorting are made in another way, and stay as they are.
+**Fix of that.** A client's temporary table must be InnoDB's, and any other gets 1235 as its engine is asked to make it (`wsrep/src/schema/temporary.rs`). The server's own tables for sorting are made in another way, and stay as they are.
 The plan was to require `enforce_storage_engine`. But its refusal is 1290, which tells a client to try another member for ever. It also applies to lasting tables and to appliers, and in a trial it made Synod's own Aria tables InnoDB's.
 The cost is that `ENGINE = MEMORY` must go from a program's text, and that `CREATE OR REPLACE TEMPORARY TABLE` with such an engine has dropped the session's old table when it is refused.
 `mariadb::dropped_errors::an_interrupted_deletion_from_a_temporary_table_fails` failed without the fix, at the first such table.

@@ -6,7 +6,7 @@ A fenced session stayed open with its locks. One that held `LOCK TABLES` was not
 **Cause.** With a replication library loaded, the server puts each `KILL` aside until its victim ends a statement. While one is put aside, the next only replaces it.
 And the keeper forgot a session as soon as its `KILL` had said OK.
 
-**Fix.** A `KILL QUERY` of an idle session is taken back from there at once (`wsrep/src/interruptions.rs`). The keeper kills a session again in each round until it is gone.
+**Fix.** A `KILL QUERY` of an idle session is taken back from there at once (`wsrep/src/session/interruptions.rs`). The keeper kills a session again in each round until it is gone.
 
 **Tests.** `mariadb::kills`. Both fail without the first change. No test needs the second, which is for a `KILL` that comes as an interrupted statement ends.
 

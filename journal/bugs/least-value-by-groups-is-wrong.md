@@ -5,7 +5,7 @@ gave other rows than without the index. `MIN(v)` was `NULL` under `v IS NULL OR 
 
 **Cause.** The server's loose scan, which skips from group to group, mistakes several intervals of that column.
 
-**Fix.** The optimizer asks the column about each comparison before it plans such a scan. Every class of column now says no, as an `ENUM` does (`wsrep/src/plans.rs`). It sees one comparison at a time, so it cannot allow a lone one.
+**Fix.** The optimizer asks the column about each comparison before it plans such a scan. Every class of column now says no, as an `ENUM` does (`wsrep/src/workarounds/plans.rs`). It sees one comparison at a time, so it cannot allow a lone one.
 
 **Test.** `mariadb::plans::the_least_value_of_a_group_is_found_in_several_intervals`, with nine types.
 
@@ -13,5 +13,5 @@ gave other rows than without the index. `MIN(v)` was `NULL` under `v IS NULL OR 
 
 **A tester of this fix found** that a lone comparison is not safe either: on a stock server `MAX(v)` of an `INT` under `v < 8.5` gave no groups at all.
 
-That tester also mended `v IS NULL OR v IS NOT NULL`, about which no column is asked. A loose scan is dropped if one of its intervals runs from `NULL` upwards, and all rows are read (`wsrep/src/ranges.rs`).
+That tester also mended `v IS NULL OR v IS NOT NULL`, about which no column is asked. A loose scan is dropped if one of its intervals runs from `NULL` upwards, and all rows are read (`wsrep/src/workarounds/ranges.rs`).
 That takes one more hook. Test: `mariadb::plans::the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null`.

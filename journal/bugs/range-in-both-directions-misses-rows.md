@@ -4,7 +4,7 @@ The author of [the fix for `MIN()` by groups](least-value-by-groups-is-wrong.md)
 
 **Cause,** by experiment: the server narrows the ends of an interval of `a` by the parts that follow, and takes the wrong end of one whose direction is not that of the part before.
 
-**Fix.** While the server lists the ranges of such a search, nothing follows an interval that has more than one value (`wsrep/src/ranges.rs`). Each start tries that out.
+**Fix.** While the server lists the ranges of such a search, nothing follows an interval that has more than one value (`wsrep/src/workarounds/ranges.rs`). Each start tries that out.
 Of 7,200 random queries on such indexes 121 were wrong before, and none after.
 
 **Test.** `mariadb::plans::a_range_over_parts_in_both_directions_finds_every_row`.

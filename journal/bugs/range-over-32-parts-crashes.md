@@ -3,7 +3,7 @@
 It did so in a temporary table, and in one that an earlier build had allowed. To estimate a range, the optimizer walks its intervals with a stack that is one entry short.
 A reviewer of another fix found it.
 
-It has the table's engine do that walk. So that method of each engine now leads to `wsrep/src/ranges.rs`, which hides the last part's intervals meanwhile. They are put back
+It has the table's engine do that walk. So that method of each engine now leads to `wsrep/src/workarounds/ranges.rs`, which hides the last part's intervals meanwhile. They are put back
 for the search itself, since a loose scan for `MIN()` relies on them. Each start tries out that the intervals are found.
 
 Tests: `mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server`, with four engines, and `mariadb::inherited::a_range_over_a_key_of_32_parts_crashes_no_server`.

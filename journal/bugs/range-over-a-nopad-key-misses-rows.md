@@ -6,7 +6,7 @@ A tester of the fixes for IDs found it, as a difference between the row store an
 
 **Cause.** It is the server's: [the index and SQL have other orders](comparison-passes-over-rows.md). The index pads values with blanks.
 
-**Fix.** The optimizer asks a column for the interval in which it meets a comparison. Such a column now gives one only for equality, also for the choice of partitions (`wsrep/src/plans.rs`).
+**Fix.** The optimizer asks a column for the interval in which it meets a comparison. Such a column now gives one only for equality, also for the choice of partitions (`wsrep/src/workarounds/plans.rs`).
 Then 1,000 random conditions in five such collations found the same rows with an index as without, once [a sibling](between-is-taken-for-equality.md) was mended too.
 An attempt that failed: `can_optimize_range` answers with a code whose zero means yes, which its mangled name does not tell.
 
@@ -16,5 +16,5 @@ An attempt that failed: `can_optimize_range` answers with a code whose zero mean
 `LIKE`, and a `VARCHAR`, keep their ranges.
 
 **A tester of this fix** mended `MIN()` and `MAX()`, which took the first or last entry of an index without asking for an interval. Over such a column they now give the optimizer another function's kind
-(`wsrep/src/extremes.rs`), and so read all rows that meet the condition. That takes two more hooks, and was not measured. Test: `mariadb::plans::the_least_char_without_padding_is_the_same_with_an_index`.
+(`wsrep/src/workarounds/extremes.rs`), and so read all rows that meet the condition. That takes two more hooks, and was not measured. Test: `mariadb::plans::the_least_char_without_padding_is_the_same_with_an_index`.
 The server's `ORDER BY` pads such a column with an index and without.

@@ -5,7 +5,7 @@ for as long as the session liked. With one on each replica, no failover ended. R
 
 **Cause.** An abort does not wake a thread that writes to its socket, and wsrep knows no transaction for a `SET`. The keeper guessed at waits from the states of threads, and a wait for a row shows none.
 
-**Fix.** The keeper asks who is in an applier's way: InnoDB for rows, and the server's detector of deadlocks for all else (`wsrep/src/waits.rs`). After a second it closes exactly those sessions.
+**Fix.** The keeper asks who is in an applier's way: InnoDB for rows, and the server's detector of deadlocks for all else (`wsrep/src/server/waits.rs`). After a second it closes exactly those sessions.
 If one is [still there](reader-holds-up-a-schema-change.md) after four, the store restarts.
 
 **Test.** `mariadb::holdups::a_session_whose_row_lock_holds_up_a_replica_is_closed_and_no_other`.

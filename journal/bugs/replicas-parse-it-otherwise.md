@@ -7,7 +7,7 @@ Their test is `mariadb::rights::a_schema_change_sets_only_listed_variables`. The
 So did a statement that was prepared under one `collation_connection` and executed under another, and a block that ran in another `sql_mode` than it was parsed in.
 The server remembers only a prepared statement's mode and character set, and nothing of a block's.
 
-Now `wsrep/src/parsing.rs` notes the five settings that the parser reads: as a statement is prepared, as a routine is loaded, and as each run of a program starts. A schema change
+Now `wsrep/src/schema/parsing.rs` notes the five settings that the parser reads: as a statement is prepared, as a routine is loaded, and as each run of a program starts. A schema change
 is logged only if they are the same now. A block must not follow `SET STATEMENT`. The parser also dates the first partition of an `INTERVAL`, so that must be parsed as it runs.
 This replaces the search for two fields of `Prepared_statement`, and a guess at a program's first mode which an inner call could mislead.
 

@@ -5,7 +5,7 @@ the first half. The payer was debited twice, and the failed attempt's ID read `c
 
 **Cause.** Those errors undo only their statement, and nothing remembered that the client had been told "no".
 
-**Fix.** A request that ends in such an error, or in 1180, marks the open transaction (`wsrep/src/denial.rs`). Every commit of its rows then gets 1213, however it is
+**Fix.** A request that ends in such an error, or in 1180, marks the open transaction (`wsrep/src/innodb/denial.rs`). Every commit of its rows then gets 1213, however it is
 asked for. A return to a savepoint from before the error takes the mark away. The mark is kept with the account of InnoDB's changes, and not by wsrep's number for
 the transaction, which can change on the way.
 

@@ -5,7 +5,7 @@ A reviewer of security found it at da5c29de.
 
 **Cause.** The limit was the server's, which counts from `accept`, and knows no kinds of user.
 
-**Fix.** The server's limit is higher by room for logins, and the keeper hangs up on slow ones. The library stands in for `mysql_native_password` (`wsrep/src/logins.rs`), and counts a session
+**Fix.** The server's limit is higher by room for logins, and the keeper hangs up on slow ones. The library stands in for `mysql_native_password` (`wsrep/src/session/logins.rs`), and counts a session
 once its password is right, with the row store's shares for read-only users and administrators. An audit plugin would not do, since it hears of a login only after the client has its OK.
 
 **Test.** `mariadb::users::neither_strangers_nor_one_kind_of_user_take_all_connections`. No test fills the room for logins.

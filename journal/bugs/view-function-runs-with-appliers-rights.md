@@ -4,7 +4,7 @@ The server calls a `DETERMINISTIC` function to learn the type of a column such a
 was the applier. The primary refused the view only if the function ran a statement there, so one that acted only `IF @@read_only` read password hashes.
 One that failed there stopped all writes. A reviewer of security found it at da5c29de.
 
-Now no stored program runs in an applier, or in a session of Synod's own. `wsrep/src/programs.rs` stands before every instruction, and the function gives NULL
+Now no stored program runs in an applier, or in a session of Synod's own. `wsrep/src/schema/programs.rs` stands before every instruction, and the function gives NULL
 without an error. A view's file holds no types, so the view is the same. The primary's session still calls the function, with its user's rights.
 
 Tests: `mariadb::views::a_replica_makes_a_view_without_running_its_functions` and `the_comparison_runs_no_function_of_a_view`.

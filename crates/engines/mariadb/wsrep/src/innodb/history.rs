@@ -1,0 +1,146 @@
+//! Keeps the history of system-versioned tables whole, and the same on every member.
+//!
+//! The server ends a row's version at the time of the statement. Unless that lies after the version's start, it drops the version
+//! without a word. That happens after a primary whose clock was ahead, and when a statement waits for a row that a later one
+//! changes. In the second case the statement [gets a later time](note_read). Any change that is still too early is
+//! [refused](refusal).
+
+use std::cell::{Cell, RefCell};
+
+use crate::Thread;
+use crate::innodb::changes::Change;
+use crate::innodb::generated::{FIELD_TABLE, FIELD_VALUE, TABLE_GENERATED_COLUMNS, TABLE_RECORDS};
+use crate::schema::definition::{FIELD_FLAGS, field};
+use crate::session::clock;
+use crate::sys::abi::Opaque;
+
+/// A `TABLE` has the list of all its columns just before that of the generated ones.
+const TABLE_COLUMNS: usize = TABLE_GENERATED_COLUMNS - size_of::<usize>();
+/// The flags of the columns `ROW START` and `ROW END`. Both are a `TIMESTAMP(6)`, since no table is versioned by transaction IDs.
+const ROW_START: u32 = 1 << 27;
+const ROW_END: u32 = 1 << 28;
+/// The end of a version that is current, in microseconds.
+const FOR_EVER: u64 = (1 << 31) * clock::MILLION - 1;
+
+const TIMED_OUT: u32 = 1205;
+const NOT_SUPPORTED: u32 = 1235;
+
+thread_local! {
+    /// A statement, and the tables that it has found to have no versions. It keeps them open until it ends.
+    static PLAIN_TABLES: RefCell<(u64, Vec<Opaque>)> = const { RefCell::new((0, Vec::new())) };
+    /// The start of the last version that this thread has made.
+    static LAST_START: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Whether the thread's statement comes too early to end a version that has this start. Another statement may have begun in
+/// the same microsecond. But a statement may replace its own version, and a session that fixes its time gets what it asks for.
+fn is_too_early(thread: &Thread, start: u64) -> bool {
+    let now = clock::now_of(thread);
+    start > now || (start == now && LAST_START.get() != now && !clock::is_fixed(thread))
+}
+
+/// The time in the column of `record` that has this flag, in microseconds. A table without versions has none.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and `record` one of its records.
+unsafe fn time_in(table: Opaque, record: Opaque, flag: u32) -> Option<u64> {
+    // SAFETY: the caller vouches for them. The list ends with a null, and each column points into the first record.
+    let [a, b, c, d, e, f, g] = unsafe {
+        let list = field::<*const Opaque>(table, TABLE_COLUMNS);
+        assert_eq!(field::<Opaque>(*list, FIELD_TABLE), table, "these are not the table's columns");
+        let mut columns = (0..).map(|index| *list.add(index)).take_while(|it| !it.is_null());
+        let column = columns.find(|&it| field::<u32>(it, FIELD_FLAGS) & flag != 0)?;
+        field::<[u8; 7]>(record, field::<usize>(column, FIELD_VALUE) - field::<usize>(table, TABLE_RECORDS))
+    };
+    let [seconds, fraction] = [[a, b, c, d], [0, e, f, g]].map(|it| u64::from(u32::from_be_bytes(it)));
+    Some(seconds * clock::MILLION + fraction)
+}
+
+/// The start of the version in `record`. The columns of a table without versions are searched only once in a statement.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and `record` one of its records.
+unsafe fn start_of(thread: &Thread, table: Opaque, record: Opaque) -> Option<u64> {
+    PLAIN_TABLES.with_borrow_mut(|(statement, tables)| {
+        let current = thread.statement();
+        if std::mem::replace(statement, current) != current {
+            tables.clear();
+        }
+        if tables.contains(&table) {
+            return None;
+        }
+        // SAFETY: the caller vouches for them.
+        let start = unsafe { time_in(table, record, ROW_START) };
+        tables.extend(start.is_none().then_some(table));
+        start
+    })
+}
+
+/// The thread has read a row into `record`. If it may change that row, and another statement has done so since this one began,
+/// it goes on with the present time.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and `record` one of its records.
+pub(crate) unsafe fn note_read(thread: &Thread, table: Opaque, record: Opaque) {
+    // SAFETY: the caller vouches for them. An upsert reads the row that it meets into the second record.
+    unsafe {
+        let is_met = field::<[Opaque; 2]>(table, TABLE_RECORDS)[1] == record;
+        // A `REPLACE` has dated its new row by now, so its time must stay.
+        if (thread.is_updating_or_deleting() || (is_met && thread.is_inserting()))
+            && let Some(start) = start_of(thread, table, record)
+            && is_too_early(thread, start)
+            && start < clock::time_of_day()
+            && thread.is_replicated()
+        {
+            clock::advance(thread);
+        }
+    }
+}
+
+/// The error and the message for a change that would spoil its table's history.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and the change's records its own.
+pub(crate) unsafe fn refusal(thread: &Thread, table: Opaque, change: Change) -> Option<(u32, String)> {
+    // SAFETY: the caller vouches for them.
+    let period =
+        |record| unsafe { Some((time_in(table, record, ROW_START)?, time_in(table, record, ROW_END)?)) };
+    let (old, new) = match change {
+        Change::Insert(new) => {
+            // An applier takes such a row for one of a plain table.
+            let why = "this cannot be replicated: replicas would date a row anew whose row_start is zero; give it a real time";
+            return (period(new)?.0 == 0).then(|| (NOT_SUPPORTED, why.into()));
+        }
+        Change::Update { old, new } => (period(old)?, period(new)),
+        Change::Delete(old) => (period(old)?, None),
+    };
+    let ((start, end), now) = (old, clock::now_of(thread));
+    // Neither `DELETE HISTORY` nor an update of columns without versioning ends a version.
+    if end < FOR_EVER || (new == Some(old) && start != now) {
+        return None;
+    }
+    // A trigger may have moved the statement's time after the new version was dated. The two versions would then overlap.
+    let is_misdated = new.is_some_and(|(new_start, _)| ![start, now].contains(&new_start));
+    (is_too_early(thread, start) || is_misdated).then(|| {
+        let ahead = start.saturating_sub(now) as f64 / clock::MILLION as f64;
+        let why = format!(
+            "this row's version begins {ahead:.3} s after the statement's time, so its history would be lost; roll back and \
+             try again then, and see `synod status` for a wrong clock"
+        );
+        (TIMED_OUT, why)
+    })
+}
+
+/// InnoDB has made this change.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and the change's records its own.
+pub(crate) unsafe fn note_change(thread: &Thread, table: Opaque, change: Change) {
+    if let Change::Insert(new) | Change::Update { new, .. } = change
+        // SAFETY: the caller vouches for them.
+        && let Some(start) = unsafe { start_of(thread, table, new) }
+        && start == clock::now_of(thread)
+    {
+        LAST_START.set(start);
+    }
+}

@@ -1,0 +1,17 @@
+//! Stands between the server and InnoDB, to guard snapshots and to keep account of what each transaction changes.
+
+pub(crate) mod cascades;
+pub(crate) mod changes;
+pub(crate) mod changing;
+pub(crate) mod children;
+pub(crate) mod chosen;
+pub(crate) mod defaults;
+pub(crate) mod denial;
+pub(crate) mod generated;
+pub(crate) mod history;
+pub(crate) mod images;
+pub(crate) mod old_rows;
+pub(crate) mod retry;
+pub(crate) mod snapshot;
+pub(crate) mod tally;
+pub(crate) mod xa;

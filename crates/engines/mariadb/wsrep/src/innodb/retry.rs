@@ -1,0 +1,78 @@
+//! Lets an applier try a write set again, or a schema change that a session has failed.
+//!
+//! When an applier has rolled back, the server's `log_dummy_write_set` has InnoDB store the position without the rows,
+//! since Galera goes on without them. This module can hold that one call back. The server also stores a schema change's
+//! position however that has ended, so that call is always put off until the provider wants it.
+//!
+//! InnoDB stores a transaction's position along with its undo log. One that has none, such as a step of a sequence, gets its
+//! position stored here. So whatever has left the commit order is recovered with its position, once InnoDB has flushed.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+
+use crate::innodb::snapshot::{engine, innodb};
+use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::symbols::symbols;
+use crate::{Thread, guarded};
+
+/// The server's `XID`: three numbers and 128 bytes.
+type StoredPosition = [u64; 19];
+
+thread_local! {
+    static DEFERRED: Cell<Option<StoredPosition>> = const { Cell::new(None) };
+    static IS_WITHHELD: Cell<bool> = const { Cell::new(false) };
+    static LACKS_UNDO: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Thread {
+    /// Keeps InnoDB from storing the position for which this applier, having rolled back, is entering the commit order.
+    pub fn withhold_position(&self) {
+        IS_WITHHELD.set(true);
+    }
+}
+
+/// Has InnoDB store the position of the schema change that this thread is ending.
+pub fn store_deferred_position() {
+    let mut position = DEFERRED.take().expect("the server stores a position before it ends a schema change");
+    // SAFETY: InnoDB gets its own description, and a copy of what the server had passed.
+    unsafe { innodb().store_position.expect("it was checked")(engine(), position.as_mut_ptr().cast()) };
+}
+
+/// The thread has entered the commit order.
+pub(crate) fn note_entry(thread: &Thread) {
+    LACKS_UNDO.set(thread.is_committing() && !thread.has_written());
+}
+
+/// The thread is leaving the commit order at `seqno`. Has InnoDB store that, if its commit has not.
+pub(crate) fn store_missing_position(seqno: i64) {
+    if LACKS_UNDO.take() {
+        let mut position = StoredPosition::default();
+        let position = position.as_mut_ptr().cast();
+        // SAFETY: the server fills an `XID` for the current thread, and InnoDB gets that and its own description.
+        unsafe {
+            (symbols().thd_get_xid)(Thread::current().0, position);
+            assert_eq!((symbols().wsrep_xid_seqno)(position), seqno, "a commit's `XID` has its position");
+            innodb().store_position.expect("it was checked")(engine(), position);
+        }
+    }
+}
+
+/// The thread is leaving the commit order.
+pub(crate) fn assert_nothing_withheld() {
+    assert!(!IS_WITHHELD.get(), "the server stores a position through InnoDB's `set_checkpoint`");
+}
+
+/// Stands in for InnoDB's `set_checkpoint`.
+pub(crate) unsafe extern "C" fn store_position(engine: *mut StorageEngine, position: Opaque) -> c_int {
+    if IS_WITHHELD.take() {
+        return 0;
+    }
+    // SAFETY: the server passes an `XID`, and its arguments are passed on.
+    guarded(|| unsafe {
+        if Thread::current_if_any().is_some_and(|thread| thread.is_changing_schema()) {
+            DEFERRED.set(Some(position.cast::<StoredPosition>().read()));
+            return 0;
+        }
+        innodb().store_position.expect("it was checked")(engine, position)
+    })
+}

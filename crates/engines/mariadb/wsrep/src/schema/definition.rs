@@ -1,0 +1,473 @@
+//! Asks the provider before InnoDB makes, alters or drops a table, which no interface of the server does.
+//!
+//! The server shows InnoDB a new definition in `create`, and for an `ALTER TABLE` that may not need a copy, in
+//! `check_if_supported_inplace_alter`. Nothing has changed by then, and an error ends the statement cleanly.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
+use crate::sys::symbols::symbols;
+use crate::{ChangingRow, Refusal, Sql, SqlError, Thread, guarded};
+
+// The places of fields in the server's classes. `prove_definitions` tries them out.
+const TABLE_SHARE: usize = 0;
+pub(crate) const SHARE_PATH: usize = 640;
+const CREATE_INFO_DATA_DIRECTORY: usize = 136;
+const CREATE_INFO_ALTER_INFO: usize = 568;
+const ALTER_INFO_NAME: usize = 0;
+const ALTER_INFO_DROPS: usize = 32;
+const ALTER_INFO_KEYS: usize = 80;
+const ALTER_INFO_COLUMNS: usize = 128;
+const ALTER_INFO_ORIGINAL_TABLE: usize = 224;
+const CREATE_FIELD_FLAGS: usize = 104;
+const CREATE_FIELD_ORIGINAL: usize = 224;
+const DROP_TYPE: usize = 8;
+const FIELD_NAME: usize = 48;
+pub(crate) const FIELD_FLAGS: usize = 136;
+const INPLACE_INFO_OPERATIONS: usize = 64;
+const KEY_TYPE: usize = 12;
+const FOREIGN_KEY_ACTIONS: usize = 224;
+
+const NOT_NULL: u32 = 1;
+const AUTO_INCREMENT: u32 = 512;
+const FOREIGN_KEY: u32 = 5;
+const DROPPED_FOREIGN_KEY: u32 = 2;
+/// `SET NULL` and `SET DEFAULT` follow it.
+const CASCADE: u32 = 3;
+
+const PARTITION_ENGINE: c_int = 20;
+const GENERIC_ERROR: c_int = 168;
+/// The operation that `FORCE` asks for.
+const RECREATE: u64 = 1 << 10;
+// Some of the answers of `check_if_supported_inplace_alter`.
+const ALTER_ERROR: c_int = 0;
+const ALTER_REBUILD_WITH_LOCK: c_int = 2;
+const ALTER_NO_REBUILD_WITH_LOCK: c_int = 3;
+const ALTER_INSTANT: c_int = 5;
+
+/// Something that a statement is about to do.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    /// Run a `CREATE TABLE`, of which nothing has been done or offered to the log yet.
+    Creating,
+    /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
+    Defining(&'a NewTable),
+    /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
+    SkippingRebuild,
+    /// Rename such a table, from the first path to the second.
+    Renaming([&'a Path; 2]),
+    /// Parse the triggers of a table, of any engine. This cannot be refused.
+    ReadingTriggers,
+    /// Drop such a table, or any partitioned one.
+    Dropping,
+    /// Read the rows of the table whose files have this path, as a part of a schema change.
+    Scanning(&'a Path),
+    /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`. The names of the table's database and
+    /// of itself each end in a zero. A temporary table has none.
+    Upserting(Option<&'a [u8]>),
+    /// Lock the rows that it reads, as its client has asked with a clause or with `SERIALIZABLE`.
+    LockingRows,
+    /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
+    CheckingLate,
+    /// Change a row that goes into a write set. This comes again if that has removed documents, and a refusal then undoes it.
+    Changing(&'a ChangingRow<'a>),
+    /// Update a row, on any member, in a transaction that has changed a `FULLTEXT` index. That comes first.
+    UpdatingBesideDocuments {
+        /// That row.
+        row: &'a ChangingRow<'a>,
+        /// Set this to the bytes of the old record that InnoDB is to see as zeros, if the row needs a new document.
+        hidden: &'a Cell<Vec<Range<usize>>>,
+    },
+    /// Open the tables that a change of a parent may cascade into.
+    OpeningChildren,
+    /// Open a table in which some default is an expression.
+    PreparingDefaults {
+        /// That of its files, without an extension.
+        path: &'a Path,
+        /// Set this if there is any.
+        harm: &'a Cell<HarmOfDefaults>,
+    },
+}
+
+/// What the expressions in a table's defaults have done to it.
+#[derive(Clone, Copy, Default)]
+pub struct HarmOfDefaults {
+    /// It must be closed when the statement has done with it.
+    pub is_tied: bool,
+    /// No statement that may be run again can write it.
+    pub uses_sequence: bool,
+    /// A bit for each key, by its place, from which no row may be read.
+    pub unsound_keys: u64,
+}
+
+/// A table as a statement would leave it.
+#[derive(Clone, Debug)]
+pub struct NewTable {
+    /// Its database and its name, before any renaming.
+    pub name: [String; 2],
+    /// The path of its files, without an extension. An `ALTER TABLE` has them under a passing name.
+    pub path: PathBuf,
+    /// The contents of its `.frm` file.
+    pub definition: Vec<u8>,
+    /// For an `ALTER TABLE`, the path of the present table's files, without an extension.
+    pub original: Option<PathBuf>,
+    /// What becomes of each column, in the order of the definition.
+    pub columns: Vec<ColumnChange>,
+    /// The name that each has had. It is empty for a new one.
+    pub former_names: Vec<String>,
+    /// The names of the foreign keys that it loses.
+    pub dropped_keys: Vec<String>,
+    /// The text of the statement.
+    pub statement: Vec<u8>,
+    /// Whether it has a `DATA DIRECTORY`.
+    pub has_data_directory: bool,
+    /// Whether it gains a foreign key that changes or deletes its rows.
+    pub gains_cascade: bool,
+    /// How many such keys it will have. An `ALTER TABLE` lists those that it keeps too, which also sets `gains_cascade`.
+    pub cascades: usize,
+    /// The variables that the statement [overrides](Thread::overridden_variables). Only a rehearsal lists them.
+    overrides: Vec<String>,
+    /// Whether InnoDB can make the change without reading the rows.
+    pub is_instant: bool,
+    /// Whether InnoDB is about to make it as a new table. For an `ALTER TABLE`, that is a copy which replaces the original.
+    pub is_made_anew: bool,
+}
+
+/// How a column of a [`NewTable`] differs from the one that its values come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ColumnChange {
+    /// There is no such column.
+    pub is_new: bool,
+    /// It is `NOT NULL`, and was not.
+    pub loses_nulls: bool,
+    /// It is `AUTO_INCREMENT`, and was not.
+    pub gains_auto_increment: bool,
+}
+
+type Judge = fn(&Thread, Step) -> Result<(), Refusal>;
+
+static JUDGE: OnceLock<Judge> = OnceLock::new();
+/// The server's own function, which InnoDB and the partition engine share.
+static DROP_TABLE: OnceLock<DropTable> = OnceLock::new();
+
+thread_local! {
+    /// Is `Some` during a [rehearsal](Sql::rehearse), and then takes its table.
+    static REHEARSED: RefCell<Option<Option<NewTable>>> = const { RefCell::new(None) };
+    /// Whether the thread has come through [`drop_table`].
+    static HAS_DROPPED: Cell<bool> = const { Cell::new(false) };
+    /// Whether the provider has called [`rebuild_in_place`] for the table that it is being shown.
+    static WANTS_REBUILD: Cell<bool> = const { Cell::new(false) };
+    /// The last statement to which that has added [`RECREATE`].
+    static REBUILDER: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+pub(crate) fn listen(judge: Judge) {
+    let _ = JUDGE.set(judge);
+}
+
+pub(crate) fn allows(step: Step) -> bool {
+    JUDGE.get().is_none_or(|judge| judge(&Thread::current(), step).is_ok())
+}
+
+/// Some thread is about to open this file.
+pub(crate) fn before_open(path: &[u8]) {
+    if path.ends_with(b".TRG") && JUDGE.get().is_some() && Thread::current_if_any().is_some() {
+        guarded(|| allows(Step::ReadingTriggers));
+    }
+}
+
+pub(crate) fn is_rehearsing() -> bool {
+    REHEARSED.with_borrow(Option::is_some)
+}
+
+impl Sql {
+    /// Runs a statement up to the point at which it would give InnoDB a new table, and stops it there. `None` means
+    /// that it has succeeded without coming to that. It is interrupted once it has made another engine's table, so that
+    /// no `SELECT` could fill that.
+    pub fn rehearse(&mut self, statement: &[u8]) -> Result<Option<NewTable>, SqlError> {
+        REHEARSED.set(Some(None));
+        let result = self.query_bytes(statement);
+        match REHEARSED.take().flatten() {
+            Some(table) => Ok(Some(table)),
+            None => result.map(|_| None),
+        }
+    }
+}
+
+/// Tries out all that this module and `overrides` assume of the server. Call it before the server is ready.
+pub fn prove_definitions(sql: &mut Sql) -> Result<(), String> {
+    let failed = |error: SqlError| error.to_string();
+    sql.query("CREATE TEMPORARY TABLE mysql.probe (a INT, b INT NOT NULL) ENGINE = InnoDB")
+        .map_err(failed)?;
+    let alter = b"ALTER TABLE mysql.probe MODIFY a INT AUTO_INCREMENT KEY, ADD c INT, \
+                  ADD FOREIGN KEY (b) REFERENCES other (b) ON DELETE RESTRICT ON UPDATE CASCADE";
+    let altered = sql.rehearse(alter).map_err(failed)?;
+    let create = b"SET STATEMENT div_precision_increment = 29 FOR \
+                   CREATE TEMPORARY TABLE mysql.elsewhere (a INT) ENGINE = InnoDB DATA DIRECTORY = '/dev'";
+    let created = sql.rehearse(create).map_err(failed)?;
+    HAS_DROPPED.set(false);
+    sql.query("DROP TEMPORARY TABLE mysql.probe").map_err(failed)?;
+
+    let kept = ColumnChange::default();
+    let columns = [
+        ColumnChange { loses_nulls: true, gains_auto_increment: true, ..kept },
+        kept,
+        ColumnChange { is_new: true, ..kept },
+    ];
+    let is_altered = altered.is_some_and(|it| {
+        let has_original = it.original.is_some_and(|path| path.to_string_lossy().contains("#sql-temptable"));
+        let has_names = it.former_names == ["a", "b", ""] && it.dropped_keys.is_empty();
+        has_original
+            && has_names
+            && it.name == ["mysql", "probe"]
+            && it.columns == columns
+            && it.gains_cascade
+    });
+    let is_created = created.is_some_and(|it| {
+        let overrides = |name: &str| it.overrides.iter().any(|found| found == name);
+        let has_overrides = overrides("div_precision_increment") && !overrides("default_week_format");
+        has_overrides && it.has_data_directory && it.original.is_none() && !it.gains_cascade
+    });
+    if !is_altered || !is_created || !HAS_DROPPED.get() {
+        return Err("it describes a new table otherwise than the releases that Synod knows".into());
+    }
+    Ok(())
+}
+
+/// # Safety
+/// The server must have started its engines, and have no thread that drops tables yet.
+pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
+    // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
+    let mut partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
+    partitions.as_deref_mut().map_or(Ok(()), crate::schema::table_cache::install)?;
+    // SAFETY: the caller vouches for the same.
+    unsafe { crate::schema::creations::install() }?;
+    let own = innodb.drop_table.ok_or("its InnoDB cannot drop tables")?;
+    DROP_TABLE.set(own).map_err(|_| "it is loaded already")?;
+    // The partition engine deletes a file of its own before it turns to InnoDB, and so must be stopped itself.
+    for engine in partitions.into_iter().chain([innodb]) {
+        if engine.drop_table.replace(drop_table).is_none_or(|found| found as usize != own as usize) {
+            return Err("its engines drop tables otherwise than those of MariaDB 10.11".into());
+        }
+    }
+    Ok(())
+}
+
+unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char) -> c_int {
+    guarded(|| {
+        HAS_DROPPED.set(true);
+        // SAFETY: the server passes a C string.
+        let name = unsafe { CStr::from_ptr(path) }.to_bytes();
+        let is_scratch = name.windows(5).any(|it| it == b"/#sql");
+        if !is_scratch && !allows(Step::Dropping) {
+            return GENERIC_ERROR;
+        }
+        // SAFETY: the server's own function gets the server's arguments.
+        unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
+    })
+}
+
+/// Stands in for InnoDB's `create`, which `own` calls.
+///
+/// # Safety
+/// The arguments must be that method's `TABLE` and `HA_CREATE_INFO`.
+pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -> c_int) -> c_int {
+    // SAFETY: the caller vouches for them.
+    if !unsafe { may_define(table, create_info, None) } {
+        return GENERIC_ERROR;
+    }
+    own()
+}
+
+/// Has InnoDB make the table of the current [`Step::Defining`] anew, if it would add a `FULLTEXT` index to the present one.
+/// The server is not told, so no `ALGORITHM` fails for that.
+pub fn rebuild_in_place() {
+    WANTS_REBUILD.set(true);
+}
+
+/// Passes on InnoDB's answer to `check_if_supported_inplace_alter`, which `own` calls, unless the provider refuses.
+///
+/// # Safety
+/// The arguments must be that method's `TABLE` and `Alter_inplace_info`, which begins with its `HA_CREATE_INFO`.
+pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl Fn() -> c_int) -> c_int {
+    let statement = Some(Thread::current().statement());
+    // SAFETY: the caller vouches for them. The operations stay changed only if InnoDB's answer shows that it has understood.
+    unsafe {
+        let operations = inplace_info.byte_add(INPLACE_INFO_OPERATIONS).cast::<u64>();
+        // All partitions share the operations, and each answers for what the statement has asked.
+        let is_rebuilding = REBUILDER.get() == statement && *operations & RECREATE != 0;
+        if is_rebuilding {
+            *operations &= !RECREATE;
+        }
+        let (asked, answer) = (*operations, own());
+        WANTS_REBUILD.set(false);
+        if !may_define(table, field(inplace_info, 0), Some(answer)) {
+            return ALTER_ERROR;
+        }
+        if is_rebuilding || (WANTS_REBUILD.get() && answer == ALTER_NO_REBUILD_WITH_LOCK) {
+            *operations |= RECREATE;
+            if own() == ALTER_REBUILD_WITH_LOCK {
+                REBUILDER.set(statement);
+            } else {
+                *operations = asked;
+                return if allows(Step::SkippingRebuild) { own() } else { ALTER_ERROR };
+            }
+        }
+        answer
+    }
+}
+
+/// Stands in for InnoDB's `rename_table`, which `own` calls.
+pub(crate) fn rename(paths: [&CStr; 2], own: impl FnOnce() -> c_int) -> c_int {
+    let paths = paths.map(|it| Path::new(OsStr::from_bytes(it.to_bytes())));
+    // The server puts a table aside under such a name, and takes it back after a failure.
+    let is_aside = paths.iter().any(|it| it.to_string_lossy().contains("/#sql-backup"));
+    if is_aside || Thread::current_if_any().is_none() || allows(Step::Renaming(paths)) {
+        own()
+    } else {
+        GENERIC_ERROR
+    }
+}
+
+/// The path of a table's files within the data directory, from the names of its database and of itself in UTF-8.
+pub fn file_name(names: [&[u8]; 2]) -> String {
+    let spell = |name: &[u8]| {
+        let mut spelled = vec![0; 5 * name.len() + 8];
+        // SAFETY: the server gets a C string, and room for five bytes a character.
+        let length = unsafe {
+            (symbols().tablename_to_filename)(
+                [name, b"\0"].concat().as_ptr(),
+                spelled.as_mut_ptr(),
+                spelled.len(),
+            )
+        };
+        // A name that begins with `#mysql50#` is not spelled out.
+        String::from_utf8_lossy(&spelled[..length as usize]).replace(['\'', '\\'], "?")
+    };
+    names.map(spell).join("/")
+}
+
+/// The current thread is about to scan `table`.
+///
+/// # Safety
+/// That must be a `TABLE`.
+pub(crate) unsafe fn before_scan(table: Opaque) {
+    if Thread::current().is_changing_schema() {
+        // SAFETY: the caller vouches for it.
+        allows(Step::Scanning(&unsafe { path_of(table) }));
+    }
+}
+
+unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) -> bool {
+    // SAFETY: the server passes these objects, and they have the fields that are named above.
+    let (path, alter_info) =
+        unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
+    let is_rehearsal = is_rehearsing();
+    // A temporary table's path is absolute. Without an `Alter_info` the server makes a table again as it was.
+    if alter_info.is_null() || (path.is_absolute() && !is_rehearsal) {
+        return true;
+    }
+    // SAFETY: as above.
+    let new = unsafe {
+        let original = field::<Opaque>(alter_info, ALTER_INFO_ORIGINAL_TABLE);
+        let name = field::<[Buffer; 2]>(alter_info, ALTER_INFO_NAME);
+        NewTable {
+            name: name.map(|part| String::from_utf8_lossy(part.bytes()).into()),
+            definition: std::fs::read(path.with_extension("frm")).unwrap_or_default(),
+            original: if original.is_null() { None } else { Some(path_of(original)) },
+            columns: list(alter_info, ALTER_INFO_COLUMNS).into_iter().map(|it| column_change(it)).collect(),
+            former_names: list(alter_info, ALTER_INFO_COLUMNS)
+                .into_iter()
+                .map(|it| former_name(it))
+                .collect(),
+            dropped_keys: list(alter_info, ALTER_INFO_DROPS)
+                .into_iter()
+                .filter_map(|it| dropped_key(it))
+                .collect(),
+            statement: Thread::current().with_query(<[u8]>::to_vec),
+            path,
+            has_data_directory: !field::<Opaque>(create_info, CREATE_INFO_DATA_DIRECTORY).is_null(),
+            gains_cascade: list(alter_info, ALTER_INFO_KEYS).into_iter().any(|key| is_cascade(key)),
+            cascades: list(alter_info, ALTER_INFO_KEYS).into_iter().filter(|&key| is_cascade(key)).count(),
+            overrides: Vec::new(),
+            is_instant: plan == Some(ALTER_INSTANT),
+            is_made_anew: plan.is_none(),
+        }
+    };
+    if is_rehearsal {
+        REHEARSED.set(Some(Some(NewTable { overrides: Thread::current().overridden_variables(), ..new })));
+        return false;
+    }
+    allows(Step::Defining(&new))
+}
+
+// Each of the rest is safe for an object of the server's that has the fields which it reads.
+
+pub(crate) unsafe fn field<T>(object: Opaque, place: usize) -> T {
+    // SAFETY: see above.
+    unsafe { object.byte_add(place).cast::<T>().read() }
+}
+
+/// The items of a `List`, which has its first node, its last, and its length. A node has the next, and its item.
+unsafe fn list(object: Opaque, place: usize) -> Vec<Opaque> {
+    let mut items = Vec::new();
+    // SAFETY: see above.
+    unsafe {
+        let mut node = field::<Opaque>(object, place);
+        for _ in 0..field::<u32>(object, place + 16) {
+            items.push(field(node, 8));
+            node = field(node, 0);
+        }
+    }
+    items
+}
+
+pub(crate) unsafe fn path_of(table: Opaque) -> PathBuf {
+    // SAFETY: see above.
+    unsafe { OsStr::from_bytes(field::<Buffer>(field(table, TABLE_SHARE), SHARE_PATH).bytes()).into() }
+}
+
+unsafe fn column_change(column: Opaque) -> ColumnChange {
+    // SAFETY: see above.
+    let (original, gained) = unsafe {
+        let original = field::<Opaque>(column, CREATE_FIELD_ORIGINAL);
+        let former_flags = if original.is_null() { 0 } else { field::<u32>(original, FIELD_FLAGS) };
+        (original, field::<u32>(column, CREATE_FIELD_FLAGS) & !former_flags)
+    };
+    ColumnChange {
+        is_new: original.is_null(),
+        loses_nulls: gained & NOT_NULL != 0,
+        gains_auto_increment: gained & AUTO_INCREMENT != 0,
+    }
+}
+
+unsafe fn former_name(column: Opaque) -> String {
+    // SAFETY: see above.
+    unsafe {
+        let original = field::<Opaque>(column, CREATE_FIELD_ORIGINAL);
+        let name = (!original.is_null()).then(|| field::<Buffer>(original, FIELD_NAME));
+        name.map(|name| String::from_utf8_lossy(name.bytes()).into()).unwrap_or_default()
+    }
+}
+
+unsafe fn dropped_key(drop: Opaque) -> Option<String> {
+    // SAFETY: see above. An `Alter_drop` begins with a name, which a foreign key always has.
+    unsafe {
+        let is_key = field::<u32>(drop, DROP_TYPE) == DROPPED_FOREIGN_KEY;
+        is_key.then(|| CStr::from_ptr(field(drop, 0)).to_string_lossy().into())
+    }
+}
+
+unsafe fn is_cascade(key: Opaque) -> bool {
+    // SAFETY: see above. Only a foreign key has actions.
+    unsafe {
+        field::<u32>(key, KEY_TYPE) == FOREIGN_KEY
+            && field::<[u32; 2]>(key, FOREIGN_KEY_ACTIONS).iter().any(|&action| action >= CASCADE)
+    }
+}

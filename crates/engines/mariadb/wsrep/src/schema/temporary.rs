@@ -1,0 +1,63 @@
+//! Refuses a client's temporary table unless it is InnoDB's.
+//!
+//! Only InnoDB tells this library that a statement is about to commit, which is where [an interrupted one](crate::session::interruptions)
+//! is failed and undone. In another engine's table an interrupted `DELETE` would say OK with rows left.
+//!
+//! The server makes its own tables for sorting and grouping in another way, so those are not affected.
+
+use std::ffi::{c_char, c_int};
+use std::mem::transmute;
+use std::sync::OnceLock;
+
+use crate::innodb::changes::FAILED;
+use crate::innodb::snapshot::{methods_of_engine, place_in, replace_method, words_of};
+use crate::sys::abi::Opaque;
+use crate::{Thread, guarded};
+
+const NOT_SUPPORTED: u32 = 1235;
+
+/// The server's `handler::create`.
+type Create = unsafe extern "C" fn(Opaque, *const c_char, Opaque, Opaque) -> c_int;
+
+/// The numbers of `MEMORY`, MyISAM, `MERGE`, `CSV` and Aria, each with what stands in for its method.
+const ENGINES: [(c_int, Create); 5] =
+    [(6, create::<0>), (9, create::<1>), (10, create::<2>), (17, create::<3>), (42, create::<4>)];
+
+static OWN: [OnceLock<Create>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
+
+/// # Safety
+/// The server must have started its engines, and have no thread that opens tables yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let place = place_in(words_of("_ZTV8ha_maria")?, "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO")?;
+    for ((number, ours), own) in ENGINES.into_iter().zip(&OWN) {
+        // SAFETY: the caller vouches for the engines and the threads, and the mangled name for the method's arguments.
+        unsafe {
+            let Some(table) = methods_of_engine(number)? else { continue };
+            own.set(transmute::<usize, Create>(table[place])).map_err(|_| "it is loaded already")?;
+            replace_method(table, place, ours as usize)?;
+        }
+    }
+    Ok(())
+}
+
+unsafe extern "C" fn create<const ENGINE: usize>(
+    handler: Opaque,
+    path: *const c_char,
+    table: Opaque,
+    options: Opaque,
+) -> c_int {
+    // SAFETY: the server passes a C string, and the engine's own method gets the server's arguments.
+    guarded(|| unsafe {
+        // The owner's tools for upgrades need such tables. They turn replication off.
+        let client = Thread::current_if_any().filter(|it| it.connection() != 0 && it.is_replicated());
+        // Only a temporary table's path is absolute.
+        if let Some(thread) = client.filter(|_| *path.cast::<u8>() == b'/') {
+            thread.raise(
+                NOT_SUPPORTED,
+                "a temporary table must be InnoDB's, which can undo a statement; say ENGINE = InnoDB",
+            );
+            return FAILED;
+        }
+        OWN[ENGINE].get().expect("it was set first")(handler, path, table, options)
+    })
+}

@@ -1,0 +1,131 @@
+//! Asks the server's own detector of deadlocks whom the appliers, and a session that changes the schema, are waiting for.
+//!
+//! That covers every metadata lock, and every table that must be closed first. No SQL shows it, and the state that a thread
+//! shows need not say that it waits.
+
+use std::ffi::c_int;
+use std::sync::{Mutex, MutexGuard, OnceLock};
+
+use crate::Thread;
+use crate::sys::abi::Opaque;
+use crate::sys::symbols::symbols;
+
+/// The word of an `MDL_ticket` that points to its owner's `MDL_context`.
+const TICKET_CONTEXT: usize = 7;
+/// A session's `MDL_context` begins within so many of its first bytes.
+const NEAR: usize = 4096;
+/// `MDL_wait::TIMEOUT`, for which the waiter raises 1205.
+const TIMED_OUT: c_int = 3;
+
+/// Where a session has its `MDL_context`, in bytes.
+static CONTEXT: OnceLock<usize> = OnceLock::new();
+/// Each thread stays here only for as long as it lives.
+static WATCHED: Mutex<Vec<Watched>> = Mutex::new(Vec::new());
+
+struct Watched {
+    thread: usize,
+    connection: u64,
+    socket: Option<c_int>,
+}
+
+fn watched() -> MutexGuard<'static, Vec<Watched>> {
+    WATCHED.lock().expect("a panic ends the process")
+}
+
+/// The current thread is an applier, or has logged a schema change. It must call [`unwatch`] before its session ends.
+pub(crate) fn watch(thread: &Thread, is_session: bool) {
+    let socket = is_session.then(|| thread.network()).flatten().map(|it| it.socket);
+    watched().push(Watched { thread: thread.0 as usize, connection: thread.connection(), socket });
+}
+
+pub(crate) fn unwatch(thread: &Thread) {
+    watched().retain(|it| it.thread != thread.0 as usize);
+}
+
+/// Finds the context of the current thread, which has a table open.
+pub(crate) fn find_context(thread: &Thread) {
+    unsafe extern "C" fn visit(ticket: Opaque, thread: Opaque, _is_granted: bool) -> c_int {
+        // SAFETY: the server keeps the ticket alive, which has more words than this. The word is not followed.
+        let offset =
+            unsafe { ticket.cast::<usize>().add(TICKET_CONTEXT).read() }.wrapping_sub(thread as usize);
+        if offset < NEAR {
+            let _ = CONTEXT.set(offset);
+        }
+        0
+    }
+    // SAFETY: the server only passes the second argument on.
+    unsafe { (symbols().each_metadata_lock)(visit, thread.0) };
+}
+
+/// Checks that waits can be seen. Call it after [`prove_progress`](crate::prove_progress).
+pub fn prove_waits() -> Result<(), String> {
+    CONTEXT.get().map(drop).ok_or_else(|| "a session's metadata locks are not where they are expected".into())
+}
+
+/// An `MDL_wait_for_graph_visitor`, which looks at one waiter and at those that are directly in its way.
+#[repr(C)]
+struct Visitor {
+    methods: &'static Methods,
+    /// `m_lock_open_count`, in the releases that have it.
+    _count: usize,
+    waiter: Opaque,
+    ends_wait: bool,
+    blockers: Vec<u64>,
+}
+
+#[repr(C)]
+struct Methods {
+    enter_node: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
+    leave_node: unsafe extern "C" fn(&mut Visitor, Opaque),
+    inspect_edge: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
+}
+
+/// The server has shown all edges of a node before it enters another, so the search can stop there.
+unsafe extern "C" fn enter_node(visitor: &mut Visitor, context: Opaque) -> bool {
+    if context == visitor.waiter && visitor.ends_wait {
+        // SAFETY: a context begins with its `MDL_wait`. The server holds the lock that keeps it in this same wait, as it does
+        // when it picks the victim of a deadlock. A wait that has just been granted is left alone.
+        unsafe { (symbols().end_wait)(context, TIMED_OUT) };
+    }
+    context != visitor.waiter || !visitor.blockers.is_empty()
+}
+
+unsafe extern "C" fn leave_node(_: &mut Visitor, _: Opaque) {}
+
+unsafe extern "C" fn inspect_edge(visitor: &mut Visitor, context: Opaque) -> bool {
+    // SAFETY: every context is a session's, and that lives while the server shows its lock.
+    let blocker = CONTEXT.get().map(|&offset| unsafe { Thread::new(context.byte_sub(offset)) }.connection());
+    visitor.blockers.extend(blocker);
+    false
+}
+
+impl Watched {
+    fn visit(&self, ends_wait: bool) -> Vec<u64> {
+        let Some(offset) = CONTEXT.get() else { return Vec::new() };
+        let (methods, waiter) =
+            (&Methods { enter_node, leave_node, inspect_edge }, (self.thread + offset) as Opaque);
+        let mut visitor = Visitor { methods, _count: 0, waiter, ends_wait, blockers: Vec::new() };
+        // SAFETY: the thread lives while it is listed, and any thread may search from any context.
+        unsafe { (symbols().visit_waits)(waiter, (&raw mut visitor).cast()) };
+        visitor.blockers
+    }
+}
+
+/// The connections of the appliers, and of a session that changes the schema. With each come those whose metadata locks or
+/// open tables it is waiting for.
+pub fn waits() -> Vec<(u64, Vec<u64>)> {
+    watched().iter().map(|it| (it.connection, it.visit(false))).collect()
+}
+
+/// Fails such a wait of that connection's schema change, as `lock_wait_timeout` would.
+pub fn time_out_wait(connection: u64) {
+    watched().iter().filter(|it| it.connection == connection).for_each(|it| drop(it.visit(true)));
+}
+
+/// Makes it seem to that connection's schema change that its client has hung up.
+pub fn hang_up(connection: u64) {
+    for socket in watched().iter().filter(|it| it.connection == connection).filter_map(|it| it.socket) {
+        // SAFETY: the socket is open while its session is listed.
+        unsafe { libc::shutdown(socket, libc::SHUT_RDWR) };
+    }
+}

@@ -1,0 +1,244 @@
+//! Sees each answer as the server sends it, and can replace an error that has not been sent.
+//!
+//! No interface tells a plugin exactly when a request is over, or with which error. But all that a session sends goes through
+//! one function pointer in its `Vio`, with or without TLS, and this module puts itself there.
+
+use std::cell::Cell;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::plugin::audit;
+use crate::server::thread::AUTOCOMMIT_OFF;
+use crate::sys::abi::Opaque;
+use crate::sys::symbols::symbols;
+use crate::{Event, Sql, Thread, guarded};
+
+pub(crate) type Write = unsafe extern "C" fn(Opaque, *const u8, usize) -> isize;
+
+/// A `Vio` has more words than this, and `write` is among these.
+const TRANSPORT_WORDS: usize = 48;
+
+/// Where a `Diagnostics_area` has its error's number, and its message.
+const NUMBER_OFFSET: usize = 8;
+const MESSAGE_OFFSET: usize = 26;
+/// Where it says how the statement has ended, which is 0 until then.
+const STATUS_OFFSET: usize = 564;
+
+/// The provider's [`may_answer`](crate::Provider::may_answer).
+pub(crate) static JUDGE: OnceLock<fn(&Thread) -> bool> = OnceLock::new();
+/// The provider's [`may_send`](crate::Provider::may_send).
+pub(crate) static GATE: OnceLock<fn(&Thread, bool) -> bool> = OnceLock::new();
+
+thread_local! {
+    /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
+    static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
+    /// Whether the current request has had its last answer.
+    static IS_ANSWERED: Cell<bool> = const { Cell::new(false) };
+    /// The packet to send in place of the answer that is being judged.
+    static STAND_IN: Cell<Option<Vec<u8>>> = const { Cell::new(None) };
+    /// What a [`Progress`] has shown during and after the statement of [`prove_progress`].
+    static PROBED: Cell<Option<[bool; 2]>> = const { Cell::new(None) };
+}
+
+/// Begins to watch the answers of a session that has just logged in, on its own thread.
+pub(crate) fn watch(thread: &Thread) {
+    let Some(transport) = thread.network().map(|it| it.transport).filter(|it| !it.is_null()) else {
+        assert_eq!(thread.connection(), 0, "a session's network state is as in MariaDB 10.11");
+        return;
+    };
+    let pairs: [(Write, Write); 2] =
+        [(symbols().vio_write, write_plain), (symbols().vio_ssl_write, write_tls)];
+    // SAFETY: that is the session's `Vio`.
+    let is_replaced = pairs.into_iter().any(|(own, ours)| unsafe { replace_write(transport, own, ours) });
+    assert!(is_replaced, "a session writes with `vio_write` or `vio_ssl_write`");
+    WATCHED.set(transport);
+}
+
+/// # Safety
+/// `transport` must be the `Vio` of this thread's session.
+unsafe fn replace_write(transport: Opaque, old: Write, new: Write) -> bool {
+    // SAFETY: the words are within the `Vio`, and one is replaced only if it holds a function of the same type.
+    unsafe {
+        let mut words = (0..TRANSPORT_WORDS).map(|place| transport.cast::<usize>().add(place));
+        words.find(|&word| *word == old as usize).map(|word| word.write(new as usize)).is_some()
+    }
+}
+
+/// Has the greeting, which must be the next thing that is written, carry `SERVER_STATUS_IN_TRANS_READONLY`.
+///
+/// # Safety
+/// `transport` must be the `Vio` of this thread's session.
+pub(crate) unsafe fn greet_as_read_only(transport: Opaque) {
+    // SAFETY: the caller vouches for it.
+    unsafe { replace_write(transport, symbols().vio_write, write_greeting) };
+}
+
+unsafe extern "C" fn write_greeting(transport: Opaque, bytes: *const u8, length: usize) -> isize {
+    const HEADER_BYTES: usize = 4;
+    /// From the end of the version to the second byte of the status, and the bit in that.
+    const FLAG: (usize, u8) = (18, 1 << 5);
+    // SAFETY: the server's arguments are passed on, with a copy of its bytes.
+    guarded(|| unsafe {
+        replace_write(transport, write_greeting, symbols().vio_write);
+        let mut packet = crate::sys::abi::slice(bytes, length).to_vec();
+        let version_end = (HEADER_BYTES..length).find(|&at| packet[at] == 0);
+        version_end.and_then(|end| packet.get_mut(end + FLAG.0)).into_iter().for_each(|it| *it |= FLAG.1);
+        (symbols().vio_write)(transport, packet.as_ptr(), length)
+    })
+}
+
+unsafe extern "C" fn write_plain(transport: Opaque, bytes: *const u8, length: usize) -> isize {
+    // SAFETY: the server's arguments are passed on.
+    guarded(|| unsafe { send(symbols().vio_write, transport, bytes, length) })
+}
+
+unsafe extern "C" fn write_tls(transport: Opaque, bytes: *const u8, length: usize) -> isize {
+    // SAFETY: the server's arguments are passed on.
+    guarded(|| unsafe { send(symbols().vio_ssl_write, transport, bytes, length) })
+}
+
+/// # Safety
+/// `own` must be the function of `transport`, and that many bytes must be readable.
+unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -> isize {
+    // SAFETY: the caller vouches for them.
+    let write = || unsafe { own(transport, bytes, length) };
+    let Some(thread) = Thread::current_if_any().filter(|_| WATCHED.get() == transport) else {
+        return write();
+    };
+    // A preparation commits nothing. It is answered while the statement is the current one, which would seem to have run.
+    let is_last = thread.has_answered() && !thread.is_in_prepare_request();
+    IS_ANSWERED.set(IS_ANSWERED.get() || thread.has_answered());
+    let (gate, judge) = GATE.get().zip(JUDGE.get()).expect("the provider is loaded first");
+    let may_send = gate(&thread, is_last) && (!is_last || judge(&thread));
+    let stand_in = STAND_IN.take();
+    // SAFETY: the length is the packet's own.
+    let write_whole =
+        |packet: &[u8]| unsafe { own(transport, packet.as_ptr(), packet.len()) } == packet.len() as isize;
+    if !may_send || !stand_in.as_deref().is_none_or(write_whole) {
+        // The server closes a connection to which it cannot write.
+        set_errno(libc::EPIPE);
+        return -1;
+    }
+    let written = if stand_in.is_some() { length as isize } else { write() };
+    // The server reports the end of any other request itself.
+    if is_last && (thread.error() != 0 || thread.is_interrupted()) {
+        let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
+        audit::tell(&thread, Event::StatementEnded { failed: thread.error() != 0, ends_request: true });
+        set_errno(errno);
+    }
+    written
+}
+
+pub(crate) fn begin_statement() {
+    IS_ANSWERED.set(false);
+}
+
+fn set_errno(number: i32) {
+    // SAFETY: each thread has its own.
+    unsafe { *libc::__errno_location() = number };
+}
+
+/// Lets other threads see whether a statement has ended. The server notes that before it releases the statement's locks.
+/// It must be dropped before that statement's session ends.
+pub struct Progress(&'static AtomicU32);
+
+impl Progress {
+    /// Whether the statement has succeeded or failed.
+    pub fn has_ended(&self) -> bool {
+        self.0.load(SeqCst) != 0
+    }
+}
+
+/// Checks that a [`Progress`] shows a statement's end, and not before.
+pub fn prove_progress(sql: &mut Sql) -> Result<(), String> {
+    PROBED.set(Some([true, false]));
+    let has_run = sql.query("SELECT COUNT(*) FROM mysql.db").is_ok();
+    let is_right = PROBED.take() == Some([false, true]) && has_run;
+    is_right.then_some(()).ok_or_else(|| "a statement's status is not where it is expected".into())
+}
+
+/// Looks on for [`prove_progress`]. The server reports a statement of our own sessions as begun only when it has ended.
+pub(crate) fn probe(thread: &Thread, event: &Event) {
+    match (PROBED.get(), event) {
+        // Only the first table is the statement's own. A log's table is opened after its end.
+        (Some([true, after]), Event::UsingTable { .. }) => {
+            PROBED.set(Some([thread.progress().has_ended(), after]));
+            crate::server::waits::find_context(thread);
+        }
+        (Some([during, _]), Event::Began) => PROBED.set(Some([during, thread.progress().has_ended()])),
+        _ => {}
+    }
+}
+
+impl Thread {
+    /// The request has ended with a `COMMIT` or a `ROLLBACK`. Says OK if that has succeeded and the session is about to be
+    /// closed, as after `RELEASE`. With a replication library, the server answers no such session.
+    pub fn answer_release(&self) {
+        /// No rows, no insert ID, no transaction, and no warnings.
+        const OK: [u8; 7] = [0; 7];
+        // SAFETY: a `Thread` is alive for as long as it is lent.
+        let is_released = !unsafe { (symbols().is_connection_alive)(self.0) };
+        let has_succeeded = self.error() == 0 && self.progress().has_ended() && !self.has_written();
+        if is_released
+            && has_succeeded
+            && !self.is_in_prepare_request()
+            && !IS_ANSWERED.replace(true)
+            && let Some((network, _)) = self.find_network()
+        {
+            // SAFETY: this is the session's own network state, through which the server sends each answer in this way.
+            unsafe {
+                (symbols().my_net_write)(network, OK.as_ptr(), OK.len());
+                (symbols().net_flush)(network);
+            }
+        }
+    }
+
+    /// From [`may_send`](crate::Provider::may_send): replaces an answer of one packet with an OK which says that a transaction
+    /// is open. Returns whether it can, which is not so with compression.
+    pub fn answer_as_in_transaction(&self) -> bool {
+        // Drivers keep these flags, and quote their values by the last two.
+        let status: u16 = 1
+            | u16::from(self.options() & AUTOCOMMIT_OFF == 0) << 1
+            | u16::from(self.has_sql_mode(b"NO_BACKSLASH_ESCAPES")) << 9
+            | u16::from(self.has_sql_mode(b"ANSI_QUOTES")) << 15;
+        let [low, high] = status.to_le_bytes();
+        // No rows, no insert ID, the status, and no warnings.
+        self.replace_answer(&[0, 0, 0, low, high, 0, 0])
+    }
+
+    /// The same with an error of the connection, for an answer of which nothing has been sent.
+    pub fn answer_with_error(&self, code: u32, message: &str) -> bool {
+        self.replace_answer(&[&[0xff], &code.to_le_bytes()[..2], b"#08004", message.as_bytes()].concat())
+    }
+
+    fn replace_answer(&self, body: &[u8]) -> bool {
+        let is_plain = self.network().is_some_and(|it| it.is_compressed == 0);
+        // The header has the length, and the number of an answer's first packet.
+        STAND_IN.set(is_plain.then(|| [&body.len().to_le_bytes()[..3], &[1], body].concat()));
+        is_plain
+    }
+
+    /// That of the current statement.
+    pub fn progress(&self) -> Progress {
+        // SAFETY: the word lies in the session's `Diagnostics_area`, and the server writes it whole.
+        unsafe {
+            let area = (symbols().thd_get_error_message)(self.0).byte_sub(MESSAGE_OFFSET);
+            Progress(AtomicU32::from_ptr(area.byte_add(STATUS_OFFSET).cast()))
+        }
+    }
+
+    /// Takes back the error with which the current statement has failed, so that another can be [raised](Self::raise).
+    pub fn forget_error(&self) {
+        if self.error() == 0 {
+            return;
+        }
+        // SAFETY: the message lies in the `Diagnostics_area`, whose start is checked by the error's number.
+        unsafe {
+            let area = (symbols().thd_get_error_message)(self.0).byte_sub(MESSAGE_OFFSET);
+            let number = area.byte_add(NUMBER_OFFSET).cast::<u32>().read_unaligned();
+            assert_eq!(number, self.error(), "a statement's outcome is kept as in MariaDB 10.11");
+            (symbols().reset_outcome)(area);
+        }
+    }
+}

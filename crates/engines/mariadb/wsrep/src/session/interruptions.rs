@@ -1,0 +1,157 @@
+//! A statement that was interrupted before its end fails, and changes nothing.
+//!
+//! Many parts of the server give up at an interruption without an error. A subquery then yields NULL, a range is empty, and a
+//! `DELETE IGNORE` ends early. And the server forgets an interruption once a statement has its OK, just before it commits.
+//! But it tells InnoDB of each one, and so this module hears of it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::{c_char, c_int};
+use std::mem::transmute;
+use std::sync::{Mutex, MutexGuard};
+
+use crate::innodb::snapshot::{innodb, place_in, words_of};
+use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::symbols::symbols;
+use crate::sys::wrapped::Wrapped;
+use crate::{Thread, guarded};
+
+const INTERRUPTED: u32 = 1317;
+const MESSAGE: &str = "the statement was interrupted";
+
+/// For each connection that has been interrupted, the last statement that was, and the server's error for that.
+static STATEMENTS: Mutex<BTreeMap<u64, (u64, u32)>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    /// The statement whose commit is under way, and can no longer be stopped.
+    static SETTLED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+fn statements() -> MutexGuard<'static, BTreeMap<u64, (u64, u32)>> {
+    STATEMENTS.lock().expect("a panic ends the process")
+}
+
+/// Stands in for InnoDB's `kill_query`. It runs on the thread that interrupts, and the victim cannot forget that meanwhile.
+pub(crate) unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Opaque, level: c_int) {
+    // SAFETY: the server keeps the victim alive, and its arguments are passed on.
+    guarded(|| unsafe {
+        note(&Thread::new(victim));
+        innodb().interrupt.expect("it was checked")(engine, victim, level);
+    })
+}
+
+/// Stands in for InnoDB's `abort_transaction`, which `wsrep_kill_thd` calls for a `KILL` in place of the above.
+pub(crate) unsafe extern "C" fn abort(
+    engine: *mut StorageEngine,
+    by: Opaque,
+    victim: Opaque,
+    signals: c_char,
+) {
+    // SAFETY: as above. The victim's locks are held until InnoDB gives them up.
+    guarded(|| unsafe {
+        note(&Thread::new(victim));
+        // The server has also put this `KILL` aside, and delivers no other until a statement of the victim's takes it back.
+        // An idle session runs none, so after a `KILL QUERY` nobody could close it.
+        let is_of_query = || (symbols().killed_errno)(victim) as u32 == INTERRUPTED;
+        if Thread::new(by).is_killing() && Thread::new(victim).is_idle() && is_of_query() {
+            (symbols().take_kill_back)(victim);
+        }
+        innodb().abort.expect("it was checked")(engine, by, victim, signals);
+    })
+}
+
+/// InnoDB is told nothing until a session has used it, so this is also called for each table that is locked.
+pub(crate) fn note(victim: &Thread) {
+    // Our own sessions all have the same number.
+    if let (error @ 1.., connection @ 1..) = (victim.interruption(), victim.connection()) {
+        statements().insert(connection, (victim.statement(), error));
+    }
+}
+
+impl Thread {
+    /// The error for an interruption that may have spoiled the values which the current statement has computed.
+    ///
+    /// No other kind of statement has one. A `COMMIT` or a `CALL` speaks for work that has been judged already, and the
+    /// subqueries and functions of a `SET` fail by themselves, before it assigns or commits anything.
+    pub fn spoiling_interruption(&self) -> Option<u32> {
+        let (statement, error) = *statements().get(&self.connection())?;
+        let computes = self.is_selecting()
+            || self.is_writing()
+            || self.is_doing()
+            || (self.is_creating_table() && !self.commits_first());
+        // The statements of its triggers and functions have higher numbers.
+        (statement >= self.statement() && computes).then_some(error)
+    }
+}
+
+/// The thread's statement has been certified or prepared, so that an error would deny what takes effect.
+pub(crate) fn settle(thread: &Thread) {
+    SETTLED.set(Some(thread.statement()));
+}
+
+/// The thread's statement is about to be prepared or committed in InnoDB. Returns true, having failed it, if it must be
+/// rolled back instead.
+pub(crate) fn fails_statement(thread: &Thread) -> bool {
+    let is_settled = SETTLED.take() == Some(thread.statement());
+    let error = thread.spoiling_interruption().filter(|_| !is_settled);
+    error.inspect(|&error| thread.raise(error, MESSAGE)).is_some()
+}
+
+/// The server's classes of subquery.
+pub(crate) const SUBQUERIES: [&str; 5] = [
+    "Item_singlerow_subselect",
+    "Item_maxmin_subselect",
+    "Item_exists_subselect",
+    "Item_in_subselect",
+    "Item_allany_subselect",
+];
+
+/// It returns true for a failure.
+type Method = unsafe extern "C" fn(Opaque) -> bool;
+
+static END_RESULT: Wrapped = Wrapped::new();
+static RUN_SUBQUERY: Wrapped = Wrapped::new();
+
+/// # Safety
+/// No thread may be running a statement yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let end = place_in(words_of("_ZTV11select_send")?, "_ZN11select_send8send_eofEv")?;
+    let run = place_in(words_of("_ZTV14Item_subselect")?, "_ZN14Item_subselect4execEv")?;
+    let results = ["select_send", "select_dumpvar", "select_insert", "select_create"];
+    // SAFETY: each list's classes have that method from one base, and its mangled name vouches for its arguments.
+    unsafe {
+        END_RESULT.install(&results, end, end_result as Method as usize)?;
+        RUN_SUBQUERY.install(&SUBQUERIES, run, run_subquery as Method as usize)
+    }
+}
+
+/// Returns whether it has failed the current statement. A schema change must end here as on the other members.
+fn fail_if_interrupted() -> bool {
+    let thread = Thread::current();
+    let error = thread.interruption();
+    let fails = error != 0 && thread.error() == 0 && !thread.is_changing_schema();
+    if fails {
+        thread.raise(error, MESSAGE);
+    }
+    fails
+}
+
+/// InnoDB hears nothing of a query that uses only other tables, such as those of `information_schema`, or temporary ones.
+unsafe extern "C" fn end_result(sender: Opaque) -> bool {
+    // SAFETY: the server's own method gets the server's argument.
+    guarded(|| unsafe { fail_if_interrupted() || transmute::<usize, Method>(END_RESULT.own(sender))(sender) })
+}
+
+/// The error comes before the false value can be assigned, or be taken for a duplicate key or the like.
+unsafe extern "C" fn run_subquery(subquery: Opaque) -> bool {
+    // SAFETY: the server's own method gets the server's argument.
+    guarded(|| unsafe {
+        crate::workarounds::lookups::begin_subquery();
+        let has_failed = transmute::<usize, Method>(RUN_SUBQUERY.own(subquery))(subquery);
+        fail_if_interrupted() || has_failed
+    })
+}
+
+pub(crate) fn forget(thread: &Thread) {
+    statements().remove(&thread.connection());
+}

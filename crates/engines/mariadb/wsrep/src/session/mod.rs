@@ -1,0 +1,10 @@
+//! Keeps what a client is told true to what has happened.
+
+pub(crate) mod answers;
+pub(crate) mod cleared;
+pub(crate) mod clock;
+pub(crate) mod cork;
+pub(crate) mod interruptions;
+pub(crate) mod locking_reads;
+pub(crate) mod logins;
+pub(crate) mod returning;

@@ -1,0 +1,5 @@
+//! The lowest layer: the layouts of the server's structures, the names of its functions, and the means to change its method tables.
+
+pub(crate) mod abi;
+pub(crate) mod symbols;
+pub(crate) mod wrapped;

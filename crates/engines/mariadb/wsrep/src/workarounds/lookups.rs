@@ -1,0 +1,69 @@
+//! Keeps `x IN (SELECT v ...)` from saying false where it must say `NULL`, if `x` is beyond what `v` can hold.
+//!
+//! The server searches an index for `x`, and then for `NULL`. If it cannot store `x` in the key, it leaves out both searches. So
+//! there it is told that the value was only rounded. The comparison [is kept](crate::workarounds::equalities), and fails for any row that it finds.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::mem::transmute;
+
+use crate::innodb::snapshot::{place_in, words_of};
+use crate::sys::abi::Opaque;
+use crate::sys::wrapped::Wrapped;
+use crate::{Thread, guarded};
+
+// Two values of `store_key_result`.
+const NOT_STORED: c_int = 1;
+const ROUNDED: c_int = 2;
+
+type Method = unsafe extern "C" fn(Opaque) -> c_int;
+
+static SEARCH: Wrapped = Wrapped::new();
+static STORE: Wrapped = Wrapped::new();
+
+thread_local! {
+    /// The statement that is in such a search, and not in a subquery or a function within that.
+    static SEARCHER: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// # Safety
+/// The server must have no thread that runs statements yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let search = place_in(
+        words_of("_ZTV30subselect_indexsubquery_engine")?,
+        "_ZN30subselect_indexsubquery_engine4execEv",
+    )?;
+    let store = place_in(words_of("_ZTV14store_key_item")?, "_ZN14store_key_item10copy_innerEv")?;
+    // SAFETY: the mangled names vouch for the arguments.
+    unsafe {
+        SEARCH.install(&["subselect_indexsubquery_engine"], search, search_index as Method as usize)?;
+        STORE.install(&["store_key_item"], store, store_key as Method as usize)
+    }
+}
+
+/// A subquery is about to run. Its joins may have dropped their comparisons, and so must hear of each failure.
+pub(crate) fn begin_subquery() {
+    SEARCHER.set(None);
+}
+
+unsafe extern "C" fn search_index(engine: Opaque) -> c_int {
+    guarded(|| {
+        SEARCHER.set(Some(Thread::current().statement()));
+        // SAFETY: the server's own method gets the server's argument.
+        let error = unsafe { transmute::<usize, Method>(SEARCH.own(engine))(engine) };
+        SEARCHER.set(None);
+        error
+    })
+}
+
+unsafe extern "C" fn store_key(part: Opaque) -> c_int {
+    guarded(|| {
+        let searcher = SEARCHER.get();
+        // SAFETY: as above.
+        let result = unsafe { transmute::<usize, Method>(STORE.own(part))(part) };
+        // Working out the value may have run a subquery.
+        SEARCHER.set(searcher);
+        let goes_on = |thread: Thread| searcher == Some(thread.statement()) && thread.error() == 0;
+        if result == NOT_STORED && Thread::current_if_any().is_some_and(goes_on) { ROUNDED } else { result }
+    })
+}

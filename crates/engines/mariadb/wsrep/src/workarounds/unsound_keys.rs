@@ -1,0 +1,59 @@
+//! Keeps reads away from a key whose entries do not fit the rows.
+//!
+//! The key is marked as MyISAM's are by `DISABLE KEYS`, so the optimizer passes over it. That is only in the server's memory.
+
+use std::ffi::c_uint;
+use std::ptr::null_mut;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::Thread;
+use crate::sys::abi::Opaque;
+use crate::sys::symbols::symbols;
+
+/// The word in which a `TABLE_SHARE` has a bit for each key that is in use.
+const KEYS_IN_USE: usize = 86;
+const NOT_SUPPORTED: u32 = 1235;
+
+/// Tries that place out.
+pub(crate) fn prove() -> Result<(), String> {
+    let mut share = [0_u64; 4 * KEYS_IN_USE];
+    share[KEYS_IN_USE] = 5;
+    // SAFETY: this only reads two sets of keys from the share.
+    let usable = unsafe { (symbols().usable_keys)(share.as_mut_ptr().cast(), null_mut()) };
+    if usable == 5 {
+        Ok(())
+    } else {
+        Err("it lists a table's keys otherwise than the releases that Synod knows".into())
+    }
+}
+
+/// # Safety
+/// `table` must be a `TABLE`, which begins with its share, and must outlive the result.
+unsafe fn keys_in_use<'a>(table: Opaque) -> &'a AtomicU64 {
+    // SAFETY: the caller vouches for it.
+    unsafe { AtomicU64::from_ptr((*table.cast::<*mut u64>()).add(KEYS_IN_USE)) }
+}
+
+/// # Safety
+/// `table` must be a `TABLE` that this thread is opening.
+pub(crate) unsafe fn disable(table: Opaque, keys: u64) {
+    // SAFETY: the caller vouches for it.
+    unsafe { keys_in_use(table) }.fetch_and(!keys, Relaxed);
+}
+
+/// Fails a `HANDLER` that names such a key, since no optimizer has a say in that.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's.
+pub(crate) unsafe fn may_read(table: Opaque, key: c_uint) -> bool {
+    // SAFETY: the caller vouches for it.
+    let is_disabled =
+        (!unsafe { keys_in_use(table) }.load(Relaxed)).checked_shr(key).is_some_and(|it| it & 1 != 0);
+    if is_disabled && Thread::current().is_reading_handler() {
+        Thread::current()
+            .raise(NOT_SUPPORTED, "this key could show rows twice; drop it, as `synod check` says");
+        return false;
+    }
+    true
+}

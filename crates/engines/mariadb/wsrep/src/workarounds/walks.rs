@@ -1,0 +1,113 @@
+//! Fails a statement whose expression is too deep to go through, where the server would overflow its stack.
+//!
+//! `Item::walk` is recursive and never looks at the stack. The parser calls it for a column's expressions, before any plugin
+//! hears of a statement that is being prepared. So the method tables of the expressions that can nest get a `walk` that counts.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_ulong, c_void};
+use std::sync::OnceLock;
+
+use crate::innodb::snapshot::{place_in, words_of};
+use crate::sys::abi::Opaque;
+use crate::sys::symbols::address;
+use crate::{Thread, guarded};
+
+/// The two words after the expression are a pointer to a method. It returns true to end the walk.
+type Walk = unsafe extern "C" fn(Opaque, usize, usize, bool, Opaque) -> bool;
+
+/// A class for each `walk` that calls others without bound, and what takes its place. All functions share the first.
+const CLASSES: [(&str, Walk); 5] = [
+    ("_ZTV14Item_func_plus", walk::<0>),
+    ("_ZTV13Item_cond_and", walk::<1>),
+    ("_ZTV8Item_row", walk::<2>),
+    ("_ZTV14Item_func_like", walk::<3>),
+    ("_ZTV16Item_func_nullif", walk::<4>),
+];
+
+/// A level may have this many bytes of the stack. Evaluating one takes more, so whatever works is let through.
+const BYTES_PER_LEVEL: usize = 256;
+
+const ER_STACK_OVERRUN_NEED_MORE: u32 = 1436;
+
+/// The server's own methods, and the most levels.
+static OWN: OnceLock<([Walk; 5], usize)> = OnceLock::new();
+
+thread_local! {
+    static DEPTH: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Replaces the methods.
+///
+/// # Safety
+/// No other thread may be running SQL.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let place = place_in(words_of(CLASSES[1].0)?, "_ZN9Item_cond4walkEM4ItemFbPvEbS1_")?;
+    let mut own = [0; 5];
+    for (own, (class, _)) in own.iter_mut().zip(CLASSES) {
+        *own = *words_of(class)?.get(place).ok_or("an expression has too few methods")?;
+    }
+    let (start, bytes) = constant_data().ok_or("its method tables are not where they are expected")?;
+    // SAFETY: these are methods of one type. The pages are the executable's own, and are left as they were found.
+    unsafe {
+        let stack = address("my_thread_stack_size")?.cast::<c_ulong>().read() as usize;
+        let _ = OWN.set((own.map(|it| std::mem::transmute::<usize, Walk>(it)), stack / BYTES_PER_LEVEL));
+        if libc::mprotect(start.cast(), bytes, libc::PROT_READ | libc::PROT_WRITE) != 0 {
+            return Err(format!("cannot write its method tables: {}", std::io::Error::last_os_error()));
+        }
+        for word in (0..bytes / size_of::<usize>()).map(|place| start.add(place)) {
+            if let Some(class) = own.iter().position(|&it| it == word.read()) {
+                word.write(CLASSES[class].1 as usize);
+            }
+        }
+        libc::mprotect(start.cast(), bytes, libc::PROT_READ);
+    }
+    Ok(())
+}
+
+/// The pages that the loader has made read-only after it filled in their addresses.
+pub(crate) fn constant_data() -> Option<(*mut usize, usize)> {
+    unsafe extern "C" fn look(object: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object, of which the executable is the first, and passes our pointer on.
+        unsafe {
+            let parts = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
+            let part = parts.iter().find(|it| it.p_type == libc::PT_GNU_RELRO);
+            let start = |part: &libc::Elf64_Phdr| ((*object).dlpi_addr + part.p_vaddr) as usize;
+            *found.cast() = part.map(|it| (start(it), start(it) + it.p_memsz as usize));
+        }
+        1
+    }
+    let mut found: Option<(usize, usize)> = None;
+    // SAFETY: `look` takes just that.
+    let page = unsafe {
+        libc::dl_iterate_phdr(Some(look), (&raw mut found).cast());
+        libc::sysconf(libc::_SC_PAGESIZE) as usize
+    };
+    let (start, end) = found.map(|(start, end)| (start / page * page, end / page * page))?;
+    Some((std::ptr::with_exposed_provenance_mut(start), end - start))
+}
+
+unsafe extern "C" fn walk<const CLASS: usize>(
+    item: Opaque,
+    method: usize,
+    offset: usize,
+    enters_subqueries: bool,
+    argument: Opaque,
+) -> bool {
+    let Some((own, _)) = OWN.get().filter(|(_, limit)| DEPTH.get() < *limit) else { return refuse() };
+    DEPTH.set(DEPTH.get() + 1);
+    // SAFETY: the server's arguments are passed on.
+    let has_ended = unsafe { own[CLASS](item, method, offset, enters_subqueries, argument) };
+    DEPTH.set(DEPTH.get() - 1);
+    has_ended
+}
+
+/// It is apart, so that it adds nothing to the stack that each level takes.
+#[cold]
+#[inline(never)]
+fn refuse() -> bool {
+    if let Some(thread) = Thread::current_if_any() {
+        let why = "an expression is nested too deeply; group its terms in parentheses, or split it";
+        guarded(|| thread.raise(ER_STACK_OVERRUN_NEED_MORE, why));
+    }
+    true
+}
