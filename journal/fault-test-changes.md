@@ -1075,7 +1075,7 @@ the session is now reset after each statement, which clears the limit. The refus
 `hostile.rs`. The plain `EXECUTE IMMEDIATE` of a hidden `CREATE OR REPLACE` is no longer tried with a count of the rows
 afterwards.
 
-### `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...`
+### `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::server::copies::the_documented_command...`
 
 A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the
 path that rebuilds. Faults, timing and assertions are the same.
@@ -1090,25 +1090,25 @@ The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more fo
 *Check:* Stricter: every member must now keep its rows, and all are counted. The last form no longer has to end in an
 error, but had it succeeded the count would be 1.
 
-### `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...`
+### `mariadb::server::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...`
 
 They share one body. Harms and assertions are the same.
 
 *Check:* As strict: the same eight harms, in the same order, with the same three assertions.
 
-### `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...`
+### `mariadb::server::copies::a_damaged_page_or_a_missing_file...`, `mariadb::rules::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::session::sessions::a_request_that_has_committed...`
 
 Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed.
 
 *Check:* Stricter: the diff only adds cases. The write that the frozen replica misses now also creates a table.
 
-### `mariadb::commits::a_write_that_commits_nothing...`
+### `mariadb::commit::commits::a_write_that_commits_nothing...`
 
 Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed.
 
 *Check:* Stricter: four cases were added, and the old ones expect the same errors.
 
-### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`
+### `mariadb::rules::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`
 
 Cases were added: a session's time zone, `ALTER` of a routine, and a copy of a temporary table. None was removed.
 
@@ -1125,7 +1125,7 @@ had been appended to it.
 out of order, would have failed the test and is now retried. What it must have read in the end is the same, and the two
 real replicas in that test are held to what they were.
 
-### `mariadb::traps::a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over` (94144f6)
+### `mariadb::commit::traps::a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over` (94144f6)
 
 It killed the server together with its parent, and so could not fail. It now kills only the parent.
 
@@ -1149,7 +1149,7 @@ fail if a member keeps rows that were outvoted.
 *Check:* The runbook's test and the fault runs are as strict, and demand more. But with the comparison off, the other tests no longer ran what users
 run. It is now off only where a test plants a difference or damage and looks for that itself. Any other test fails if a member finds a difference.
 
-### `mariadb::hostile::a_write_set_holds_just_what_the_primary_committed`
+### `mariadb::rules::hostile::a_write_set_holds_just_what_the_primary_committed`
 
 It expected 1213 for a commit after a duplicate key with both checks off. InnoDB [no longer undoes](checking-write-sets.md) the earlier
 insert, so the commit must now succeed, and that row must be there. The members are compared as before.
@@ -1166,7 +1166,7 @@ an empty piece where it had a missing one. Two cluster tests follow the new word
 without. The test of `prune` now also demands that no file is deleted. A backup with a missing piece takes the same path there as one with an
 empty piece, and `backup::damage` removes each file in turn.
 
-### `mariadb::commits::a_member_that_cannot_apply_a_row_sets_its_rows_aside_and_starts_over`
+### `mariadb::commit::commits::a_member_that_cannot_apply_a_row_sets_its_rows_aside_and_starts_over`
 
 A store now [restarts and tries again](disputes.md#finding-the-record) before it gives its rows up. The deletion that the test plants was not
 durable by then, so the restart mended it. The test now waits until InnoDB has flushed it, and demands the same.
@@ -1183,39 +1183,39 @@ store restarts may now be refused, and no test gives one then. Such a refusal ch
 
 ### Two expectations of MariaDB's schema changes
 
-`mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` let `AUTO_INCREMENT` move to a new column if the statement said
+`mariadb::rules::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` let `AUTO_INCREMENT` move to a new column if the statement said
 where to start. That is [now refused](judging-schema-changes.md) on a table with rows. `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
 expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... SELECT`. It now demands error 1235.
 
-*Check:* As strict. Each case still demands one exact answer and members that agree, and `mariadb::definitions` keeps the allowed case, on a table without rows.
+*Check:* As strict. Each case still demands one exact answer and members that agree, and `mariadb::rules::definitions` keeps the allowed case, on a table without rows.
 
-### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
+### `mariadb::rules::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
 
-A trigger that sets a savepoint was refused, and is now accepted. `mariadb::write_sets` checks what such savepoints do.
+A trigger that sets a savepoint was refused, and is now accepted. `mariadb::commit::write_sets` checks what such savepoints do.
 
 *Check:* As strict. `savepoints_undo_the_same_rows_on_every_member` fires such a trigger, and demands the exact rows on every member.
 
-### `mariadb::sequences::a_default_from_a_sequence_in_prepared_statements_harms_no_member`
+### `mariadb::commit::sequences::a_default_from_a_sequence_in_prepared_statements_harms_no_member`
 
 It allowed errors and a crash of the primary. Such a default is [now refused](checking-write-sets.md#default-nextval). The test in its place demands that, and
-that the same prepared inserts all succeed through a trigger. An accepted `CREATE OR REPLACE` in `mariadb::definitions` now has a constant for such a default.
+that the same prepared inserts all succeed through a trigger. An accepted `CREATE OR REPLACE` in `mariadb::rules::definitions` now has a constant for such a default.
 
 *Check:* Stricter for new tables, which must take all 400 inserts. **Weaker for a table that already has such a default.** Those keep it, and
 this was the test of the guard that stops a step from landing in another session's write set. The restart of the primary went too.
 
 ### A time limit on `DROP TABLE`, and a failing `CREATE OR REPLACE`
 
-`mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` expected a refusal of `DROP TABLE` under `max_statement_time`. That limit now
+`mariadb::rules::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` expected a refusal of `DROP TABLE` under `max_statement_time`. That limit now
 ends once a change is logged, so the test demands that the statement succeeds, and that members agree. In `mariadb::binlog::statements`, a
 `CREATE OR REPLACE` with a duplicate column now fails in its rehearsal and drops nothing. To keep a failure that has dropped the table, it has a bad foreign key instead.
 
 *Check:* As strict. Each case still demands one exact answer. A limit of 60 s never runs out, but `a_sessions_time_limit_does_not_stop_a_logged_change`
-has one that does, and `mariadb::definitions` has the duplicate column. The same change puts a `KILL` aside, and added no test of that.
+has one that does, and `mariadb::rules::definitions` has the duplicate column. The same change puts a `KILL` aside, and added no test of that.
 
 ### Small additions beside the fixes for write sets and schema changes
 
-`mariadb::hostile` has one more kind of lock that holds up the log, and two defaults with an `@`. Django's payments begin with a nested
-transaction that is rolled back. The power cut in `mariadb::outcomes` follows three statements that write a file again with the same bytes.
+`mariadb::rules::hostile` has one more kind of lock that holds up the log, and two defaults with an `@`. Django's payments begin with a nested
+transaction that is rolled back. The power cut in `mariadb::schema::outcomes` follows three statements that write a file again with the same bytes.
 
 *Check:* Stricter: each only adds a case.
 
@@ -1230,7 +1230,7 @@ rows must be untouched after each.
 
 ### Seeing that a schema change has been logged
 
-`mariadb::definitions::replicas_refuse_the_same_without_the_primary` killed the primary once the process list showed the change as waiting for a table. In about one run of ten it
+`mariadb::rules::definitions::replicas_refuse_the_same_without_the_primary` killed the primary once the process list showed the change as waiting for a table. In about one run of ten it
 never did. A stack of the server showed that it was waiting for that lock all the same, under another name: `wsrep_handle_mdl_conflict` renames the waiter's state whenever another
 session lets go of the table. The test now waits for `synod_mariadb_schema_change_running`, which is 1 from when the change is chosen. The lock still keeps it from finishing.
 
@@ -1240,8 +1240,8 @@ context, and `wsrep_handle_locked` spares the holder of `LOCK TABLES`. The test 
 
 ### A deadlock under `DO`, and a failed schema change in doubt
 
-`mariadb::write_sets` expected OK for a `DO` that lost a deadlock, and 1213 for the `COMMIT` after it. The `DO` itself now gets 1213, so the test expects that, and still
-demands that the row is on no member. The fuzzer makes claims about transactions with a `DO` again. `mariadb::outcomes` expected a closed connection for a failed change
+`mariadb::commit::write_sets` expected OK for a `DO` that lost a deadlock, and 1213 for the `COMMIT` after it. The `DO` itself now gets 1213, so the test expects that, and still
+demands that the row is on no member. The fuzzer makes claims about transactions with a `DO` again. `mariadb::schema::outcomes` expected a closed connection for a failed change
 whose result is not chosen, and now expects 1180.
 
 *Check:* As strict. The client is told of the deadlock a statement sooner, and the rows that must be on each member are the same. A `COMMIT` that must fail after a swallowed
@@ -1300,7 +1300,7 @@ which fails any seed. `scripts/planted` still catches every bug. The seeds no lo
 Its rows now [come back unaided](bugs/crashes-in-turn-set-every-copy-aside.md), so the command would have nothing to do. After the kill it deletes `synod-before-change`,
 which leaves the rows as an earlier build would. The fault and the assertions are the same.
 
-*Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::last_copy`.
+*Check:* as strict. The kill comes at the same step, the rows are still set aside, and the documented command still has to bring back both rows. The case with the file is in `mariadb::schema::last_copy`.
 
 ### Segments beyond the catalog's end are restored
 
@@ -1326,7 +1326,7 @@ former primary is rebuilt, once. It then runs the statement without a fault, so 
 The fourth test was weaker, since nothing showed which of its errors an applier logs, and that matters until an upgrade is finished. So `a_session_and_an_applier_name_the_same_error`
 has its former fault and assertions again, on a cluster that is founded at format level 2, and also demands that the table is gone.
 
-### `mariadb::answers::a_deletion_that_is_killed_does_not_say_ok`
+### `mariadb::session::answers::a_deletion_that_is_killed_does_not_say_ok`
 
 Each round left its transaction to the next round's `BEGIN`, which now gets 1213 if the deletion was killed. So each round ends with a `COMMIT`, which must succeed after
 an OK and get 1213 after an error. The kills, their timing and the check of the rows are unchanged.
@@ -1334,7 +1334,7 @@ an OK and get 1213 after an error. The kills, their timing and the check of the 
 *Check:* Stricter. The kills and the assertion on the rows are as they were, and each round still begins with the row in place. The commit that `BEGIN` made in silence
 now has its answer checked.
 
-### `mariadb::private_state::a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_whole`
+### `mariadb::schema::private_state::a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_whole`
 
 It failed once on a busy machine, where its read under a limit of 10 ms succeeded. That read was `SELECT SLEEP(1)` from an empty table, which never sleeps. So it said OK whenever
 the timer's thread was later than the parsing of the trigger. The read now sleeps on an empty table too, and must get 1969 every time. It also says whether it had opened the table,
@@ -1342,7 +1342,7 @@ and is then sent again, so the limit must still run out before that. The limit, 
 
 *Check:* Stricter. Every attempt must give 1969, and it is repeated only until the limit runs out before the select list is evaluated. The limit, the trigger and the last check are unchanged.
 
-### `mariadb::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
+### `mariadb::session::ids::a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit`
 
 It waited for the change to show `Waiting for table metadata lock`, as a sign of the abort. The server [sometimes replaces that state](bugs/aborted-session-holds-up-a-schema-change.md),
 which had misled the keeper too. The test now waits until the session itself shows as aborted while it still writes its answer. Its fault and its assertions are unchanged.
@@ -1380,7 +1380,7 @@ demands that the table is still there, and a failed `DROP TABLE` and `DROP DATAB
 
 ### A file for `LOAD DATA INFILE` moved, and ranges got a field
 
-`mariadb::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
+`mariadb::commit::write_sets::every_way_to_change_rows_is_accounted_for` now writes its file into `store/files`, the only folder that SQL may read. The ranges in `audit` name `is_as_stored`.
 
 *Check:* As strict. The same rows are loaded by the same statement, no assertion has changed, and the new field acts only on the catalog.
 
@@ -1449,38 +1449,38 @@ The row store now runs it, so the test leaves the hint out for the row store alo
 
 ### Three calls that try again under an ID
 
-Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` expected `committed`
+Three cases of `mariadb::session::ids::an_id_reads_committed_just_if_its_payment_was_made` expected `committed`
 of a procedure that commits after a failure or a `ROLLBACK`. They now expect 1235 and `aborted`, since [that commit is refused](bugs/id-before-a-call-says-committed.md).
 
 *Check,* by reading: as strict. Each still compares the ID's status with the rows, and now also demands the error. Only the outcome that they pin has changed. The page at da5c29de described
 the old one, but said to settle such a call by key, which still works. Its promise holds too: `aborted` means that the call committed nothing.
-A fourth, `second_try` in `mariadb::id_owners`, had been changed too, though nothing fails in it. That refusal was wrong, and the case is as it was.
+A fourth, `second_try` in `mariadb::session::id_owners`, had been changed too, though nothing fails in it. That refusal was wrong, and the case is as it was.
 
 ## Tables that only an earlier build can make
 
-Unfit foreign keys, and indexes on virtual columns under a cascade, are now refused. Three tests in `mariadb::generated`, two in `mariadb::private_state` and
-`mariadb::definitions::a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent` need them, and now make them on each member behind the log's back. Their checks are the same.
+Unfit foreign keys, and indexes on virtual columns under a cascade, are now refused. Three tests in `mariadb::commit::generated`, two in `mariadb::schema::private_state` and
+`mariadb::rules::definitions::a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent` need them, and now make them on each member behind the log's back. Their checks are the same.
 `a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them` gives the replicas alone the child, since the primary would refuse the `ALTER` whatever its cache says.
 
 *Check,* by reading: as strict. Each table is whole before the first checked statement, and a logged change then has the members look again. The last test still waits for a replica's second run, and for agreement.
 
 ## A crash in a transaction
 
-`mariadb::crashes::a_crash_in_a_transaction_undoes_it` crashed the primary with a temporary table's default from a sequence, which is now refused. It sends `SIGSEGV` to the
+`mariadb::rules::crashes::a_crash_in_a_transaction_undoes_it` crashed the primary with a temporary table's default from a sequence, which is now refused. It sends `SIGSEGV` to the
 session's thread instead, at the same point: after the first row of an `INSERT`. Its checks are the same.
 
 *Check,* by reading: as strict. Linux gives a signal that is sent to a thread's ID to that thread if it can take it, and the first row is written by then.
 
 ## Keys of the most parts
 
-An index of 32 parts is now refused. `mariadb::sums::a_key_of_the_most_parts_is_compared` makes its tables on each member behind the log's back, and checks the same.
+An index of 32 parts is now refused. `mariadb::maintenance::sums::a_key_of_the_most_parts_is_compared` makes its tables on each member behind the log's back, and checks the same.
 The expected failure beside it now expects the refusal, and runs its range over 31 parts.
 
-*Check,* by reading: as strict. The old crash has its expected failure again, in `mariadb::inherited`.
+*Check,* by reading: as strict. The old crash has its expected failure again, in `mariadb::legacy::inherited`.
 
 ## An update of a join that starts over early
 
-`mariadb::crashes::an_update_of_a_join_that_must_open_its_tables_again_fails` expected 1205 of a prepared statement that starts over before it has resolved its columns, since the guard could not
+`mariadb::rules::crashes::an_update_of_a_join_that_must_open_its_tables_again_fails` expected 1205 of a prepared statement that starts over before it has resolved its columns, since the guard could not
 tell that from the harmful case. It now expects that one to succeed, and counts its change of the row. The plain statement must still fail.
 
 *Check,* by reading: as strict. A success that changed nothing would spoil the count, and a crash would fail the test.
@@ -1501,7 +1501,7 @@ It failed twice in about 90 runs. Its second `REPLACE` changed no row, so the `C
 
 ## Two expected failures on what the parser reads
 
-`mariadb::rights` had one for a change that was prepared under another collation, and one for a block that ran in another `sql_mode`. Their requests are now the first cases of the first two tests in `mariadb::parsing`.
+`mariadb::accounts::rights` had one for a change that was prepared under another collation, and one for a block that ran in another `sql_mode`. Their requests are now the first cases of the first two tests in `mariadb::schema::parsing`.
 *Check: as strict. The old ones passed on a refusal or on equal members. The new ones demand the refusal, and that nothing is logged.*
 
 ### The kill in a replacement cannot miss it
@@ -1513,14 +1513,14 @@ It still polls, and now also watches member 1's view, so it kills at the latest 
 
 ### Only the rename can open the pipe
 
-`mariadb::hostile::a_schema_change_that_times_out_before_it_is_logged_does_not_run` made the file of `u`'s triggers a pipe. The member reads its tables in the background, and a reader that is stuck
+`mariadb::rules::hostile::a_schema_change_that_times_out_before_it_is_logged_does_not_run` made the file of `u`'s triggers a pipe. The member reads its tables in the background, and a reader that is stuck
 there keeps the rename from beginning. That fits the one failure, which was not reproduced. The pipe is now that of a name which exists only inside the rename. The times and the assertions are the same.
 
 *Check,* by reading: as strict. The rename still holds the lock of `t` while the `TRUNCATE` times out.
 
 ### A replica that is missed
 
-`mariadb::last_copy::a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_safe` waited until no replica's store was listed as live. That is also so while the replica's log node
+`mariadb::schema::last_copy::a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_safe` waited until no replica's store was listed as live. That is also so while the replica's log node
 is silent and not listed at all, and it may then still pass on the store's last report. No primary can know of a death that it has not been told of. The test now waits until that node has seen its store
 go, and the leader lists the store as dead. Its statements and checks are the same.
 
@@ -1528,7 +1528,7 @@ go, and the leader lists the store as dead. Its statements and checks are the sa
 
 ### A read-only user's subquery
 
-`mariadb::users::a_read_only_user_keeps_no_row_from_a_writer` expected the session to be closed for the locks of its `SET @v = (SELECT ...)`. There are none now, so it expects a payment to succeed
+`mariadb::accounts::users::a_read_only_user_keeps_no_row_from_a_writer` expected the session to be closed for the locks of its `SET @v = (SELECT ...)`. There are none now, so it expects a payment to succeed
 without any wait, after that statement and seven like it.
 
 *Check,* by reading: stricter. The payment used to wait until the reader was closed, and now may not wait at all.
@@ -1543,7 +1543,7 @@ It now mounts in a namespace of its own, and passed beside that loop. Its checks
 
 ### Two tests of positions ask again after a stuck commit
 
-In `mariadb::freshness`, a read now gets 1205 in place of a position if a commit has been stuck for a second, as on a busy machine. Two tests ask again after that one message.
+In `mariadb::reads::freshness`, a read now gets 1205 in place of a position if a commit has been stuck for a second, as on a busy machine. Two tests ask again after that one message.
 
 *Check,* by reading: as strict. Every position that is given must still be exact, and each read must get one.
 
@@ -1553,11 +1553,11 @@ In `mariadb::freshness`, a read now gets 1205 in place of a position if a commit
 Six end with `synod verify`, as before, and the seventh is expected to fail.
 
 *Check,* by reading: as strict. No assertion is gone, and each of the six still demands that no rows were replaced and that `synod verify` passes. What they lose is a comparison at a chance moment.
-The seventh also loses a table that it never used. But the new assertion in `inherit` would have failed `mariadb::crashes::a_temporary_table_takes_no_default_from_a_sequence`, of one member, which now turns comparing off too.
+The seventh also loses a table that it never used. But the new assertion in `inherit` would have failed `mariadb::rules::crashes::a_temporary_table_takes_no_default_from_a_sequence`, of one member, which now turns comparing off too.
 
 ### A start on a full disk has something to recover
 
-`mariadb::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends` needs a recovery that must write. It had relied on what a start leaves unwritten in the server's own tables. Schema changes and
+`mariadb::server::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends` needs a recovery that must write. It had relied on what a start leaves unwritten in the server's own tables. Schema changes and
 comparisons now close all tables, so the store recovered without room, and the test waited in vain. Two forms that tried again were given up: a reader found each looser, and a third never met the case.
 The test now leaves pages of an Aria table unwritten before the kill. Its assertions are the first ones.
 
@@ -1565,14 +1565,14 @@ The test now leaves pages of an Aria table unwritten before the kill. Its assert
 
 ### A copy of a compressed table with a torn page succeeds
 
-`mariadb::false_alarms::a_torn_free_page_of_a_compressed_table_spoils_no_copy` demanded that the copy be refused. It now demands that it arrives, that the members agree, that the torn page
+`mariadb::maintenance::false_alarms::a_torn_free_page_of_a_compressed_table_spoils_no_copy` demanded that the copy be refused. It now demands that it arrives, that the members agree, that the torn page
 is zeros, and that all later pages are the donor's. The expected failure for `ibdata1` now passes. It also tears a page of an undo file, has the member copied, and demands that a page in use counts as damage.
 
 *Check,* by reading: as strict. The first still fails if any later page is cleared, and the second keeps both of its former assertions.
 
 ### Half a `DROP TABLE` is finished
 
-`mariadb::last_copy::rows_are_taken_back_only_if_they_hold_no_part_of_the_change` demanded that half of `DROP TABLE a, b` stays aside. That is now finished on purpose, so the statement starts with
+`mariadb::schema::last_copy::rows_are_taken_back_only_if_they_hold_no_part_of_the_change` demanded that half of `DROP TABLE a, b` stays aside. That is now finished on purpose, so the statement starts with
 `SET STATEMENT`, which no recovery finishes. The assertions are the same. The expected failure's second table now has partitions, and its former statement has a test that passes.
 
 *Check,* by reading: as strict. The first still has half a `DROP` that must stay aside, and the second fails at the same assertion. The test that passes did not show that foreign keys were
@@ -1583,7 +1583,7 @@ ignored, so `no_recovery_drops_a_table_that_a_foreign_key_would_have_kept` was a
 - `rebuild::a_store_whose_checkpoint_the_log_passes_in_transfer_gets_a_newer_one` is the case that 9e1e92c left without a test.
 - The Python binlog reader fails again on a packet out of order, and on the driver's other errors that are no outage (0f591c9).
 - `backup::replaying` has its event again whose time has passed before the replay, which 01e8d8d removed without an entry.
-- `mariadb::last_copy::a_kill_while_a_failed_change_is_recorded_costs_no_rows` kills a sole member at every thirteenth operation of a `DROP TABLE` that fails with 1051 (35ad7a5).
+- `mariadb::schema::last_copy::a_kill_while_a_failed_change_is_recorded_costs_no_rows` kills a sole member at every thirteenth operation of a `DROP TABLE` that fails with 1051 (35ad7a5).
 - `format::tests::fields_that_a_later_build_adds_are_skipped` also reads a result whose header goes on after its digest (bb8825f).
 
 Nothing else in those tests has changed.
@@ -1592,8 +1592,8 @@ Nothing else in those tests has changed.
 
 ### A call may commit again after its ID's transaction has failed
 
-[That is no longer refused](bugs/id-before-a-call-says-committed.md). `mariadb::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed` is now `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`.
-It has every case that it had, and twelve more. Those that expected 1235, `aborted` and no row now expect no error, `unclear` and the rows. Three cases of `mariadb::ids::an_id_reads_committed_just_if_its_payment_was_made` changed likewise.
+[That is no longer refused](bugs/id-before-a-call-says-committed.md). `mariadb::session::id_owners::a_call_commits_nothing_once_the_transaction_of_its_id_has_failed` is now `only_a_second_try_commits_under_the_id_of_a_calls_failed_transaction`.
+It has every case that it had, and twelve more. Those that expected 1235, `aborted` and no row now expect no error, `unclear` and the rows. Three cases of `mariadb::session::ids::an_id_reads_committed_just_if_its_payment_was_made` changed likewise.
 `a_lookup_right_after_a_refused_call_leaves_its_session_open` now runs at format level 2, where the refusal remains. `tests/outside` no longer excuses 1235 for a call, and its doctor checks that.
 
 *Check,* by reading and running: as strict. Every earlier case is there, and none that declines may read `committed`. The check then narrowed second tries, so four cases that had come to expect `committed` after a bare `ROLLBACK`
@@ -1601,14 +1601,14 @@ now expect `unclear`. The two with `add_up` got a further write, so that they st
 
 ### The script on hidden rows of a `FULLTEXT` index has new cases
 
-Its tables `later`, `con` and `ignored` are in `mariadb::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`, which kills all stores and asks each member. `mended` is
+Its tables `later`, `con` and `ignored` are in `mariadb::apply::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`, which kills all stores and asks each member. `mended` is
 `a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`. The script now shows two siblings that are open.
 
 *Check,* by reading: each table is there, with the same 20 rows, and every member is asked where the script asked one.
 
 ### A position through a view
 
-`position-through-a-view-is-below-its-rows.py` is deleted. Its case is the first of `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`,
+`position-through-a-view-is-below-its-rows.py` is deleted. Its case is the first of `mariadb::reads::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`,
 which has the same writer and demands the exact position, for 2,000 reads in place of 15 s.
 
 *Check:* it demands more of each read, and makes fewer. It fails on c933f687.
@@ -1643,7 +1643,7 @@ the other as its control.
 
 ### Rows with many indexes are judged by their time
 
-`mariadb::failovers::a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes` had 11 indexes in 100,000 rows and 40 in 50,000, at the limit of 2,000,000 entries, which is
+`mariadb::apply::failovers::a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes` had 11 indexes in 100,000 rows and 40 in 50,000, at the limit of 2,000,000 entries, which is
 [gone](bugs/failover-waits-for-many-indexes.md). It now has 10 in 100,000, at the limit that is left. `rows_with_many_indexes_are_refused_only_if_they_have_taken_long` has both sides of the new one.
 No test demands that over 1,000,000 entries commit on a slow machine any more, since they must not.
 
@@ -1678,7 +1678,7 @@ so 1105 in those words passes. And a 1180 in those words must have committed not
 ### Scripts of known bugs that made way for tests
 
 From da5c29de to c933f687, 96 scripts were deleted from `tests/known-bugs`. Each bug's file in `bugs/` names the tests that took over. Five scripts have theirs under another name: `renamed-reader-makes-triggers`,
-`replay-revives-an-old-password` and `restore-keeps-a-revoked-right` in `mariadb::configured_users`, and `routine-grants-only-on-the-primary` and half of `routine-differs-on-primary` in `mariadb::rights`.
+`replay-revives-an-old-password` and `restore-keeps-a-revoked-right` in `mariadb::accounts::configured_users`, and `routine-grants-only-on-the-primary` and half of `routine-differs-on-primary` in `mariadb::accounts::rights`.
 
 *Check:* **Weaker in part.** Every script was read beside the bodies of its tests. Most of their helpers were not read, no Rust test was run, and no fix was taken out to see its test fail.
 Other tests were searched for only a few of the missing cases. Every named test exists. Sixty scripts keep their cases, often on fewer members, with `synod verify` for the members' own comparison,
@@ -1724,9 +1724,9 @@ These 36 scripts were played on c933f687, at a load average of about 200. Of `st
 
 The cases in bold are in their bugs' tests, which have lost nothing, and in three new ones. With the binary and the library of da5c29de, these three fail, and so does the cascade:
 
-- `mariadb::false_alarms::a_kill_of_the_primary_in_a_renaming_that_fails_or_of_both_replicas_costs_nothing`, at the primary's case
-- `mariadb::holdups::a_failover_ends_though_a_reader_holds_up_each_replica`
-- `mariadb::views::members_compare_their_rows_beside_a_broken_view_after_a_change_of_primary`
+- `mariadb::maintenance::false_alarms::a_kill_of_the_primary_in_a_renaming_that_fails_or_of_both_replicas_costs_nothing`, at the primary's case
+- `mariadb::maintenance::holdups::a_failover_ends_though_a_reader_holds_up_each_replica`
+- `mariadb::maintenance::views::members_compare_their_rows_beside_a_broken_view_after_a_change_of_primary`
 
 The other cases were not seen to fail by themselves, since each follows one that the same bug breaks.
 
@@ -1740,7 +1740,7 @@ On da5c29de the kill of both replicas fails. The tests of the binlog and of `tai
 
 ### A test's folders are made before the members compare
 
-`mariadb::false_alarms::the_table_of_a_refused_statement_counts_for_nothing` makes 200 folders on one member after another, which are databases to the server. It failed once on a busy machine with
+`mariadb::maintenance::false_alarms::the_table_of_a_refused_statement_counts_for_nothing` makes 200 folders on one member after another, which are databases to the server. It failed once on a busy machine with
 "members differ: in database d161", since the members' first comparison fell in between. They were right. They now start without comparing, get their folders, and are restarted with the default interval.
 The statements, counts and assertions are the same. `CREATE DATABASE` would need no restart, but took 23 s. It passed five times of five, and on da5c29de it still fails, with 1040 for a `DROP TABLE`.
 
@@ -1762,7 +1762,7 @@ a primary loses its lease or hands over. Which it was is not known. The look now
 
 ### The script on hidden rows of a `FULLTEXT` index has one case
 
-Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. Its table `slow` had 20 short rows, of which the saving may now miss some.
+Its table `dropped` is `plain` in `mariadb::apply::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. Its table `slow` had 20 short rows, of which the saving may now miss some.
 `a_row_that_commits_after_later_ones_were_saved_is_saved_too` has one row, and the script has 20 long ones, which are still lost.
 
 *Check,* by reading: `dropped` is whole, and every member is asked. `slow` is weaker as a test, with one row, but the script keeps its 20 and the README its row.
@@ -1777,7 +1777,7 @@ Its table `dropped` is `plain` in `mariadb::fulltext::a_table_that_gets_an_index
 
 Four tests that were expected to fail now pass: the two of ranges over 32 parts, `a_cascade_into_a_virtual_index_crashes_no_server` and `a_partitioned_key_without_overlaps_from_an_earlier_build_stops_no_replica`.
 The last is unchanged. The others keep their statements, have more cases, and check the answers. The cascade now has three members.
-The script `inherited-unfit-key-wakes-at-a-restart.py` is deleted. Its one case is in `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica`. The script planted its tables behind a running primary's back,
+The script `inherited-unfit-key-wakes-at-a-restart.py` is deleted. Its one case is in `mariadb::legacy::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica`. The script planted its tables behind a running primary's back,
 which looks at keys only after a start or a schema change, and so it still failed. With a `CREATE VIEW` after the planting, as `inherit` has, it passes, and fails without the fix.
 `a_default_from_a_sequence_gives_each_insert_its_own_number` inserts into a table that has kept such a default, which no test did any more.
 
@@ -1793,7 +1793,7 @@ It now sends a `DROP TABLE` of two tables that fails at the second, and makes th
 
 ### The script on a failed `DROP DATABASE` in an upgrade is gone
 
-Its case is in `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, which demands that nothing is dropped. That has no member of da5c29de. CI never ran the script.
+Its case is in `mariadb::rules::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, which demands that nothing is dropped. That has no member of da5c29de. CI never ran the script.
 
 *Check:* as strict for an upgraded primary. The script's statement is in the test, and what drops nothing is void, so no member of any build runs it. The test does not read the collation.
 
@@ -1809,7 +1809,7 @@ The server's source was not reread for that order, on which the test relied befo
 ### A replacement on a full disk waits, so its script has another fault
 
 `failed-replacement-loses-the-table.py` failed the making of a file with `ENOSPC` for good, and such a statement now waits for room. It gives `EIO` instead, and is still expected to fail.
-The full disk is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`, for which the shim has a new knob.
+The full disk is in `mariadb::rules::replacements::a_replacement_that_no_replica_can_undo_waits_for_room`, for which the shim has a new knob.
 
 *Check,* by reading: as strict. Only the error's number differs; the file that fails, the statement and the verdict are the same. The new test asks more of the full disk than the script did:
 the statement must succeed, and the members must agree. It did not fail the files of a `FULLTEXT` index, and now has that case too.
@@ -1916,7 +1916,7 @@ falls into its trailer, which leaves it beyond repair too. The simulator's singl
 
 ### A damaged page is found, so its script has a compressed table
 
-`damaged-page-is-taken-for-a-dispute.py` [passes now](bugs/damaged-page-is-taken-for-a-dispute.md), and its case is in `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`.
+`damaged-page-is-taken-for-a-dispute.py` [passes now](bugs/damaged-page-is-taken-for-a-dispute.md), and its case is in `mariadb::server::copies::a_damaged_page_that_a_record_meets_is_no_dispute`.
 The script spoils a compressed table instead, and is still expected to fail. It puts older rows back in the place of a crash, so that the update is sure to be applied again. The verdict is the same.
 
 *Check,* by reading and running: as strict. The script showed the bug and its control passed. The update is now sure to be applied again, and the former case is an ordinary test that allows no dispute.
@@ -1924,7 +1924,7 @@ The script spoils a compressed table instead, and is still expected to fail. It 
 ### A replacement outlasts an I/O error, so its script fails a sync
 
 `failed-replacement-loses-the-table.py` failed the making of a file with `EIO` for good, and such a statement now waits. It fails the sync of the new definition instead, and is still expected to fail. The statement and the verdict are the same.
-The former fault is in `mariadb::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`, where it passes once the statement waits. The shim has a new knob for the error's number.
+The former fault is in `mariadb::rules::replacements::a_replacement_that_no_replica_can_undo_outlasts_a_fault_of_the_machine`, where it passes once the statement waits. The shim has a new knob for the error's number.
 
 *Check,* by reading and running: as strict. The script got error 27 and lost the table, and its control passed. The former fault must now end in a table that takes a row.
 A fault that never passes is no longer played: the statement then waits, which the bug's file gives as the cost.
@@ -1937,14 +1937,14 @@ A fault that never passes is no longer played: the statement then waits, which t
 
 ### The script on searches that miss rows for a moment is gone (4d3cc644)
 
-`mariadb::fulltext::no_search_misses_a_row_whose_words_are_being_saved` has its four readers. It wrote 12 rows and waited for the saving of each, where the script wrote for 120 s.
+`mariadb::apply::fulltext::no_search_misses_a_row_whose_words_are_being_saved` has its four readers. It wrote 12 rows and waited for the saving of each, where the script wrote for 120 s.
 
 *Check,* by running both without the fix: **it was weaker.** The script showed the bug in 5 runs of 5, and the test in 8 of 10. The test now writes 60 rows, and failed 10 of 10, by the 21st row at the latest.
 It takes 20 to 60 s on a busy machine. With the fix it passed 12 of 12, and the old script missed none of 352 rows.
 
 ### The script on a `FULLTEXT` index beside a virtual column is gone (e5634350)
 
-Its statement gets 1235, which the case `apart` of `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row` demands.
+Its statement gets 1235, which the case `apart` of `mariadb::apply::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row` demands.
 
 *Check:* as strict for the bug. The test has the script's table, deletions, purge and kill, and asks three members. It lacked the script's control, which adds the column after the index.
 That is the way round the refusal, so `apart` now does it too. The old script stops at the 1235, and its control passes.
@@ -1984,7 +1984,7 @@ It runs no separate processes, but on those the old script's case passes too.
 
 ### A cascade into a child that was never opened clears no indexed text
 
-`mariadb::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened` had one child with both a `FULLTEXT` index and a `SET NULL` on its column, which [is now refused](bugs/fulltext-loses-rows-as-on-a-stock-server.md).
+`mariadb::rules::foreign_keys::a_cascade_reaches_children_that_a_replica_has_never_opened` had one child with both a `FULLTEXT` index and a `SET NULL` on its column, which [is now refused](bugs/fulltext-loses-rows-as-on-a-stock-server.md).
 That child keeps its actions, and a second child has the index, with `CASCADE` for both. The statements and the fault are the same, and the search joins all three tables.
 
 *Check,* by reading and by a run: as strict. The replica still meets both actions of `c`, and the cascade on to `g`, before it has opened either. An update and a deletion still cascade into a `FULLTEXT` index,
@@ -1992,7 +1992,7 @@ and the count is 1 only if that has the new word and all three tables have follo
 
 ### A reader with an old snapshot no longer waits for itself
 
-`mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot` had its reader send `DO synod_wait()` inside a transaction with an older snapshot. That is refused with 1205, which
+`mariadb::reads::freshness::a_read_reports_the_position_of_its_own_snapshot` had its reader send `DO synod_wait()` inside a transaction with an older snapshot. That is refused with 1205, which
 [the `DO` used to hide](bugs/do-hides-a-failed-wait.md). A second session on the same replica now waits, so the member is still ahead of the snapshot. The assertions are the same.
 
 *Check,* by reading and by a run: as strict. The reader still asks with its old snapshot on a member that has applied the later write, and must get the same 0 after each of the five openings.
@@ -2021,7 +2021,7 @@ have no row. The new assertion demands one more refusal. The record that it writ
 
 ### A waiting applier has one of two states
 
-`mariadb::holdups::a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs` waited in vain for its applier to show "Waiting for table metadata lock", once in CI and in 6 of 32 runs on a busy machine.
+`mariadb::maintenance::holdups::a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs` waited in vain for its applier to show "Waiting for table metadata lock", once in CI and in 6 of 32 runs on a busy machine.
 In one such run the applier's stack was in `MDL_context::acquire_lock` for that table, as the test means, but it showed "Waiting to execute in isolation". The server seems to write that when another session,
 such as the comparison's, is done with the table. The test now takes either state. The lock, the write, the stop and its assertions are the same.
 
@@ -2030,33 +2030,33 @@ So the stop still comes only once a session waits behind the owner's lock. The p
 
 ### A list of fields has no former column
 
-`mariadb::freshness::a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields` is no longer expected to fail, since [its bug](bugs/field-list-denies-a-table.md) is fixed. It asks for all columns, where it asked for the dropped one.
+`mariadb::reads::freshness::a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields` is no longer expected to fail, since [its bug](bugs/field-list-denies-a-table.md) is fixed. It asks for all columns, where it asked for the dropped one.
 
 *Check,* by reading: stricter. The replica's commits are held over the same `DROP`. The old test took any answer without that column, and the new one demands 1040, and then the right list.
 It adds a long list, a session that does not wait, and a replica that catches up meanwhile. It no longer sends a pattern.
 
 ### A `FULLTEXT` index keeps a row that gets a lower key
 
-`mariadb::fulltext::a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index` is no longer expected to fail, since [its bug](bugs/fulltext-loses-rows-as-on-a-stock-server.md) is fixed. It has three members and eight tables, where it had one of each.
+`mariadb::apply::fulltext::a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index` is no longer expected to fail, since [its bug](bugs/fulltext-loses-rows-as-on-a-stock-server.md) is fixed. It has three members and eight tables, where it had one of each.
 
 *Check,* by reading: stricter. A row is still inserted with the key 2 and given the key 1 before its commit, and nothing writes its text again. The count is exact, and each member must find just the rows that have the word.
 
 ### A `SET NULL` into a `FULLTEXT` index is refused
 
-`mariadb::fulltext::no_foreign_key_sets_a_column_of_the_index_to_null` replaces `a_row_stays_in_the_index_when_a_foreign_key_sets_one_of_its_columns_to_null`, which was expected to fail.
+`mariadb::apply::fulltext::no_foreign_key_sets_a_column_of_the_index_to_null` replaces `a_row_stays_in_the_index_when_a_foreign_key_sets_one_of_its_columns_to_null`, which was expected to fail.
 
 *Check,* by reading: as strict about the index, in which three members must still find the row after the same `DELETE`. It **no longer demands that the `DELETE` succeeds:** the fix is a refusal, so the old test would stop there.
 The test demands 1235 for that and four other ways to it, and plays the way round the refusal.
 
 ### An ID from before a block, or a call that asks for one
 
-In `mariadb::id_owners`, `an_id_does_not_pass_on_from_a_block_that_runs_no_write` and `an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id` are no longer expected to fail. Each has a table of cases.
+In `mariadb::session::id_owners`, `an_id_does_not_pass_on_from_a_block_that_runs_no_write` and `an_id_does_not_pass_on_from_a_call_that_rolls_back_and_asks_for_an_id` are no longer expected to fail. Each has a table of cases.
 
 *Check,* by reading: stricter. The first case of each is the old scene, word for word. It took any outcome but `committed`, and now must read `unclear`.
 
 ### A range over a `CHAR` without padding
 
-`a_range_over_a_char_key_without_padding_finds_every_row` has moved from `mariadb::false_alarms` to `mariadb::plans`, and is no longer expected to fail, since [its bug](bugs/range-over-a-nopad-key-misses-rows.md) is fixed.
+`a_range_over_a_char_key_without_padding_finds_every_row` has moved from `mariadb::maintenance::false_alarms` to `mariadb::reads::plans`, and is no longer expected to fail, since [its bug](bugs/range-over-a-nopad-key-misses-rows.md) is fixed.
 
 *Check,* by reading: stricter. Its first case has the old table, rows, query and count, and there are eleven more. The control with `IGNORE INDEX` has gone, which only showed that this count is right.
 
@@ -2088,7 +2088,7 @@ The tests of the attached store, of strangers and of the router's views fill in 
 
 ### An interrupted transaction goes back before it is asked for its ID
 
-`mariadb::answers::a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id` ended by asking an interrupted transaction for its ID. That now gets 1213 on purpose, since a retry would take the ID for its own.
+`mariadb::session::answers::a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id` ended by asking an interrupted transaction for its ID. That now gets 1213 on purpose, since a retry would take the ID for its own.
 The test sets a savepoint at the start, and returns to it before it asks. The 3,000 kills are the same, and it still demands the first ID.
 
 *Check,* by reading and by a run: as strict about the ID. A return to a savepoint cannot bring back an ID that is spent, so the old bug would still give another one. It also fails if the kills have ended the transaction.
@@ -2114,7 +2114,7 @@ No store serves below level 3, so these tests could no longer set their clusters
 | The ten tests of `configured_users` that began at level 2, `a_denied_statement_takes_effect_nowhere_before_the_upgrade_is_finished`, and `text_compares_by_its_collation_before_the_upgrade_is_finished` | `promises::older_folders`, on folders that the older builds themselves wrote, with the same kinds of statement. Two cases have no successor: a `GRANT` that races the first logging of the users, and a member that catches up on old statements under unchanged entries |
 | `a_change_of_tables_is_summed_as_earlier_builds_do_until_an_upgrade_is_finished` | The older digest is no longer written. `older_folders` rebuilds members from logs that have it |
 | `a_session_and_an_applier_name_the_same_error`, `no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`, `a_lookup_right_after_a_refused_call_leaves_its_session_open`, and the second cluster of `a_replacement_that_no_replica_can_undo_waits_for_room` | Nothing: they tested behaviour that only a cluster below level 3 had |
-| `beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row`, the second half of the test of views, which asked with `is_as_stored` unset, and the assertion in `mariadb::audit` that the slow digest reads no past rows | Nothing: no store compares itself with those builds |
+| `beside_an_older_build_the_accounts_that_each_start_makes_hide_no_row`, the second half of the test of views, which asked with `is_as_stored` unset, and the assertion in `mariadb::maintenance::audit` that the slow digest reads no past rows | Nothing: no store compares itself with those builds |
 
 `a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log` now attaches its store before the first election, since that raises the level. Its three assertions are the same.
 
@@ -2126,24 +2126,24 @@ An ID now [speaks for exactly one transaction](bugs/id-before-a-call-says-commit
 
 - In `tests/outside`, B15, D22 and D25 demand `unclear` of a call that has committed and whose first transaction failed, and D23 demands the ID's sequel in the log. The record shows that failure by the SQL that was sent:
   with `'call retries'` the procedure always signals in its first transaction. Every other write is held to what it was, and an `unclear` for a call that committed nothing still breaks them. `doctor.py` has seven cases for this, in place of one.
-- In `mariadb::id_owners`, five second tries expect `unclear` in place of `committed`, and `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is no longer expected to fail.
+- In `mariadb::session::id_owners`, five second tries expect `unclear` in place of `committed`, and `a_handler_that_repeats_its_update_and_then_declines_has_not_paid` is no longer expected to fail.
   `an_abort_at_a_read_fails_the_call_and_leaves_its_id_clear` is now `a_try_after_an_abort_at_a_read_leaves_the_id_unclear`, and demands one payment.
 - `a_lookup_right_after_a_refused_call_leaves_its_session_open` used a refusal below level 3, which is gone. Its procedure now signals 1235 itself. The 3,000 rounds and the assertions are the same.
-- `a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` is now `mariadb::answers::the_id_of_a_procedure_that_may_try_again_speaks_for_its_first_try`. Its handler sets a variable, and the ID must read `unclear` just if
+- `a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` is now `mariadb::session::answers::the_id_of_a_procedure_that_may_try_again_speaks_for_its_first_try`. Its handler sets a variable, and the ID must read `unclear` just if
   that is set and the call has paid. The 300 timings are the same.
 
 *Check: pending*
 
 ### Damage keeps a file's time, and a torn copy waits for an operator
 
-A MariaDB store now takes a file whose time of modification has changed since its stop for a restored one. So `flip_a_bit`, `truncate`, the harness's `Disk::damage`, `overwrite` in `mariadb::copies` and
+A MariaDB store now takes a file whose time of modification has changed since its stop for a restored one. So `flip_a_bit`, `truncate`, the harness's `Disk::damage`, `overwrite` in `mariadb::server::copies` and
 `spoiled-dictionary-is-not-mended.py` now keep that time, as a failing disk does. The bytes that they change are the same, and the store must still find the damage itself.
 
-`mariadb::copied_files::the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one` demanded that a running store's copy is used beside a trimmed log. Its first half is now `the_only_copy_gives_way_to_a_whole_log`.
+`mariadb::server::copied_files::the_only_copy_gives_way_to_a_whole_log_and_is_used_beside_a_trimmed_one` demanded that a running store's copy is used beside a trimmed log. Its first half is now `the_only_copy_gives_way_to_a_whole_log`.
 A new test demands that such a copy is neither served nor sent, also after a restart, and then has the same balance once an operator has vouched for it. `a_copy_that_is_written_over_the_old_files_is_replaced` is no longer expected to fail,
-and `long-name-stops-a-rebuild.py` has become `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
+and `long-name-stops-a-rebuild.py` has become `mariadb::server::copies::a_table_with_the_longest_name_is_rebuilt`.
 `adoption::a_prepared_transaction_cannot_be_ended_outside_the_log` runs a server by hand on a stopped store, and now removes `synod-origin` afterwards, as an operator would have to.
-The three tests of torn free pages in `mariadb::false_alarms` keep the file's time too. Without that the member was rebuilt as a copy, and they mostly passed without meeting the page. So `assert_no_rows_were_replaced` now also fails for a copy.
+The three tests of torn free pages in `mariadb::maintenance::false_alarms` keep the file's time too. Without that the member was rebuilt as a copy, and they mostly passed without meeting the page. So `assert_no_rows_were_replaced` now also fails for a copy.
 
 *Check: pending*
 
@@ -2209,14 +2209,14 @@ demands the refusal with no transaction sent. It keeps the script's control, whi
 
 Each of these now waits or is refused, so the tests that used them have changed.
 
-- `mariadb::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too` and `tests/known-bugs/fulltext-hides-rows-after-a-crash.py` had a second writer commit while the first was open, which would now wait for ever.
-  `mariadb::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving` has the script's six tables, rows and kill. The first writer commits once InnoDB has saved, or after a second if the other still waits.
+- `mariadb::apply::fulltext::a_row_that_commits_after_later_ones_were_saved_is_saved_too` and `tests/known-bugs/fulltext-hides-rows-after-a-crash.py` had a second writer commit while the first was open, which would now wait for ever.
+  `mariadb::commit::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving` has the script's six tables, rows and kill. The first writer commits once InnoDB has saved, or after a second if the other still waits.
   The expected failure about a phrase has become `a_phrase_is_found_in_a_row_whose_transaction_was_open_beside_a_later_one` in the same way.
-- In `mariadb::dropped_errors`, the temporary table `m` is InnoDB's and no longer in memory. The expected failure has become `an_interrupted_deletion_from_a_temporary_table_fails`, with the same 100 deletions. It also demands 1235 for five engines.
-- `mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server` demands 1235 for three engines in place of their ranges, and the function `h()` of the test after it makes an InnoDB table.
-  One opening of `mariadb::write_sets::savepoints_undo_the_same_rows_on_every_member` and one line of `mariadb::software::copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refused` demand that refusal too.
+- In `mariadb::commit::dropped_errors`, the temporary table `m` is InnoDB's and no longer in memory. The expected failure has become `an_interrupted_deletion_from_a_temporary_table_fails`, with the same 100 deletions. It also demands 1235 for five engines.
+- `mariadb::rules::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server` demands 1235 for three engines in place of their ranges, and the function `h()` of the test after it makes an InnoDB table.
+  One opening of `mariadb::commit::write_sets::savepoints_undo_the_same_rows_on_every_member` and one line of `mariadb::software::copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refused` demand that refusal too.
 - The fuzzer's `scratch_engine` is InnoDB in three cases of four, where it was in one, so that as many temporary tables exist.
-- The expected failure `mariadb::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` has become a test that the `PREPARE` is refused, as are the other ways to run such a write again.
+- The expected failure `mariadb::legacy::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` has become a test that the `PREPARE` is refused, as are the other ways to run such a write again.
 
 *Check: pending*
 

@@ -8,7 +8,7 @@ session without `foreign_key_checks`, or a foreign key to a key that is not uniq
 **Fix.** The sequencer remembers when each table was last written, and when without checks. A transaction that has cascaded gets 1213 if such a loose write to a child of
 one of its tables was sequenced after its first change (`overlaps.rs`). Loose writes then wait at their commit for that session's next transaction, so that a retry gets through.
 
-**Tests.** `mariadb::cascades::a_cascade_does_not_commit_after_a_child_that_it_has_missed`, and `steady_writes_neither_fail_nor_keep_a_cascade_out` for the retry.
+**Tests.** `mariadb::commit::cascades::a_cascade_does_not_commit_after_a_child_that_it_has_missed`, and `steady_writes_neither_fail_nor_keep_a_cascade_out` for the retry.
 
 **Cost.** The check goes by table and not by row, so a cascade can fail needlessly. Until the primary has read the catalog, as after each schema change, every write to a child
 counts as loose. Loose writes wait for a retry for twice as long as the refused try took, between 0.1 and 2 s. A cascade that takes longer than 2 s, or that itself waits for

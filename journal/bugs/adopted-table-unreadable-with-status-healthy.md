@@ -4,4 +4,4 @@ A table that was compressed with LZ4 was adopted. Members do not load that plugi
 
 [Adoption now reads each table](adopted-damage-ends-the-cluster.md) under the members' settings, and refuses on any error. Status counts 4185 too.
 
-The test is `mariadb::adoption::a_table_that_needs_a_plugin_is_not_adopted`. It costs nothing more.
+The test is `mariadb::server::adoption::a_table_that_needs_a_plugin_is_not_adopted`. It costs nothing more.

@@ -6,6 +6,6 @@ A reviewer of operations found it at da5c29de.
 It now reads the grant tables. It names accounts and roles, `PUBLIC` among them, that hold such a right or may write in `mysql`, and all that reach one of those by roles or as a proxy.
 `CREATE USER`, `SET USER` and `BINLOG REPLAY` count too.
 
-Test: `mariadb::adoption::an_account_is_named_however_it_could_get_around_the_log`.
+Test: `mariadb::server::adoption::an_account_is_named_however_it_could_get_around_the_log`.
 
 Cost: none.

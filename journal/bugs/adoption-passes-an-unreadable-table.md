@@ -5,4 +5,4 @@ A reviewer of operations found it at da5c29de.
 
 `synod check` now reads the definitions of partitioned tables. Adoption refuses any link to a file elsewhere, before a server can follow it.
 
-The test is `mariadb::adoption::a_prepared_transaction_and_a_partition_that_lies_elsewhere_are_not_adopted`. It refuses nothing that worked.
+The test is `mariadb::server::adoption::a_prepared_transaction_and_a_partition_that_lies_elsewhere_are_not_adopted`. It refuses nothing that worked.

@@ -7,7 +7,7 @@ Who found it was not recorded.
 It now names each, and tables that have a name of Synod's rehearsals. Run on a cluster, it names those that an earlier build has let in. It does not change them. Adoption also reads line breaks in a definition
 as such, where it saw the client's escapes.
 
-Test: `mariadb::adoption::each_table_that_could_not_be_created_is_named`.
+Test: `mariadb::server::adoption::each_table_that_could_not_be_created_is_named`.
 
 Cost: such a database must be mended before it is adopted.
 

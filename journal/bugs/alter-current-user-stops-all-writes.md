@@ -6,4 +6,4 @@ It succeeded on the primary. An applier is no account, so both replicas found no
 `senders.rs` now lists those, and refuses `CURRENT_USER` in any other statement about accounts. It also refuses `SET DEFAULT ROLE` for a name with a quote, which the server
 logs unescaped, and `SET PASSWORD` beside other assignments, which an applier would run too.
 
-Test: `mariadb::rights::an_account_statement_means_the_same_whoever_sends_it`. Cost: those refusals, with 1235, before anything is logged.
+Test: `mariadb::accounts::rights::an_account_statement_means_the_same_whoever_sends_it`. Cost: those refusals, with 1235, before anything is logged.

@@ -12,7 +12,7 @@ A member now notes each user that it drops so, in `mysql.synod_former_users`, an
 The test is `backup::witnesses::a_backup_that_lacks_an_account_fails_verification`. By reading, an account that an earlier build takes over and drops after a backup of this one makes a false contradiction.
 
 **Tests.** `backup::witnesses::a_backup_with_a_wrong_routine_fails_verification` and `a_backup_with_a_wrong_view_trigger_or_account_fails_verification`.
-`mariadb::configured_users::a_change_of_the_users_makes_no_backup_contradict_another` guards against false contradictions.
+`mariadb::accounts::configured_users::a_change_of_the_users_makes_no_backup_contradict_another` guards against false contradictions.
 
 **Cost.** The catalog is read whenever the rows are summed; not measured. An account that an owner has made outside the log makes the next backup contradict the one before, even if all members have it.
 The sums are in a second scratch file, so an engine of an earlier build is compared by its tables alone.

@@ -6,7 +6,7 @@ The author of [the fix for ranges without padding](range-over-a-nopad-key-misses
 
 **Fix.** A column of text says so when it is asked for that purpose (`wsrep/src/workarounds/between.rs`).
 
-**Test.** `mariadb::plans::a_between_whose_bounds_differ_only_for_its_column_finds_every_row`.
+**Test.** `mariadb::reads::plans::a_between_whose_bounds_differ_only_for_its_column_finds_every_row`.
 
 **Cost.** Two more hooks, which were not measured. Bounds that differ only in case are searched as a range, even where they are equal.
 

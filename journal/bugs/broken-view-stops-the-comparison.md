@@ -6,4 +6,4 @@ wrong balance. Opening the view failed with an error that the comparison did not
 Views are [no longer opened](comparison-runs-a-users-function.md). Beside an earlier build they still are, and any lasting error counts as the view's definition.
 The list of tables no longer needs the rest of the catalog, and a table that cannot be opened does not fail it.
 
-Test: `mariadb::views::views_that_cannot_be_opened_are_compared_like_any_other`. Cost: none that was measured.
+Test: `mariadb::maintenance::views::views_that_cannot_be_opened_are_compared_like_any_other`. Cost: none that was measured.

@@ -8,4 +8,4 @@ of an answer then closed the connection.
 
 **Fix.** It is now made truthful like every other refusal.
 
-**Test.** `mariadb::answers::a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover`. Cost: none is known.
+**Test.** `mariadb::session::answers::a_call_that_has_committed_is_answered_if_its_next_statement_meets_a_switchover`. Cost: none is known.

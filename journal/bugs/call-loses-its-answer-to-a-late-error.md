@@ -8,6 +8,6 @@ The last check of an answer then closed the connection, as in [an earlier bug](c
 
 **Fix.** The first is now made truthful like every other refusal. A schema change is judged by its error's number, so that is replaced only once the change has ended.
 
-**Tests.** `mariadb::answers::a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_switchover` and `..._if_its_schema_change_takes_too_long`. Cost: none is known.
+**Tests.** `mariadb::session::answers::a_call_that_has_committed_is_answered_if_its_next_write_fails_after_a_switchover` and `..._if_its_schema_change_takes_too_long`. Cost: none is known.
 
 A loop of that seed's call through 131 switchovers did not repeat it. The role must end while the write runs, and an earlier write in the call hides it.

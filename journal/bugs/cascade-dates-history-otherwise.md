@@ -7,7 +7,7 @@ Only an earlier build could make such a table.
 
 **Fix.** A change of a parent that could cascade into such a table gets 1451, also at the end of a chain of cascades. The error names the key to drop. `synod check` names the table, as before.
 
-**Test.** `mariadb::inherited::a_cascade_leaves_the_same_history_on_all_members`.
+**Test.** `mariadb::legacy::inherited::a_cascade_leaves_the_same_history_on_all_members`.
 
 **Cost.** Those deletions and changes of keys fail until the key is dropped, even for a parent without children. A parent that is system-versioned itself cannot be updated, if its deletions cascade.
 History that already differs stays so, and a primary of an earlier build still adds to it.

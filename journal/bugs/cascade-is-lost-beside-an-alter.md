@@ -8,7 +8,7 @@ did. Members differed, or all writes stopped. The check of the promises found it
 **Fix.** The primary reads InnoDB's foreign keys before and after each change of tables (`links.rs`). A transaction whose first change came before the end of that gets 1213, if it
 has removed a key of a parent whose child was worked on, or has written a child whose parent was. That also covers a key that is added after the write.
 
-**Test.** `mariadb::cascades::no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys`.
+**Test.** `mariadb::commit::cascades::no_write_commits_that_has_overlapped_a_change_of_its_foreign_keys`.
 
 **Cost.** Those transactions must be sent again. Each change of tables holds up writes for two more readings of the foreign keys, which was not measured.
 

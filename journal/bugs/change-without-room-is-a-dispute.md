@@ -9,7 +9,7 @@ Since each try fills the disk, the next waits for 256 MiB more, or for twenty ti
 
 **A first attempt** went by the error's number alone. InnoDB gives only a general one if it cannot grow a `FULLTEXT` index's file, so the failed call of the system counts too.
 
-**Test.** `mariadb::replacements::replicas_that_lack_room_for_a_change_wait_for_it`.
+**Test.** `mariadb::rules::replacements::replicas_that_lack_room_for_a_change_wait_for_it`.
 
 **Cost.** One such replica is no longer outvoted and rebuilt. It stays out until it has room, and status calls it recovering.
 

@@ -7,6 +7,6 @@ A reviewer of security found it at da5c29de.
 
 **Fix.** The name is taken anew at each change or reset, and each ID keeps the name of whoever asked for it.
 
-**Test.** `mariadb::id_owners::after_a_change_of_user_only_the_new_one_can_abort_a_transaction`.
+**Test.** `mariadb::session::id_owners::after_a_change_of_user_only_the_new_one_can_abort_a_transaction`.
 
 **Cost.** None was measured.

@@ -8,7 +8,7 @@ A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 **Fix.** Such a statement gets 4078 when it meets a row, as an `UPDATE` does (`upserts.rs`). And a row that a `REPLACE` or an upsert has read is kept, and its change gets 1235 if the
 server's copy no longer equals it (`old_rows.rs`). That catches other spellings, such as two columns of a view.
 
-**Test.** `mariadb::cascades::an_old_image_is_the_row_that_innodb_read`.
+**Test.** `mariadb::commit::cascades::an_old_image_is_the_row_that_innodb_read`.
 
 **Cost.** That SQL is refused. Each row that an upsert meets is copied and compared once, which was not measured.
 

@@ -9,7 +9,7 @@ It was known before, and reviewers of the promises and of transactions showed it
 which the server never reports for a prepared statement. A request that goes on after the `RELEASE`, and a stored program that has one, still get no OK, since their rest has not run.
 Nor does an `EXECUTE` of one in a request that has a semicolon.
 
-**Test.** `mariadb::answers::a_commit_that_releases_its_connection_is_answered_first`.
+**Test.** `mariadb::session::answers::a_commit_that_releases_its_connection_is_answered_first`.
 
 **Cost.** That OK has no warnings and no flags. Speed was not measured.
 

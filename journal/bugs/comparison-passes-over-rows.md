@@ -7,7 +7,7 @@ its century. A reviewer of the runtime found it at da5c29de.
 Such a year is now taken in full, and such a text by its bytes, so that the server does not seek. A piece that has fewer rows than were asked for is
 an error. The sums of backups go by the same rules.
 
-Test: `mariadb::false_alarms::rows_are_compared_though_their_index_sorts_otherwise_than_sql`. Cost: a large table with such a key is slow to compare,
+Test: `mariadb::maintenance::false_alarms::rows_are_compared_though_their_index_sorts_otherwise_than_sql`. Cost: a large table with such a key is slow to compare,
 as one with a prefix is. That was not measured. Until all members read format level 3 they compare as before, since an earlier build would take the
 other sums for a difference. An attempt that failed: an expression in the column's own collation counted a row twice in `latin1`.
 

@@ -9,6 +9,6 @@ Apart from that, [no stored program runs](view-function-runs-with-appliers-right
 Stores of earlier builds know only `SHOW CREATE`. So whoever asks says in `RowRange::is_as_stored` which way all are to answer, and members ask for the new way from
 level 3 on. Had each store gone by its own idea of the level, they could have differed for a moment.
 
-Tests: `mariadb::views::the_comparison_runs_no_function_of_a_view`, and `looking_a_server_over_opens_no_view`, whose server has no hook.
+Tests: `mariadb::maintenance::views::the_comparison_runs_no_function_of_a_view`, and `looking_a_server_over_opens_no_view`, whose server has no hook.
 
 Cost: one added field, which needs level 3. Speed was not measured.

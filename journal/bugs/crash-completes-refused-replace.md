@@ -7,7 +7,7 @@ A primary was killed while it refused `CREATE OR REPLACE TABLE ... SELECT`. It c
 **Fix.** The statement is refused before it runs. Dynamic SQL in a stored program shows nowhere earlier, so the server's method for `CREATE TABLE` now leads through
 `creations.rs`. A refused engine interrupts the statement before it opens a table.
 
-**Test.** `mariadb::replacements::a_refused_replacement_leaves_nothing_for_a_recovery_to_finish`, which demands that the server's log stays as it was.
+**Test.** `mariadb::rules::replacements::a_refused_replacement_leaves_nothing_for_a_recovery_to_finish`, which demands that the server's log stays as it was.
 
 **Cost.** One more hook: an entry in one of the server's method tables is changed as it starts. A handler can no longer catch the error for such an engine.
 

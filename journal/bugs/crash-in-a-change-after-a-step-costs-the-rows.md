@@ -6,6 +6,6 @@ Found by a tester of the core. One `NEXTVAL()` was followed by a `CREATE TABLE`,
 
 **Fix.** The same: the position is stored with each step, and not at some later time. The tester's case now keeps its rows.
 
-**Test.** `mariadb::sequences::every_member_recovers_the_position_of_a_step` shows the cause. It does not crash inside a schema change.
+**Test.** `mariadb::commit::sequences::every_member_recovers_the_position_of_a_step` shows the cause. It does not crash inside a schema change.
 
 **Cost.** None beyond that fix's.

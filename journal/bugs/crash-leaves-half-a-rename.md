@@ -6,5 +6,5 @@ writes. The server moves a table's `.TRG` and then rewrites each `.TRN`, and its
 A start after a crash inside a schema change now has the server list the triggers, writes each `.TRN` that disagrees anew, and removes the unfinished
 files.
 
-Test: `mariadb::false_alarms::triggers_follow_their_table_through_a_kill_in_its_renaming`. Cost: such a start runs the server once more if there are
+Test: `mariadb::maintenance::false_alarms::triggers_follow_their_table_through_a_kill_in_its_renaming`. Cost: such a start runs the server once more if there are
 triggers. That was not measured.

@@ -10,7 +10,7 @@ They are then exactly the log's up to some position, so the members need not agr
 Doing by rule what the documented command does was rejected. It runs the statement again, which swaps two tables back, and it keeps a partitioned table that is half renamed.
 So rows that hold a part of a change still wait for an operator, and so do those that were in a statement about accounts, databases, views, triggers or stored programs.
 
-The tests are in `mariadb::last_copy`: `a_sole_member_takes_its_rows_back_whenever_it_is_killed_in_a_change`, `stores_that_are_killed_in_turn_in_a_change_come_back_unaided` and
+The tests are in `mariadb::schema::last_copy`: `a_sole_member_takes_its_rows_back_whenever_it_is_killed_in_a_change`, `stores_that_are_killed_in_turn_in_a_change_come_back_unaided` and
 `rows_are_taken_back_only_if_they_hold_no_part_of_the_change`.
 
 It costs a new file, `synod-before-change`, which earlier builds ignore. Each such change reads all definitions and the dictionary, and syncs twice more, while writes wait.

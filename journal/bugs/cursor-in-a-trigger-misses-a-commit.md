@@ -8,6 +8,6 @@ But the server reports no statement for the opening of a cursor.
 
 **Fix.** Such a request now makes the round before it takes any snapshot, whatever takes it.
 
-**Test.** `mariadb::freshness::a_cursor_in_the_trigger_of_a_lone_write_sees_what_was_committed_before_it` fails without the fix.
+**Test.** `mariadb::reads::freshness::a_cursor_in_the_trigger_of_a_lone_write_sees_what_was_committed_before_it` fails without the fix.
 
 **Cost.** One round to a majority for such a write, as for one whose trigger has any other statement. It was not measured.

@@ -9,7 +9,7 @@ or a time limit gave the error. A stock server crashes too, in `Field_row::sp_pr
 program gets past the step without a row, be it a block, a procedure, a function or a trigger. Failing only the fetch would have left `r.x` and
 `ROW TYPE OF`, which use the same missing row.
 
-**Test.** `mariadb::cursor_loops::a_handler_that_goes_on_after_a_cursor_has_failed_crashes_nothing`.
+**Test.** `mariadb::commit::cursor_loops::a_handler_that_goes_on_after_a_cursor_has_failed_crashes_nothing`.
 
 **Cost.** A program whose loop names a missing table, under a `CONTINUE` handler, used to go on after the loop, and now ends in that error. An `EXIT` handler
 works as before. The library changes two words of one of the server's method tables, which it did not do before. Speed was not measured.

@@ -10,7 +10,7 @@ A sole member with the whole log took no writes after 95 s. One of three, with a
 **Fix.** An applier that has met such an error, in a write set or in a schema change, scrubs before it blames the record. Only a wrong checksum or a missing file costs the rows. The error alone does not,
 since all members could get it from one record.
 
-**Test.** `mariadb::copies::a_damaged_page_that_a_record_meets_is_no_dispute`. The script that first showed the bug passed three runs of three.
+**Test.** `mariadb::server::copies::a_damaged_page_that_a_record_meets_is_no_dispute`. The script that first showed the bug passed three runs of three.
 
 A tester of this fix found that a table's file that was cut short still led to a dispute, since the scrub stopped at its end. The two pages there now count as pages of zeros: they are lost if they stay in use,
 and missing, after InnoDB has written all of its pages. The test is `a_page_of_zeros_is_damage_only_if_it_is_in_use_and_a_flush_does_not_write_it`. A cut just before two free pages is still missed.

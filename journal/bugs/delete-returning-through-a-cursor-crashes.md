@@ -6,7 +6,7 @@ A tester of the clients found it, with Connector/C. A client that tried again af
 
 **Fix.** Such an execution gets 1235 before it opens a table. Twenty other kinds of statement were tried with a cursor, and the server sends their rows without one.
 
-**Test.** `mariadb::crashes::a_delete_returns_no_rows_through_a_cursor` fails without the fix.
+**Test.** `mariadb::rules::crashes::a_delete_returns_no_rows_through_a_cursor` fails without the fix.
 
 **Cost.** That refusal. Without a cursor the statement works as before.
 

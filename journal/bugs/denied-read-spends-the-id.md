@@ -13,6 +13,6 @@ and that commit must have the client's ID.
 
 A tester of this fix found that a write which is refused as read-only at its preparation still kept the ID. That counts as an attempt too.
 
-**Tests.** `a_read_that_is_denied_spends_no_id_however_it_is_sent` and `a_write_that_cannot_be_prepared_spends_its_id_if_it_would_fail_as_text_too` in `mariadb/id_owners.rs`.
+**Tests.** `a_read_that_is_denied_spends_no_id_however_it_is_sent` and `a_write_that_cannot_be_prepared_spends_its_id_if_it_would_fail_as_text_too` in `mariadb/session/id_owners.rs`.
 
 **Cost.** A client that fails to prepare a write must ask for an ID again, as after any failed write.

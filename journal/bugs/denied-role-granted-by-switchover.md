@@ -14,7 +14,7 @@ below that level kept the bug for a while: see below.
 - The log says only that the change's ID was chosen. Members list the IDs that lost their primary in `synod-void-changes`, and `synod_txn_status` gives `void` for those.
 - After `synod dispute void` of a void result, a member that lags copies the rows that were kept, and a restore or a binlog reader stops there.
 
-The tests are in `mariadb/provisional.rs`. The first, `a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_before_its_result`, sends each kind of statement without
+The tests are in `mariadb/schema/provisional.rs`. The first, `a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_before_its_result`, sends each kind of statement without
 the right, and kills the primary in each one that reaches the log.
 
 It costs a format level, and a rebuild of the former primary if that fails over between the end of a change and its result. Until another store runs, such a member takes no writes.
@@ -48,7 +48,7 @@ or refuse every grant of a role and every `DEFINER` until the upgrade is finishe
 
 It is ended for a change that has succeeded and changed nothing: `OPTIMIZE` and its like, which can run for long, and a `CREATE` or `DROP` that has found nothing to do. The primary tells that from the kind
 of statement, the definitions and the server's own tables, and puts the ID in its marker. If the change is then void, it lists that ID as void and goes on. Nobody can have read anything of it.
-The test is `mariadb::provisional::a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing`, in which a `TRUNCATE` must still cost the rows. It costs a line in the marker, which earlier builds ignore,
+The test is `mariadb::schema::provisional::a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing`, in which a `TRUNCATE` must still cost the rows. It costs a line in the marker, which earlier builds ignore,
 and a second sum of the server's own tables after such a statement about stored programs or databases. That was not measured.
 
 It cannot be ended for a change that destroys something, such as a `DROP` or a `TRUNCATE`. Take the first step of it that the server cannot undo, and two runs in which the primary is cut off just before that step,
@@ -60,7 +60,7 @@ Two narrower cases could be mended, and were not tried. A store whose log node a
 And a change that only adds, such as `CREATE TABLE`, could be undone, if the answers of all sessions that have seen it were dropped first.
 
 An attack found that a member which was restarted on a change without a result called it `committed` on the owner's socket, where no answer is held back, while the others said `void`. Its rows do not store
-the number in the ID. It now reads that from the log. The test is `mariadb::provisional::a_restarted_member_does_not_call_a_change_committed_that_has_no_result`.
+the number in the ID. It now reads that from the log. The test is `mariadb::schema::provisional::a_restarted_member_does_not_call_a_change_committed_that_has_no_result`.
 
 It also looked at what about sixty statements leave in the marker. A `CREATE TABLE` passed for one that had changed nothing if the owner had just turned `innodb_file_per_table` off, since no digest shows a table without a file.
 Now such definitions count too, which costs one more look at the files after a statement that has changed no other. The test is `a_new_table_without_a_file_of_its_own_counts_as_a_change`.

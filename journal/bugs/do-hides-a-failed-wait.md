@@ -9,9 +9,9 @@
 **Fix.** No `DO` hides a refusal of one of Synod's functions, or the error of an interruption. That is raised again before the answer, or before a program's next statement (`wsrep/src/session/cleared.rs`),
 also if it arose within a stored function. A program's handler can take it as it can any other. A `DO` still passes over the server's other errors.
 
-**Test.** `mariadb::dropped_errors::a_do_hides_no_refusal_of_a_function_and_no_interruption`, which was seen to fail without the fix.
+**Test.** `mariadb::commit::dropped_errors::a_do_hides_no_refusal_of_a_function_and_no_interruption`, which was seen to fail without the fix.
 
 **Cost.** One more of the server's methods leads through the library. As after `SELECT synod_wait()`, the 1205 keeps an open transaction from committing.
 
 A tester of this fix found that `DO SETVAL()` beside a long schema change still said OK, and left the sequence as it was. A refused step now fails a `DO` too.
-The test is `mariadb::dropped_errors::a_do_hides_no_refusal_of_a_sequences_step`.
+The test is `mariadb::commit::dropped_errors::a_do_hides_no_refusal_of_a_sequences_step`.

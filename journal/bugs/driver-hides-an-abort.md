@@ -12,7 +12,7 @@ Synod's functions. `hearing.rs` lists them. Any other gets no answer, and its se
 A tester of this fix found that `SELECT 1 FROM DUAL`, queries of `information_schema` and `ROLLBACK TO` still used up the one error. Pools, drivers and frameworks send those by themselves, so they close the session too.
 
 A tester of this fix found that it closed sessions needlessly when a stored function lost its transaction in a `SELECT`, a `SET` or a `DO`. A request that has got as far as a table is told again, as
-`mariadb::answers::a_deadlock_that_a_statement_swallows_is_reported` expects.
+`mariadb::session::answers::a_deadlock_that_a_statement_swallows_is_reported` expects.
 
 A tester of this fix found that a cursor's fetch undid it. The server keeps the error for the next request, but answers the fetch as if no transaction were open, and Synod believed that too.
 Such a fetch now closes the session: `half_a_payment_does_not_commit_after_a_fetch_and_a_preparation`.
@@ -31,6 +31,6 @@ Failing every statement until a `ROLLBACK` was weighed and not built. A program 
 A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag
 of an open transaction, and the next statement gets 1213: `a_ping_succeeds_as_before_the_abort_and_the_next_statement_hears_of_that`.
 
-**Test.** `mariadb::hidden_aborts::half_a_payment_does_not_commit_after_an_error_that_drivers_hide`.
+**Test.** `mariadb::session::hidden_aborts::half_a_payment_does_not_commit_after_an_error_that_drivers_hide`.
 
 **Cost.** Such a client loses its connection where it got 1213. With compression, so does one that pings. A client that reconnects in silence goes on without its transaction, as it would after a failover.

@@ -6,6 +6,6 @@
 
 **Fix.** A `DROP SEQUENCE` that is to be logged gets 1235 in a session that has temporary tables.
 
-**Test.** `mariadb::replacements::a_sequence_that_a_temporary_one_hides_is_not_dropped`.
+**Test.** `mariadb::rules::replacements::a_sequence_that_a_temporary_one_hides_is_not_dropped`.
 
 **Cost.** Such a session must drop its temporary tables first.

@@ -7,6 +7,6 @@ The C library's `mariadb_stmt_execute_direct` and the connector for Node.js show
 
 **Fix.** [The session is closed](driver-hides-an-abort.md) at that preparation, before the next request is read.
 
-**Test.** `mariadb::hidden_aborts::an_execution_behind_a_dropped_preparation_does_not_run_the_statement_before`.
+**Test.** `mariadb::session::hidden_aborts::an_execution_behind_a_dropped_preparation_does_not_run_the_statement_before`.
 
 **Cost.** Such a client loses its connection where it got 1213.

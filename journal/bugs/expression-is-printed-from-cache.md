@@ -7,6 +7,6 @@ its open table, keeps that table for others, and prints the definition from it. 
 Schema changes now [open their tables anew](read-with-alias-stops-rename.md), under the character set that is logged. The comparison does the same for
 each table that has an expression. An `ALTER` may still store a `CONVERT`, as on a stock server, but it does so on every member.
 
-Tests, in `mariadb::caches`: `a_schema_change_is_the_same_whoever_has_opened_its_table` and
+Tests, in `mariadb::schema::caches`: `a_schema_change_is_the_same_whoever_has_opened_its_table` and
 `the_comparison_sees_no_clients_character_set_in_a_definition`. Cost: where tables have expressions, the cache is also off while the comparison reads
 their definitions. That was not measured.

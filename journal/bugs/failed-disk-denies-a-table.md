@@ -17,7 +17,7 @@ Synod did the like itself: while it could not read the foreign keys, rows passed
 **Options.** The plan was to replace the answer as it is sent. That would miss `INSERT ... SELECT FROM information_schema`, and a program's handler for 1146, both of which commit first. An interruption reaches those.
 We then replaced the error in the audit plugin, and `DESCRIBE` still said 1146: a plugin does not hear of the errors that `information_schema` handles itself. So the library now stands in for the server's function that raises all errors.
 
-**Tests,** in `mariadb::failing_disks`. Each of `nor_is_it_when_its_columns_are_listed`, `no_trigger_and_no_database_that_cannot_be_looked_up_is_called_missing` and `no_row_passes_unjudged_while_the_foreign_keys_cannot_be_read` failed without the fix.
+**Tests,** in `mariadb::commit::failing_disks`. Each of `nor_is_it_when_its_columns_are_listed`, `no_trigger_and_no_database_that_cannot_be_looked_up_is_called_missing` and `no_row_passes_unjudged_while_the_foreign_keys_cannot_be_read` failed without the fix.
 
 **Cost.** Like any 1040, that error keeps an open transaction from committing. One definition that cannot be read fails each listing that includes it, and the first writes after a schema change if it has a foreign key.
 A definition that can be read but is damaged still gives the server's own 1033, or a warning in a listing.

@@ -8,7 +8,7 @@ A reviewer of another fix found it.
 **Fix.** Until `synod finish-upgrade`, the primary looks for such a key before it logs the statement, and again when that has its turn. If there is one the client gets 1451, as before, and nothing is dropped.
 A primary that still has the earlier build does as it did.
 
-**Test.** `mariadb::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`. With a real member of da5c29de, all three now kept the collation.
+**Test.** `mariadb::rules::replacements::no_key_stops_the_drop_of_a_database_halfway_in_an_upgrade`. With a real member of da5c29de, all three now kept the collation.
 
 **Cost.** Until then, `CREATE OR REPLACE DATABASE` is refused for a key between two of its own tables too if either name has other characters than ASCII letters, digits and `_`, though the server might have dropped the child first. Use `DROP DATABASE`. The looks were not measured.
 

@@ -7,6 +7,6 @@ A tester who checked the promises found it. In a power cut a healthy user was to
 
 **Fix.** It asks for the error then. That covers every query of Synod's own.
 
-**Test.** `mariadb::copies::a_table_that_cannot_be_read_is_not_taken_for_an_empty_one` fails without the fix.
+**Test.** `mariadb::server::copies::a_table_that_cannot_be_read_is_not_taken_for_an_empty_one` fails without the fix.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ Later an I/O error in the sync of the new definition did the same.
 **Fix.** The statement gets 1235 if a table, a sequence or a view has that name. The message advises `DROP` and `CREATE`, or a swap by `RENAME TABLE`. The name is the one that the server has parsed, and it is looked up twice: before the statement is logged,
 and again at its turn, since an earlier change may have taken it meanwhile. With a free name the statement runs as a plain `CREATE` does. Temporary tables are replaced as before, and appliers still run a replacement that an earlier release has logged.
 
-**Tests.** `mariadb::replacements::no_table_or_sequence_is_replaced`, and `mariadb::private_state::a_replacement_is_refused_if_its_name_is_taken_while_it_waits_for_its_turn`.
+**Tests.** `mariadb::rules::replacements::no_table_or_sequence_is_replaced`, and `mariadb::schema::private_state::a_replacement_is_refused_if_its_name_is_taken_while_it_waits_for_its_turn`.
 
 **Cost.** A program that uses the statement must change. Dumps do not use it, but about twenty of our own test files did.
 

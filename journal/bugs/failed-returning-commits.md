@@ -9,7 +9,7 @@ believes that it has succeeded, and clears the error on its way to the binlog's 
 
 **Fix.** A statement whose expression has failed fails. For those two statements that method's failure is made negative (`wsrep/src/session/returning.rs`), so the server rolls back as after any other error.
 
-**Test.** `mariadb::dropped_errors::an_insert_whose_returning_fails_changes_nothing`, which was seen to fail without the fix.
+**Test.** `mariadb::commit::dropped_errors::an_insert_whose_returning_fails_changes_nothing`, which was seen to fail without the fix.
 
 **Cost.** One more of the server's methods leads through the library, for each row of any result. That was not measured.
 

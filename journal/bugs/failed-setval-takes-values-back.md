@@ -9,7 +9,7 @@ Here that lock is held for a round of the log, and a step can be refused, so bot
 **Fix.** Both functions lead through a lock of ours, which `NEXTVAL()` shares and `SETVAL()` has alone. So the state that it notes is the present one.
 A check of each step against the stored row would not do, since a sequence can also go back within its cache.
 
-**Test.** `mariadb::sequences::a_setval_that_fails_takes_back_no_value`. It depends on a race, and failed five runs of five without the fix.
+**Test.** `mariadb::commit::sequences::a_setval_that_fails_takes_back_no_value`. It depends on a race, and failed five runs of five without the fix.
 
 **Cost.** The lock is one for all sequences, so a `SETVAL()` holds up every `NEXTVAL()` for up to two rounds of the log, and only one runs at a time.
 A schema change that needs a table from a session which waits for that lock holds up all writes for a second, until the step ahead of that session gets 1205. That used to take a wait for the same sequence.

@@ -10,7 +10,7 @@ InnoDB leaves the commit order after a rollback just as after a commit, and we c
 InnoDB's commit gives an error, or if it leaves the order without InnoDB having been asked to commit. A check on leaving alone would be too late, since
 a rollback frees the rows for the next payment.
 
-**Test.** `mariadb::failing_disks` fails each write and sync of a commit in turn, on a primary and on a replica, with and without a savepoint.
+**Test.** `mariadb::commit::failing_disks` fails each write and sync of a commit in turn, on a primary and on a replica, with and without a savepoint.
 The primary's test fails without the fix. The replica's passed before too.
 
 **Cost.** Such a failure now costs a restart and a failover. Each commit sets a few thread-local words, which was not measured. `tc.log` is still part of these commits.

@@ -7,6 +7,6 @@ All members got those rows. da5c29de does the same.
 
 **Fix.** The library answers that the file is there, unless the system has said that it is not. The server then reads it, or fails to open the table.
 
-**Test.** `mariadb::failing_disks::no_row_is_written_without_a_trigger_that_cannot_be_looked_up` fails without the fix.
+**Test.** `mariadb::commit::failing_disks::no_row_is_written_without_a_trigger_that_cannot_be_looked_up` fails without the fix.
 
 **Cost.** One more function of the C library leads through Synod's. While such a fault lasts, a table without triggers may not open either.

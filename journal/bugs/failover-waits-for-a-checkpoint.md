@@ -5,6 +5,6 @@ Who found it was not recorded.
 
 The replica now kills the program if no other member holds the lease during that step. A copy that began without a primary is not given up, or none could be made until there is one.
 
-The test is `mariadb::failovers::a_replica_gives_up_a_checkpoint_that_holds_up_a_failover`.
+The test is `mariadb::apply::failovers::a_replica_gives_up_a_checkpoint_that_holds_up_a_failover`.
 
 **Cost.** A failover in that step costs the whole copy, even if another member takes over. A rebuild then starts again by itself.

@@ -9,7 +9,7 @@ A row has one entry for each index of its table. Cascades count, with four entri
 A limit on rows alone failed: after an update of five indexes in 500,000 rows, writes stopped for 26 s. A late acknowledgement would not help, since a replica must apply what is chosen either way.
 A limit of 4 s of the processor's time was tried too, and undone. On a busy machine it refused an update of five indexes in 100,000 rows, which is promised to work, and no program could know its verdict beforehand.
 
-The tests are `mariadb::failovers::a_transaction_of_too_many_rows_is_refused_also_if_they_cascade` and `mariadb::failovers::a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes`.
+The tests are `mariadb::apply::failovers::a_transaction_of_too_many_rows_is_refused_also_if_they_cascade` and `mariadb::apply::failovers::a_transaction_of_fewer_rows_is_refused_if_they_have_too_many_entries_in_indexes`.
 On a busy machine, one run each, writes stopped for 2.6 s after 500,000 inserts, for 3.6 s after an update of one index in 400,000 rows, and for 6.7 s after one of five indexes in 166,666, which is the most that is allowed.
 A dump of 400,000 rows with six indexes was loaded as `mariadb-dump` had written it.
 

@@ -4,7 +4,7 @@ On MariaDB, a crash of the primary just after an `ALTER TABLE` of 14 s stopped w
 The session had lifted no limit. The table had few rows and a costly expression, and small tables had no limit at all. Who found it was not recorded.
 
 They now get 4 s of the thread's own processor time, after which the change is undone with 1969, as a large table's is after a second. A slow disk or a busy machine adds nothing to that,
-so they still fail no small migration. The test is `mariadb::failovers::a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it`.
+so they still fail no small migration. The test is `mariadb::apply::failovers::a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it`.
 One run each: a change of 14 s was undone after 4.4 s, and a crash then stopped writes for 0.5 s. A crash just after one of 2.9 s stopped them for 3.6 s.
 
 **Cost.** Such a change needs `SET max_statement_time`. Replicas that have far less of a processor than the primary can still take over 10 s.

@@ -16,7 +16,7 @@ With up to 64 indexes of any size, not every transaction of 100,000 rows can bot
 
 The count is now replaced by a measure. Up to 100,000 rows may have any number of entries, if InnoDB has made the changes within 6 s on the primary. Otherwise the commit gets 1041, before anything is logged.
 The time to find or compute the rows does not count, nor a client's pauses. Up to 1,000,000 entries are allowed however long they take, so a program can still know what is safe.
-The test is `mariadb::failovers::rows_with_many_indexes_are_refused_only_if_they_have_taken_long`. On quieter cores the case above now got 1041. With 12 indexes it committed in 6.2 s, and the gap was 5.9 s.
+The test is `mariadb::apply::failovers::rows_with_many_indexes_are_refused_only_if_they_have_taken_long`. On quieter cores the case above now got 1041. With 12 indexes it committed in 6.2 s, and the gap was 5.9 s.
 
 **Cost.** With 11 to 20 indexes, 100,000 rows were always allowed, and are now refused if they are slow. Beyond 1,000,000 entries the verdict depends on the machine and its load, and waits for row locks count too.
 Each row reads the clock twice, which was not measured.

@@ -18,7 +18,7 @@ Both checks lie in hooks that existed, in `history.rs`.
 | Give statements the members' median time | The server reads its clock anew for each statement of a stored program, and for `SYSDATE()` and events, so it takes several new hooks. Clocks within the median's error would still need the check |
 | Correct the row as it is handed to InnoDB | By then the server has turned a `DELETE` into a real deletion |
 
-**Tests.** `mariadb::history` plays eight kinds of change against a row that is dated ahead, and against one that is changed while they wait. Without the fix they say OK, and a version is missing.
+**Tests.** `mariadb::commit::history` plays eight kinds of change against a row that is dated ahead, and against one that is changed while they wait. Without the fix they say OK, and a version is missing.
 
 **Under load,** once by hand, twelve sessions changed two versioned rows by updates, upserts and calls. 0f3f3aec kept 2,956 of each row's 3,825 versions. With the fix all 3,961 were kept, with no gap or overlap and no 1205.
 

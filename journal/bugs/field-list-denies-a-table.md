@@ -11,7 +11,7 @@ If the wait fails, the answer is 1040, "try again". By hand, of 100 such request
 **The former columns.** A wait at the event with which other requests begin made no difference: it seems that the server has none for this one. A request that succeeds is first seen
 as its answer is written, so the member waits there. The list is sent only if that wait succeeds and no applier has finished a schema change since the request began, which the server's numbers for statements show. Otherwise 1040 is sent in its place.
 
-**Tests.** In `mariadb::freshness`: `a_replica_that_is_behind_denies_no_table_to_a_list_of_fields` and `a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields`.
+**Tests.** In `mariadb::reads::freshness`: `a_replica_that_is_behind_denies_no_table_to_a_list_of_fields` and `a_replica_that_is_behind_has_no_former_column_in_a_list_of_fields`.
 
 **Cost.** To deny a table or list its columns in this way takes a round to a majority, or 5 s and a 1040 without one. If the wait is interrupted within a transaction that has had no strong read, the connection may be closed.
 A change of any other table during the wait gives 1040 too. With compression, or a list that is longer than the server's buffer, the connection is closed instead. Speed was not measured.

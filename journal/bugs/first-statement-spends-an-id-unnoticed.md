@@ -7,6 +7,6 @@ A deadlock does the same, and so does the build before.
 
 **Fix.** A transaction with an ID counts too, so the statement gets 1213.
 
-**Test.** `mariadb::dropped_errors::a_first_statement_that_is_rolled_back_with_its_id_says_so` fails without the fix.
+**Test.** `mariadb::commit::dropped_errors::a_first_statement_that_is_rolled_back_with_its_id_says_so` fails without the fix.
 
 **Cost.** A first statement that a `KILL QUERY` rolls back under an ID gets 1213 in place of 1317.

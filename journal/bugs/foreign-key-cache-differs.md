@@ -5,6 +5,6 @@ The rule against copies asked that very cache whether a key fits. A reviewer of 
 
 [No statement leaves an unfit key now](unfit-key-wakes-at-a-restart.md), and that includes dropping its index. While a table has one from an earlier build, it is not altered, optimized or truncated.
 
-Tests: `mariadb::foreign_keys::no_statement_leaves_a_key_that_does_not_fit` and `a_table_with_an_inherited_unfit_key_is_not_rebuilt_until_that_is_dropped`.
+Tests: `mariadb::rules::foreign_keys::no_statement_leaves_a_key_that_does_not_fit` and `a_table_with_an_inherited_unfit_key_is_not_rebuilt_until_that_is_dropped`.
 
 Cost: those refusals. An inherited key can still be dead on one member and enforced on another until it is dropped, so [the writes that meet it are refused](inherited-unfit-key-wakes-at-a-restart.md). `synod check` goes by the cache of the server that it asks.

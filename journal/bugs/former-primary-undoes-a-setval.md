@@ -11,6 +11,6 @@ A flush of all unused tables would miss a sequence that a reader has open just t
 made the new primary answer every request with 1205, even the owner's `SHOW PROCESSLIST`. Now a sequence that cannot be flushed has its cache used up by a `SETVAL()` to its stored
 value, which no reader holds up. `an_owner_who_reads_a_sequence_holds_up_no_promotion` shows it.
 
-**Test.** `mariadb::sequences::a_former_primary_keeps_no_cache_that_undoes_a_setval`.
+**Test.** `mariadb::commit::sequences::a_former_primary_keeps_no_cache_that_undoes_a_setval`.
 
 **Cost.** The cached values are skipped, as after a restart. The new primary's first requests wait for one to three short statements for each such sequence. They get 1205 after 5 s, for as long as a lock keeps both ways shut.

@@ -8,7 +8,7 @@ Without a crash it did the same after an `ALTER TABLE` that has InnoDB load the 
 **Fix.** No new document gets the number of a deleted one. Each commit notes its highest deleted number, and raises the counter. A start only reads the list, so it needs no `MATCH`,
 and the number holds even if the table cannot be opened then. The name of a device is now spelled rightly.
 
-**Test.** `mariadb::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`.
+**Test.** `mariadb::apply::fulltext::no_table_gives_a_new_row_the_number_of_a_deleted_one`.
 
 **Cost.** Each commit that changes such a table walks its documents once more, and each lock of any table takes a shared lock of ours. Neither was measured. The counter's place is now known by the words around it alone,
 and no longer checked against the saved number. In a build of the server where it is not found, a start purges the list as before, but later deletions are not guarded, and the store says so.

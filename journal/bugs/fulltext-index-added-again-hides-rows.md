@@ -7,7 +7,7 @@
 **Fix.** A table's only such index now comes with a new table, whose list is empty. Each member adds `FORCE` to what InnoDB is asked, and keeps it only if InnoDB answers that it will rebuild in place.
 The server gets InnoDB's first answer, so a statement with `ALGORITHM=NOCOPY` succeeds on members of both builds.
 
-**Test.** `mariadb::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. By hand, twelve kinds of table and statement ended alike on this build and on da5c29de, with either as the primary.
+**Test.** `mariadb::apply::fulltext::a_table_that_gets_an_index_again_after_a_start_hides_no_row`. By hand, twelve kinds of table and statement ended alike on this build and on da5c29de, with either as the primary.
 
 **Cost.** That statement now copies the rows, as the first did, even with `NOCOPY`. It was not measured.
 

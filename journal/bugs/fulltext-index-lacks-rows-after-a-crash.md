@@ -11,7 +11,7 @@ A start now looks for that, and raises InnoDB's counter above the list. No funct
 The first fix had InnoDB purge the index instead, and a reader found that too slow. All members needed it at once after they were killed, and so did a plain restart if the deleted row had no words.
 With 99,000 words on a busy machine, writes were back 7.1 s after a kill of all three, and now after 1.8 s. The purge is left for a build of the server in which the counter is not found, and no test reaches it.
 
-Tests: `mariadb::fulltext::a_commit_that_a_crash_has_cut_short_reaches_the_index`, `a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`
+Tests: `mariadb::apply::fulltext::a_commit_that_a_crash_has_cut_short_reaches_the_index`, `a_row_that_is_written_after_a_crash_is_not_taken_for_a_deleted_one`
 and `a_start_purges_no_index_and_new_rows_are_found_all_the_same`.
 
 Cost: a start reads each list, and keeps 8 bytes for each number, which was not measured. A purge keeps the member from serving for as long as it takes: about 30 s for 100,000 distinct words,

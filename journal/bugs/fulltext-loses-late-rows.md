@@ -4,7 +4,7 @@
 
 **Cause.** A row gets its number when it is written, and its words are cached when it commits. InnoDB saves the cache now and then, with the highest number. A start reads only the rows above that.
 
-**Fix.** [One transaction at a time adds documents](../fulltext-turns.md), so none is ever below the saved number. The test is `mariadb::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving`.
+**Fix.** [One transaction at a time adds documents](../fulltext-turns.md), so none is ever below the saved number. The test is `mariadb::commit::fulltext_turns::a_crash_loses_no_row_whose_transaction_was_open_beside_a_saving`.
 The rest of this page is about what came before, all of which is gone.
 
 **The first fix, of a part.** A commit that adds a document at or below the saved number has InnoDB begin to save. No function does that, so it changes the size with which InnoDB compares its cache.

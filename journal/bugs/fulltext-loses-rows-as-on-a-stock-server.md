@@ -16,7 +16,7 @@ each member shows InnoDB an old row whose texts are empty. The write set has the
 A parent without such children can still be deleted. The author of this fix found that a stock server crashes if two keys clear one row. With two keys on a table's indexed
 columns, the parent's change therefore gets 1451 before it is tried.
 
-**Tests,** in `mariadb::fulltext`: `a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index`, `no_cascade_changes_the_key_of_a_row_whose_text_is_new` and
+**Tests,** in `mariadb::apply::fulltext`: `a_row_that_gets_a_lower_key_in_the_same_transaction_stays_in_the_index`, `no_cascade_changes_the_key_of_a_row_whose_text_is_new` and
 `no_foreign_key_sets_a_column_of_the_index_to_null`.
 
 **Cost.** Those refusals. The first two do not ask whether the key gets lower, or whether it is that row whose text is new. `synod check` names a table with such a `SET NULL`, and so adoption refuses it.

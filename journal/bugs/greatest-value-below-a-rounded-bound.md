@@ -26,7 +26,7 @@ Finding the `WHERE` from the function would need three offsets in classes that c
 
 **Wrong guesses.** We took plain ranges to be right, and the equality to be dropped in one place. The new test found the `IN`. A script that compared 18,400 random queries over 15 types, with and without indexes, then found the `YEAR`, the groups and the `NULL`.
 
-**Tests,** in `mariadb::plans`. Without the fixes `an_index_matches_no_value_that_its_column_cannot_hold` found 264 statements that depend on the index, before it had a `YEAR`.
+**Tests,** in `mariadb::reads::plans`. Without the fixes `an_index_matches_no_value_that_its_column_cannot_hold` found 264 statements that depend on the index, before it had a `YEAR`.
 `no_group_is_lost_to_a_value_that_its_column_cannot_hold`, `a_value_beyond_a_columns_range_may_still_be_among_its_nulls` and `the_last_date_before_a_time_is_the_same_with_an_index` failed too. `a_value_that_its_column_can_hold_keeps_each_shortcut` guards the plans.
 
 **Cost.** A row that a constant finds through an index that is not unique is compared once more. `MAX()` at such a bound reads its whole range. Neither was measured. An `UPDATE` or an `INSERT` of one table runs none of these checks.

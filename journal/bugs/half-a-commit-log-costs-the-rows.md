@@ -7,6 +7,6 @@ That happened in 15 of 200 starts that were ended at a random one of their chang
 
 **Fix.** A `tc.log` that has only zeros is removed before each run that checks the rows. One with anything in it is left alone.
 
-**Test.** `mariadb::false_alarms::half_of_the_servers_commit_log_costs_no_rows` fails without the fix.
+**Test.** `mariadb::maintenance::false_alarms::half_of_the_servers_commit_log_costs_no_rows` fails without the fix.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ That tester and the next found two more, with autocommit off and no table used. 
 So did a program that fetched the ID after doing that, or after its rollback. Both read `committed`. They now count as ends of the client's transaction, as they do after a `BEGIN`:
 see `an_id_does_not_pass_on_when_a_program_ends_a_transaction_that_has_not_begun`.
 
-**Tests.** In `mariadb::id_owners`: `an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later`, `an_id_that_a_procedure_fetches_after_its_rollback_is_not_aborted_if_the_client_pays` and `a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_handler_pays`.
+**Tests.** In `mariadb::session::id_owners`: `an_id_from_before_a_begin_is_not_aborted_if_the_call_pays_later`, `an_id_that_a_procedure_fetches_after_its_rollback_is_not_aborted_if_the_client_pays` and `a_deadlock_in_a_clients_transaction_leaves_its_id_unclear_only_if_a_handler_pays`.
 
 **Cost.** Some IDs that read `aborted` now read `unclear`, though the later commit may be only a note. Until `synod finish-upgrade` such a commit gets 1235 or 1213, as it does after an ID from outside a transaction.
 A lookup between such a call and the client's `ROLLBACK` closes the session, as it does for any open transaction. Speed was not measured.

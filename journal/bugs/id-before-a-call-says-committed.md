@@ -27,7 +27,7 @@ So that promise is withdrawn, and the guessing and both refusals are deleted.
 **A lookup right behind a failed call** closed the caller's session, since the ID was let go only after the answer had left. That had been fixed for the refusals alone, which showed when their test was rewritten with a call
 that fails by itself. With autocommit on, the ID is now let go before the answer whenever its transaction has failed.
 
-**Tests.** In `mariadb::id_owners`: `a_handler_that_repeats_its_update_and_then_declines_has_not_paid`, which reads `committed` without the fix, `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`
+**Tests.** In `mariadb::session::id_owners`: `a_handler_that_repeats_its_update_and_then_declines_has_not_paid`, which reads `committed` without the fix, `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`
 and `a_lookup_right_after_a_refused_call_leaves_its_session_open`. The outside check demands `unclear` and the sequel for a call whose first transaction failed, and accepts them for no other.
 
 **Cost.** A procedure that retries after a deadlock leaves its caller's ID `unclear`, so such a call is settled by key. A sequel's ID shows in `synod tail`, with 19 digits. A lookup of an ID that is not committed looks twice.

@@ -13,6 +13,6 @@ A tester of this fix found that the ID then read `aborted` for a payment that wa
 That had rightly read `committed`, and the client would now have paid twice. The server cannot tell a check from a payment that declines. So after a block that succeeds and runs no write,
 the ID reads `unclear` once the session commits. It reads `aborted` if it is looked up before that, or the client asks for another.
 
-**Test.** `mariadb::id_owners::an_id_does_not_pass_on_from_a_block_that_runs_no_write`.
+**Test.** `mariadb::session::id_owners::an_id_does_not_pass_on_from_a_block_that_runs_no_write`.
 
 **Cost.** A client that sends a block between taking an ID and its payment must ask again, or gets `unclear`. Until `synod finish-upgrade` that payment gets 1235 instead.

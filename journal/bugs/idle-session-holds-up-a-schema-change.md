@@ -9,6 +9,6 @@ It also never killed a session whose request had committed.
 
 **Fix.** The keeper [asks the server](reader-stops-a-replica.md) who is in the way, and the lists are gone. It kills such a session even if its request has committed. It hangs up on a client that has kept its own change waiting for two seconds.
 
-**Tests.** `mariadb::holdups::a_session_that_holds_up_a_schema_change_is_closed_and_no_other` and `a_schema_change_does_not_wait_for_its_own_client_to_read`.
+**Tests.** `mariadb::maintenance::holdups::a_session_that_holds_up_a_schema_change_is_closed_and_no_other` and `a_schema_change_does_not_wait_for_its_own_client_to_read`.
 
 **Cost.** Such a client loses its connection, and must look up what it had committed. Nothing was measured.

@@ -5,6 +5,6 @@ Who found it was not recorded.
 
 Such a table is now closed when its statement has done with it.
 
-Test: `mariadb::inherited::a_default_from_a_user_variable_reads_that_of_the_session_that_inserts`.
+Test: `mariadb::legacy::inherited::a_default_from_a_user_variable_reads_that_of_the_session_that_inserts`.
 
 Cost: each statement opens that table anew. Opening any table whose default is an expression reads its definition once more. Neither was measured.

@@ -13,6 +13,6 @@ So a session that was refused once gets that table for no prepared or stored sta
 
 A refusal as the table is locked, without the first, would come after the write through the link.
 
-**Test.** `mariadb::inherited::a_default_from_a_sequence_is_refused_to_each_statement_that_may_run_again`. Without the fix the first `PREPARE` succeeds.
+**Test.** `mariadb::legacy::inherited::a_default_from_a_sequence_is_refused_to_each_statement_that_may_run_again`. Without the fix the first `PREPARE` succeeds.
 
 **Cost.** A prepared `UPDATE` or `DELETE` of such a table is refused too, though most did no harm. Telling them apart would need two more offsets in the server's classes. Until such a table has been opened, other writes pay one atomic load.

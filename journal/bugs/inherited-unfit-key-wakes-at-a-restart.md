@@ -9,7 +9,7 @@ and so does a child without a parent, and a session without `foreign_key_checks`
 
 We did not make `synod finish-upgrade` wait for such tables. That would mend nothing, and would keep the holes open that it closes.
 
-Tests: `mariadb::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica` and `only_the_harmful_writes_are_refused_until_the_table_is_mended`.
+Tests: `mariadb::legacy::inherited::an_unfit_key_that_wakes_at_a_restart_stops_no_replica` and `only_the_harmful_writes_are_refused_until_the_table_is_mended`.
 
 Cost: [those refusals](../../docs/using/mariadb.md). Some of those writes had worked, as long as all members' caches agreed. The first write after a schema change reads all foreign keys and their tables' definitions,
 and each row costs a look-up. Neither was measured. If the keys could not be read, rows passed unjudged for a second, which [has been mended](failed-disk-denies-a-table.md).

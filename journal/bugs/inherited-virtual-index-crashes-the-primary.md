@@ -9,7 +9,7 @@ No new cascade may lead there, since a prepared statement would not open it.
 A cascade of a `NULL` into a primary key still crashed after that, with the child open. InnoDB probably computes the virtual column before it sees that the value does not fit.
 So [a change of the parent's key is refused](inherited-unfit-key-wakes-at-a-restart.md) if the child's column may have no room for it, even where this value would fit.
 
-Tests: `mariadb::inherited::a_cascade_into_a_virtual_index_crashes_no_server` and `a_broken_trigger_beside_a_virtual_index_stops_no_replica`.
+Tests: `mariadb::legacy::inherited::a_cascade_into_a_virtual_index_crashes_no_server` and `a_broken_trigger_beside_a_virtual_index_stops_no_replica`.
 
 A first attempt had appliers open all tables on those ways. An update whose trigger inserted into the parent still stopped them, since an applier takes all tables of a statement to be updated.
 

@@ -7,7 +7,7 @@
 **Fix.** That commit is refused with 1213, so the transaction is rolled back. A transaction that had written nothing gets 1213 too: it has lost its locks, and its
 later statements would commit one by one. Nothing leads to us between the parser and that commit, so the transaction cannot be kept open.
 
-**Test.** `mariadb::denials::kill_never_commits_its_senders_transaction_or_ends_it_in_silence`.
+**Test.** `mariadb::commit::denials::kill_never_commits_its_senders_transaction_or_ends_it_in_silence`.
 
 **Cost.** `KILL` in a transaction gets 1213. If that had written nothing, the `KILL` takes effect all the same. After the protocol's own command for it, the next request gets 1213 too.
 

@@ -8,6 +8,6 @@ And the keeper forgot a session as soon as its `KILL` had said OK.
 
 **Fix.** A `KILL QUERY` of an idle session is taken back from there at once (`wsrep/src/session/interruptions.rs`). The keeper kills a session again in each round until it is gone.
 
-**Tests.** `mariadb::kills`. Both fail without the first change. No test needs the second, which is for a `KILL` that comes as an interrupted statement ends.
+**Tests.** `mariadb::session::kills`. Both fail without the first change. No test needs the second, which is for a `KILL` that comes as an interrupted statement ends.
 
 **Cost.** The library uses two more of the server's functions. Nothing was measured.

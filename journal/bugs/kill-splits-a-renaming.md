@@ -18,6 +18,6 @@ renames all its tables. The first fix stays, for any other change that may parse
 **Siblings.** Some twenty other changes were held at the tables of statistics or of routines, and sent a `KILL`: `DROP` and `CREATE OR REPLACE` of tables, sequences, procedures and databases, `ALTER TABLE` in several forms, and `ANALYZE`.
 None was left half done. The server denies a `KILL` during a wait to write `mysql.proc`.
 
-**Tests.** In `mariadb::kills`: `a_kill_amid_a_renaming_of_tables_with_triggers_stops_no_replica` and `a_kill_amid_a_renaming_of_tables_with_triggers_costs_no_rows`.
+**Tests.** In `mariadb::session::kills`: `a_kill_amid_a_renaming_of_tables_with_triggers_stops_no_replica` and `a_kill_amid_a_renaming_of_tables_with_triggers_costs_no_rows`.
 
 **Cost.** One more step is reported from `open64`. The `KILL` is answered with OK and does not stop the renaming. Speed was not measured.

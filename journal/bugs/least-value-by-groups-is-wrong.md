@@ -7,11 +7,11 @@ gave other rows than without the index. `MIN(v)` was `NULL` under `v IS NULL OR 
 
 **Fix.** The optimizer asks the column about each comparison before it plans such a scan. Every class of column now says no, as an `ENUM` does (`wsrep/src/workarounds/plans.rs`). It sees one comparison at a time, so it cannot allow a lone one.
 
-**Test.** `mariadb::plans::the_least_value_of_a_group_is_found_in_several_intervals`, with nine types.
+**Test.** `mariadb::reads::plans::the_least_value_of_a_group_is_found_in_several_intervals`, with nine types.
 
 **Cost.** Such a query reads all of its range. With 200,000 rows in 100 groups, one took 43 to 46 ms instead of 3 to 8, in three runs on a busy machine.
 
 **A tester of this fix found** that a lone comparison is not safe either: on a stock server `MAX(v)` of an `INT` under `v < 8.5` gave no groups at all.
 
 That tester also mended `v IS NULL OR v IS NOT NULL`, about which no column is asked. A loose scan is dropped if one of its intervals runs from `NULL` upwards, and all rows are read (`wsrep/src/workarounds/ranges.rs`).
-That takes one more hook. Test: `mariadb::plans::the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null`.
+That takes one more hook. Test: `mariadb::reads::plans::the_least_value_of_a_group_is_found_if_it_may_or_may_not_be_null`.

@@ -7,7 +7,7 @@ It was known before, and a reviewer of schema changes showed it at da5c29de.
 Now only `DISABLE KEYS` and `ENABLE KEYS` are let through. Any statement that a crash can split needs another store that runs, is past the last such statement, and has rows from which
 the log can go on. Without one it gets 1205. A cluster of one member is exempt, and so is one whose log is whole, since that can make the rows again.
 
-The test is `mariadb::last_copy::a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_safe`. The sweeps beside it kill the stores at the syncs of a change, at once and in turn.
+The test is `mariadb::schema::last_copy::a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_safe`. The sweeps beside it kill the stores at the syncs of a change, at once and in turn.
 They take every few syncs, and each of them with `SYNOD_TEST_EVERY_SYNC=1`. The sweep of a migration also passes without this fix.
 
 It costs availability. While no replica runs there is no `GRANT`, view, `DROP DATABASE`, or `ALTER TABLE` beside foreign keys, and each attempt holds other schema changes up for five seconds.

@@ -6,6 +6,6 @@
 
 **Fix.** It looks only at the first table.
 
-**Test.** `mariadb::settings::a_member_serves_with_its_logs_in_tables`.
+**Test.** `mariadb::server::settings::a_member_serves_with_its_logs_in_tables`.
 
 **Cost.** None.

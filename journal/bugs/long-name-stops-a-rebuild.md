@@ -10,6 +10,6 @@ The other option was a second tree of folders with the real names. Numbers need 
 
 A transfer that the previous release had begun has `.part` files among the rows, which would have been installed with them. So the file that names the donor has a new name, and such a transfer starts anew.
 
-**Test.** `mariadb::copies::a_table_with_the_longest_name_is_rebuilt`.
+**Test.** `mariadb::server::copies::a_table_with_the_longest_name_is_rebuilt`.
 
 **Cost.** A rebuild that is under way when its member is upgraded fetches all files again.

@@ -8,6 +8,6 @@ It was known before, and a reviewer of transactions showed it at da5c29de.
 **Fix.** Below `REPEATABLE READ` no gap lock is trusted, whatever the statements were. A transaction that has deleted a parent or changed a column to which a key refers is
 [checked like a cascade](acknowledged-child-is-cascaded-away.md). Its write set shows whether it has, so an update of a balance passes.
 
-**Test.** `mariadb::cascades::a_lost_lock_on_a_gap_fails_only_a_transaction_that_has_removed_a_parent`.
+**Test.** `mariadb::commit::cascades::a_lost_lock_on_a_gap_fails_only_a_transaction_that_has_removed_a_parent`.
 
 **Cost.** Such a transaction can get 1213 beside loose writes to its children. One with over 1 MiB of row changes counts as having removed a parent. Speed was not measured.

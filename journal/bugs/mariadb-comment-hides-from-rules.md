@@ -8,7 +8,7 @@ and from the checks for a dump's `DISABLE KEYS` and for `SHOW`.
 
 **Fix.** These four keep that `M`.
 
-**Test.** `mariadb::parsing::no_spelling_hides_a_parameter_or_a_variable`. The other three checks have no such case. Deep expressions that were hidden so did no harm in 36 tries.
+**Test.** `mariadb::schema::parsing::no_spelling_hides_a_parameter_or_a_variable`. The other three checks have no such case. Deep expressions that were hidden so did no harm in 36 tries.
 
 **Cost.** What is refused outside such a comment is now refused inside it. [These rules](../judging-schema-changes.md#what-is-still-read-from-the-text) still read text.
 

@@ -6,4 +6,4 @@ database, and all writes stopped. A reviewer of schema changes found it at da5c2
 The same variable was already refused if the session had set it, but `SET STATEMENT` could name any. It now [goes by a list](set-statement-crashes-replicas.md),
 which lacks this one, so the statement gets 1235 before it is logged.
 
-Test: `mariadb::rights::a_schema_change_sets_only_listed_variables`. Cost: that refusal.
+Test: `mariadb::accounts::rights::a_schema_change_sets_only_listed_variables`. Cost: that refusal.

@@ -6,7 +6,7 @@ A `CREATE TABLE` with a MyISAM partition and no key succeeded, in a database wit
 
 **Fix.** A rehearsal's error is the statement's, and the rehearsal has [the right collation](failed-replace-drops-table.md).
 
-**Test.** `mariadb::replacements::a_table_is_rehearsed_in_its_own_databases_character_set`.
+**Test.** `mariadb::rules::replacements::a_table_is_rehearsed_in_its_own_databases_character_set`.
 
 **Cost.** A wrong definition fails even under `IF NOT EXISTS` of a table that exists. A message may name `mysql` as the table's database.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The library moves the session's time on between two statements, unless `SET timestamp` has fixed it. No function of the server's does only that, so each start finds the field, and stops if it cannot.
 
-**Test.** `mariadb::answers::each_statement_of_a_request_has_its_own_time`.
+**Test.** `mariadb::session::answers::each_statement_of_a_request_has_its_own_time`.
 
 **Cost.** One more field of the server's that the library writes. Speed was not measured.

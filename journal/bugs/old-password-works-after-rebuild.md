@@ -10,7 +10,7 @@ those rows in place, runs the statement, and applies its own entries again. Such
 A user that was removed and added again looks in the log like one that has stayed, and an earlier build's log has no such rows. So a primary also logs them by themselves, once its entries are not the
 last in the log, or the level first allows it. A member that replays the log takes them for the users that it has too.
 
-Tests: `mariadb::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others` and `a_user_that_is_added_again_has_no_former_grant_on_a_rebuilt_member`.
+Tests: `mariadb::accounts::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others` and `a_user_that_is_added_again_has_no_former_grant_on_a_rebuilt_member`.
 
 Cost: format level 3, and a few kilobytes for each configured user in each such result, with its password's hash. An old statement takes a `FLUSH PRIVILEGES` more, and
 meanwhile a login of a user whose entry differs gets 1040 or 1045. The speed was not measured.

@@ -7,6 +7,6 @@ address fits a race of InnoDB's own: a thread adds to the queue of the `FULLTEXT
 
 **Fix.** A run that dies of a signal of its own is repeated, and only the third crash counts (`launch.rs`). The race itself is the server's, and stays.
 
-**Test.** `mariadb::false_alarms::one_crash_of_a_check_at_the_start_costs_no_rows` has a wrapper crash the first run of each kind.
+**Test.** `mariadb::maintenance::false_alarms::one_crash_of_a_check_at_the_start_costs_no_rows` has a wrapper crash the first run of each kind.
 
 **Cost.** Rows that crash the server every time are set aside two runs later.

@@ -5,4 +5,4 @@ A reviewer of schema changes found it at da5c29de.
 
 The rule that no table is altered outside a logged change now covers `OPTIMIZE` and `REPAIR` too. It stops them before they write a file. Temporary tables and `ANALYZE LOCAL` work as before.
 
-The test is `mariadb::unrepeatable::no_table_is_rebuilt_on_the_primary_alone`. It costs `mariadb-check --optimize --skip-write-binlog`.
+The test is `mariadb::rules::unrepeatable::no_table_is_rebuilt_on_the_primary_alone`. It costs `mariadb-check --optimize --skip-write-binlog`.

@@ -7,7 +7,7 @@ A reviewer of another fix found it.
 In the runs before a start, the parser now takes a constant for any such call. The purge computes only indexed columns, which cannot call these functions. The server that serves has the real ones.
 Such tables were refused for a while, and are allowed again, so the test of that refusal is gone.
 
-The test is `mariadb::unrepeatable::a_store_starts_with_a_function_of_synods_beside_a_virtual_key`. The cost is one more hook, in `stand_ins`.
+The test is `mariadb::rules::unrepeatable::a_store_starts_with_a_function_of_synods_beside_a_virtual_key`. The cost is one more hook, in `stand_ins`.
 `innodb_force_recovery` was not tried, since it would also pass over the damage that those runs are meant to find.
 
 An attack tried twelve definitions. One brought such a call [into a key](key-on-a-default-shows-rows-twice.md). The others were refused, or opened with the stand-ins.

@@ -6,6 +6,6 @@ The SQL fuzzer found it.
 A start mends such indexes, since InnoDB would give new rows the numbers of deleted ones. It took InnoDB's name of a partition, such as `t#P#p0`, for that of a table, found none, and went on.
 It now names the table and the partition or subpartition.
 
-Test: `mariadb::fulltext::a_row_that_is_written_to_a_partition_after_a_crash_is_found`.
+Test: `mariadb::apply::fulltext::a_row_that_is_written_to_a_partition_after_a_crash_is_found`.
 
 Cost: a few queries for each such partition at a start, not measured. Rows that an earlier build has hidden stay so until their index is made anew.

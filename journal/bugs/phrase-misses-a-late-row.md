@@ -15,5 +15,5 @@ It takes only two rows that share a word and commit in the other order. A stock 
 
 **Fix.** [One transaction at a time adds documents](../fulltext-turns.md), so none commits late. An index that is wrong already needs `ALTER TABLE ... FORCE` once.
 
-**Tests,** in `mariadb::fulltext_turns`. Without the fix `a_phrase_is_found_in_a_row_whose_transaction_was_open_beside_a_later_one` found nothing,
+**Tests,** in `mariadb::commit::fulltext_turns`. Without the fix `a_phrase_is_found_in_a_row_whose_transaction_was_open_beside_a_later_one` found nothing,
 and in `no_member_misses_a_row_of_many_writers_through_crashes` a phrase found 26,830 of 33,900 rows.

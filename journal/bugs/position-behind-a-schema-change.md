@@ -8,6 +8,6 @@ take the old epoch for the one in force, and give the position before a change t
 **Fix.** From format level 3 on, [no member passes a change](denied-role-granted-by-switchover.md) until something follows it in the log, so the case cannot arise. Below that level it still could.
 A read now goes by the epoch of the leader that has confirmed it.
 
-**Test.** None fails without the second part: no way was found to delay a store's view and not its confirmations. `mariadb::provisional` has the tests of the first.
+**Test.** None fails without the second part: no way was found to delay a store's view and not its confirmations. `mariadb::schema::provisional` has the tests of the first.
 
 **Cost.** Beside a log node that is too old to name that epoch, a strong read waits for a running schema change, and may get 1205.

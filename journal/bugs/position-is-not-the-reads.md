@@ -8,7 +8,7 @@ Who found it was not recorded.
 **Fix.** Each snapshot notes the position at which it is taken, and the function gives that until the snapshot ends. A `SELECT` whose text names the function takes its snapshot
 between two commits, so its position is exact. Any other lone statement may overlap one commit, which on a replica can hold several transactions, so its position is a lower bound.
 
-**Test.** `mariadb::freshness::a_read_reports_the_position_of_its_own_snapshot`.
+**Test.** `mariadb::reads::freshness::a_read_reports_the_position_of_its_own_snapshot`.
 
 **Cost.** Such a `SELECT` waits for the commit that is under way, and the next commit waits for it. Each commit takes one more mutex twice.
 Within a transaction that has read, the function no longer follows the member: `synod_wait(0, 0)` does.

@@ -6,6 +6,6 @@
 
 **Fix.** Below `REPEATABLE READ` the start's position is forgotten at once.
 
-**Test.** `mariadb::freshness::a_first_read_at_read_committed_has_its_own_position_after_a_consistent_start`.
+**Test.** `mariadb::reads::freshness::a_first_read_at_read_committed_has_its_own_position_after_a_consistent_start`.
 
 **Cost.** None is known.

@@ -8,7 +8,7 @@ And a locking read, as in a `SET`, has no snapshot, and gets a commit's rows a m
 **Fix.** Every snapshot of a client's is taken between two commits, since a stored function can ask after it has been taken. In a function's `SELECT`, the call takes the snapshot that the statement is about to take.
 Without a snapshot, the call waits for the commit that is under way. If that is stuck for a second, it gives the position before it.
 
-**Test.** `mariadb::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`.
+**Test.** `mariadb::reads::freshness::a_lone_statement_gets_the_position_of_its_rows_however_it_reaches_the_function`.
 
 **Cost.** Every lone read now waits for the commit that is under way, for a second at most, and the next commit waits for that read's snapshot. With all fixes together, 32 sessions beside 8 that updated
 made [70,387 lone reads in 8 s](../measurements.md#the-cost-of-the-fixes-since-da5c29de), against 214,969 at da5c29de: 67% fewer. The updates fell from 37,307 to 15,024, by 60%. These are medians of three runs.

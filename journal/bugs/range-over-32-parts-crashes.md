@@ -6,7 +6,7 @@ A reviewer of another fix found it.
 It has the table's engine do that walk. So that method of each engine now leads to `wsrep/src/workarounds/ranges.rs`, which hides the last part's intervals meanwhile. They are put back
 for the search itself, since a loose scan for `MIN()` relies on them. Each start tries out that the intervals are found.
 
-Tests: `mariadb::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server`, with four engines, and `mariadb::inherited::a_range_over_a_key_of_32_parts_crashes_no_server`.
+Tests: `mariadb::rules::crashes::a_range_over_a_temporary_tables_key_of_32_parts_crashes_no_server`, with four engines, and `mariadb::legacy::inherited::a_range_over_a_key_of_32_parts_crashes_no_server`.
 
 Cost: one more hook, and a walk of each range's intervals, which was not measured. Such a range is estimated by its first 31 parts. The optimizer's trace walks them by itself,
 so such a statement gets 1235 while `optimizer_trace` is on. A function that turned it off still crashed the server, so it gets the same in or after a stored program.

@@ -8,7 +8,7 @@ a whole key before it works out the columns. The functions then fell back on the
 
 **Fix.** The position is forgotten when the server commits or rolls back the statement. Under `LOCK TABLES` it lasts as long as before.
 
-**Test.** `a_read_by_key_at_read_committed_keeps_its_position_until_it_ends` in `mariadb/freshness.rs` commits between the read of the row and its columns.
+**Test.** `a_read_by_key_at_read_committed_keeps_its_position_until_it_ends` in `mariadb/reads/freshness.rs` commits between the read of the row and its columns.
 
 **Cost.** Such a `synod_wait()` now gets 1205, as at `REPEATABLE READ`.
 

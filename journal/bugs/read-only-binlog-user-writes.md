@@ -6,7 +6,7 @@ it made a trigger that failed every payment. It was known before, and reviewers 
 For a view, a trigger or a stored program, the primary now looks the sender's account up. It refuses one that has the mark of a configured user and those rights, and may not create tables.
 It also refuses a session whose account is gone, since that keeps its rights through a second renaming.
 
-Test: `mariadb::configured_users::a_reader_of_the_binlog_makes_no_trigger_by_any_name`.
+Test: `mariadb::accounts::configured_users::a_reader_of_the_binlog_makes_no_trigger_by_any_name`.
 
 Cost: one query for each such statement, which was not measured. A session whose account has been dropped or renamed gets 1142 for them, and must log in again.
 

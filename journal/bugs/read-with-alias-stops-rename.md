@@ -6,7 +6,7 @@ has its own copy of each expression, which keeps the alias, and the server lends
 **A schema change now reads nothing from a cache.** While it runs, the server's cache of open tables is emptied and has no room, on every member.
 Emptying it once would lose a race with a reader. Under `LOCK TABLES`, the session's own tables are opened anew first.
 
-Tests, in `mariadb::caches`: `a_schema_change_is_the_same_whoever_has_opened_its_table`, `a_reader_beside_a_schema_change_leaves_it_no_table` and
+Tests, in `mariadb::schema::caches`: `a_schema_change_is_the_same_whoever_has_opened_its_table`, `a_reader_beside_a_schema_change_leaves_it_no_table` and
 `a_schema_change_opens_anew_what_its_session_has_locked`. Cost: during a schema change each read opens its tables, and after it each table is opened
 once more. That was not measured. The library relies on five more places in the server's classes, which it tries out. An attempt that failed:
 `close_thread_tables` does not open locked tables again in this release.

@@ -11,11 +11,11 @@ primary skips needs no rule, since the server blanks its `!` before it logs the 
 idea of where they end. DEL and the blanks of other character sets could hide a keyword from our rules, so they are refused outside quotes.
 As a second fence, `secure_file_priv` names a folder of its own, `files`.
 
-Tests: `mariadb::rights::no_comment_hides_a_statement_from_the_primary` and `no_account_reaches_a_members_files`.
+Tests: `mariadb::accounts::rights::no_comment_hides_a_statement_from_the_primary` and `no_account_reaches_a_members_files`.
 
 Cost: a schema change is refused if it has a comment for 10.11.1 or later that the primary runs, or a string that looks like an unlisted comment. A client that does not speak UTF-8 must
 quote names that are not ASCII. `LOAD DATA INFILE` and `INTO OUTFILE` reach only `files`, unless the options file names another folder. Speed was not measured.
 
 An attack on this fix found a sibling. The server logs a view or a stored program without the marks of its comments, so `1 -/*!*/- 'text'` became a comment on the replicas, and a
 part of the text became SQL. A view read `mysql.global_priv` there alone, and all writes stopped. Such a mark must now be set apart. Dumps with triggers, events, routines and views still load.
-Test: `mariadb::rights::no_text_becomes_sql_as_the_server_drops_a_comment`.
+Test: `mariadb::accounts::rights::no_text_becomes_sql_as_the_server_drops_a_comment`.

@@ -12,7 +12,7 @@ At first a `DROP DATABASE` that gave up cost the primary its rows, since the ser
 An attack timed out some twenty kinds of change. `CREATE OR REPLACE DATABASE` cost the rows in the same way, and has the same fix. `OPTIMIZE` waited anew for each of its tables, and so stopped writes
 for over a minute. It now waits in vain only once (`a_change_of_many_tables_waits_in_vain_only_once`).
 
-**Test.** `mariadb::holdups::a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica`.
+**Test.** `mariadb::maintenance::holdups::a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica`.
 
 **Cost.** Each such change stops writes for four seconds, and fails, also behind a long rollback. A replica that restarts loses all of its sessions, and is rebuilt if the change is one that a crash could have split. A user who may lock rows can have it restart at will. Nothing was measured.
 

@@ -5,6 +5,6 @@ schema change, and a loop of them slowed payments. It also gave such a user a wa
 
 Now whatever a read-only user offers to the log gets 1142 first. That replaces the narrower rule about triggers and events.
 
-Test: `mariadb::rights::nothing_of_a_read_only_user_is_logged`.
+Test: `mariadb::accounts::rights::nothing_of_a_read_only_user_is_logged`.
 
 Cost: a `read-only` user that has been granted a right such as `CREATE` keeps the grant, but cannot change the schema with it. Make it `read-write`.

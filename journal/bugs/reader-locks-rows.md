@@ -10,7 +10,7 @@ At first the keeper only closed such a session. An attack put a function that no
 Now InnoDB is told that such a user's statement is a `SELECT`, and locks nothing. Of thirty kinds of read that were tried after that, only `CHECKSUM TABLE` in a `SERIALIZABLE` transaction
 still locked, and is now refused. The keeper still closes a read-only user's session that it finds in anybody's way in two rounds, but no known statement gets there, and no test.
 
-**Test.** `mariadb::users::a_read_only_user_keeps_no_row_from_a_writer`.
+**Test.** `mariadb::accounts::users::a_read_only_user_keeps_no_row_from_a_writer`.
 
 **Cost.** That SQL is refused for such users. Their subqueries read the snapshot, and not the latest rows. The library finds one more of the server's fields at each start.
 While a read-only user is connected, InnoDB's list of waits is read once a second. Nothing was measured.

@@ -8,7 +8,7 @@ for as long as the session liked. With one on each replica, no failover ended. R
 **Fix.** The keeper asks who is in an applier's way: InnoDB for rows, and the server's detector of deadlocks for all else (`wsrep/src/server/waits.rs`). After a second it closes exactly those sessions.
 If one is [still there](reader-holds-up-a-schema-change.md) after four, the store restarts.
 
-**Test.** `mariadb::holdups::a_session_whose_row_lock_holds_up_a_replica_is_closed_and_no_other`.
+**Test.** `mariadb::maintenance::holdups::a_session_whose_row_lock_holds_up_a_replica_is_closed_and_no_other`.
 
 **Cost.** Such a session loses its connection. InnoDB cannot tell transactions apart that have written nothing, so a replica's other sessions that hold row locks are closed with it.
 A busy replica reads InnoDB's list of waits once a second, which was not measured. The library uses three more of the server's functions.

@@ -6,6 +6,6 @@
 
 **Fix.** That commit is refused, [as a `KILL`'s is](kill-commits-its-senders-transaction.md). The tester sent 20 other rare commands inside a transaction, and none did harm.
 
-**Test.** `mariadb::hidden_aborts::a_refresh_inside_a_transaction_commits_nothing_and_crashes_nobody`.
+**Test.** `mariadb::session::hidden_aborts::a_refresh_inside_a_transaction_commits_nothing_and_crashes_nobody`.
 
 **Cost.** `mysql_refresh()` rolls an open transaction back, with 1213, where a stock server commits it.

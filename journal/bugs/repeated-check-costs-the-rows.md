@@ -7,6 +7,6 @@ The rows were then set aside for good, though they were the last copy.
 
 **Fix.** That file is removed before each run, and the drop says `IF EXISTS`. It still ends by asking InnoDB that all are gone.
 
-**Test.** `a_crash_after_the_listing_of_triggers_costs_no_rows` and `a_crash_after_the_finishing_of_a_drop_costs_no_rows`, in `mariadb::last_copy`.
+**Test.** `a_crash_after_the_listing_of_triggers_costs_no_rows` and `a_crash_after_the_finishing_of_a_drop_costs_no_rows`, in `mariadb::schema::last_copy`.
 
 **Cost.** None.

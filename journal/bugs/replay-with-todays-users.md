@@ -6,7 +6,7 @@ With two such members all writes stopped. A view over one whose definer had been
 The statement now [meets the users of its time](old-password-works-after-rebuild.md). A missing definer gets a locked account that may read, for the one statement. If an
 earlier build has logged the statement, a member that catches up forgives an error that only says which accounts exist, as a restore does.
 
-Test: `mariadb::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others`.
+Test: `mariadb::accounts::configured_users::a_member_that_replays_the_log_ends_with_the_accounts_of_the_others`.
 
 Cost: a true difference in accounts that such an old statement would have shown is left to the comparison.
 

@@ -7,6 +7,6 @@ Who found it was not recorded.
 
 **Fix.** The binlog, which is never written, no longer hears of the clause.
 
-**Test.** `mariadb::freshness::a_replica_commits_a_reader_that_has_a_snapshot_and_a_savepoint`.
+**Test.** `mariadb::reads::freshness::a_replica_commits_a_reader_that_has_a_snapshot_and_a_savepoint`.
 
 **Cost.** None is known. Speed was not measured.

@@ -12,7 +12,7 @@ And from the closing of the queue to the end of the process, any fault ends it.
 
 **An attempt that failed.** Exiting on a late fault was enough for the tester's script, whose copy ends by itself. With a hold that lasts, the server still hung.
 
-**Test.** `mariadb::holdups::a_replica_stops_while_a_copy_holds_its_commits_back`. Without the fix it waits in vain for the exit. No test strands a session.
+**Test.** `mariadb::maintenance::holdups::a_replica_stops_while_a_copy_holds_its_commits_back`. Without the fix it waits in vain for the exit. No test strands a session.
 
 A tester of this fix found that a replica still hung for as long as the machine's owner kept a table that an applier needed, with `LOCK TABLES` or `FLUSH TABLES ... FOR EXPORT`. The log never closed the owner's sessions.
 It now does during a shutdown. The test is `a_replica_stops_while_its_owner_locks_a_table_that_an_applier_needs`.

@@ -10,6 +10,6 @@ They started at positions 7 and 13, where they had reported 3507, and the cluste
 **Siblings.** Schema changes, their results and void records store their positions themselves. Some twenty kinds of transaction that change nothing in the end, by a savepoint, `IGNORE`,
 an equal value or a temporary table, put no write set of their own in the log.
 
-**Test.** `mariadb::sequences::every_member_recovers_the_position_of_a_step`.
+**Test.** `mariadb::commit::sequences::every_member_recovers_the_position_of_a_step`.
 
 **Cost.** A replica writes one more small change to InnoDB's redo log for a step, as the primary always did.

@@ -7,6 +7,6 @@ only afterwards, and took `SHOW TABLE STATUS` for a question about variables.
 
 **Fix.** Each start finds that flag, as it does other fields, and a reset or a change of user sets it again. Such a session is then like any other, so the rules for it are gone.
 
-**Test.** `mariadb::freshness::a_replica_that_is_behind_denies_no_table_to_a_session_that_was_reset`.
+**Test.** `mariadb::reads::freshness::a_replica_that_is_behind_denies_no_table_to_a_session_that_was_reset`.
 
 **Cost.** The library depends on one more field and one more symbol of the server, and does not start without them.

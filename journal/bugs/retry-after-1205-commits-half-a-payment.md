@@ -9,7 +9,7 @@ the first half. The payer was debited twice, and the failed attempt's ID read `c
 asked for. A return to a savepoint from before the error takes the mark away. The mark is kept with the account of InnoDB's changes, and not by wsrep's number for
 the transaction, which can change on the way.
 
-**Test.** `mariadb::denials::a_transaction_that_was_told_no_commits_only_after_a_return_to_an_earlier_savepoint`.
+**Test.** `mariadb::commit::denials::a_transaction_that_was_told_no_commits_only_after_a_return_to_an_earlier_savepoint`.
 
 **Cost.** A program that goes on after `NOWAIT`, a time limit or `KILL QUERY` without a savepoint gets 1213 at its commit. Speed was not measured.
 

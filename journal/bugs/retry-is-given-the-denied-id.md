@@ -8,7 +8,7 @@ The payment committed and that ID read `aborted`, so a lost answer would have ma
 **Fix.** On MariaDB, `synod_txn_id()` gets 1213 in a transaction that was denied, until that ends or returns to an earlier savepoint. The row store already refused it in a transaction that it had rolled back.
 It now also rolls back one that has only read, if that has a `BEGIN` and an ID.
 
-**Tests.** `a_retry_is_not_given_the_id_of_an_attempt_that_was_denied` in `mariadb/id_owners.rs`, and `a_retry_is_not_given_the_id_of_an_attempt_whose_read_was_denied` in the row store's `tests/session/ids.rs`.
+**Tests.** `a_retry_is_not_given_the_id_of_an_attempt_that_was_denied` in `mariadb/session/id_owners.rs`, and `a_retry_is_not_given_the_id_of_an_attempt_whose_read_was_denied` in the row store's `tests/session/ids.rs`.
 
 **Cost.** Such a retry must send `ROLLBACK` or `BEGIN` before it asks. On the row store, that transaction can no longer repeat its read and go on.
 

@@ -6,4 +6,4 @@ its texts in any mode. No digest covers routines, so only the comparison noticed
 In that mode, the texts that have a backslash must now be the same as typed and as logged. Otherwise the statement gets 1235. The body is logged as it is, and may have any.
 The other way in which a routine differed was [its maker's rights](routine-grant-outvotes-the-primary.md).
 
-Test: `mariadb::rights::a_routine_is_refused_if_the_server_would_log_other_text_for_it`. Cost: that refusal.
+Test: `mariadb::accounts::rights::a_routine_is_refused_if_the_server_would_log_other_text_for_it`. Cost: that refusal.

@@ -6,6 +6,6 @@ them too. The server acts on `automatic_sp_privileges` in a session, and not in 
 That variable is now off while a session makes a routine, so no member grants anything. We did not turn it off for good, since it also drops the grants on a routine with
 the routine. Appliers do that, so a replay of an older log would have kept revoked rights, and two builds would have differed.
 
-Test: `mariadb::rights::the_maker_of_a_routine_has_the_same_rights_on_every_member`.
+Test: `mariadb::accounts::rights::the_maker_of_a_routine_has_the_same_rights_on_every_member`.
 
 Cost: such an account must be granted `EXECUTE` before it can call what it has made. Configured users have it already.

@@ -13,10 +13,10 @@ behind that, for a spelling that hides the words.
 **Attack.** The fuzzer's seed 60041 met the same symptom at `READ COMMITTED`, after such an `INSERT` into a table whose primary key is `WITHOUT OVERLAPS`. That statement on such a table now gets 1235. The seed was not replayed.
 Versioned comments, procedures, prepared statements, views, triggers, functions, `KILL QUERY` and `max_statement_time` left no row unlogged.
 
-**Test.** `mariadb::write_sets::a_limit_on_examined_rows_leaves_no_row_unlogged`.
+**Test.** `mariadb::commit::write_sets::a_limit_on_examined_rows_leaves_no_row_unlogged`.
 
 **Cost.** Such a statement is refused even if its limit is never reached. Each search by an index reads one more thread-local value. Speed was not measured.
 
 **The refusal that remains.** A commit after a swallowed duplicate under a key `WITHOUT OVERLAPS` now names that cause. A tester of that change found that it also did so for an ordinary duplicate in a
 statement's second row, on a table with a hashed key, if the commit was refused for another reason. Only a duplicate that comes after InnoDB has taken the row counts now. The test is
-`mariadb::write_sets::a_refusal_blames_no_overlap_for_a_duplicate_under_another_key`.
+`mariadb::commit::write_sets::a_refusal_blames_no_overlap_for_a_duplicate_under_another_key`.

@@ -6,7 +6,7 @@
 
 **Fix.** `searches.rs` looks at the saving's state, under the cache's lock, before and after each search. One that may have overlapped the emptying is run again. The third try lets no saving begin until it is done, so it is the last.
 
-**Test.** `mariadb::fulltext::no_search_misses_a_row_whose_words_are_being_saved`. By hand, beside one writer, 31 of 14,292 searches for a word, a phrase or 20,000 rows missed one before, and none of 11,706 after.
+**Test.** `mariadb::apply::fulltext::no_search_misses_a_row_whose_words_are_being_saved`. By hand, beside one writer, 31 of 14,292 searches for a word, a phrase or 20,000 rows missed one before, and none of 11,706 after.
 
 **Cost.** A search may run three times, and wait for a saving to end. In single runs on a very busy machine, that load made 18% fewer searches. With four writers it made 27% fewer, and the longest took 0.66 s instead of 0.44.
 Commits were about as many. A saving that falls due during a third try waits for the next new row. There is one more hook, and it writes two fields of InnoDB's.

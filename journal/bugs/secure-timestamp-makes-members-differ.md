@@ -5,4 +5,4 @@ Under those values an applier does not take the time that is logged. A reviewer 
 
 The store now starts only with `NO` or `SUPER`, spelled out. The variable cannot change while the server runs.
 
-The test is `mariadb::unrepeatable::no_option_gives_an_applier_its_own_clock`. An operator who has another value must change it before the upgrade. `SUPER` keeps every configured user from setting the time.
+The test is `mariadb::rules::unrepeatable::no_option_gives_an_applier_its_own_clock`. An operator who has another value must change it before the upgrade. `SUPER` keeps every configured user from setting the time.

@@ -8,6 +8,6 @@ A tester of the core found it. Five payments had such keys. The next primary gav
 
 **An attempt that was undone** gave each member its number as its `server_id`. A tester of that fix found that an upgrade, or a rollback, then disabled the scheduled events of every member but the first.
 
-**Test.** `mariadb::failovers::no_member_can_give_the_short_uuid_of_another` fails without the fix.
+**Test.** `mariadb::apply::failovers::no_member_can_give_the_short_uuid_of_another` fails without the fix.
 
 **Cost.** A `server_id` in the options file no longer sets a cluster's values apart from another's. During an upgrade member 1 still shares its series with members of da5c29de, which matters only if they started in the same second.

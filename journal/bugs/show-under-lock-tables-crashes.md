@@ -5,6 +5,6 @@ locked tables aside for such a condition, and InnoDB begins a transaction that m
 
 Under `LOCK TABLES` no other statement of a stored program locks a lasting table anew, apart from schema changes. So that lock now gets 1235.
 
-Test: `mariadb::crashes::a_function_uses_no_table_in_a_listing_under_lock_tables`.
+Test: `mariadb::rules::crashes::a_function_uses_no_table_in_a_listing_under_lock_tables`.
 
 Cost: that refusal, also for a function that only reads.

@@ -6,6 +6,6 @@
 
 **Fix.** Whatever the reason for a restart, a server that has been told to shut down exits instead.
 
-**Test.** `mariadb::stops::a_store_that_is_stopped_just_after_a_record_has_failed_ends`.
+**Test.** `mariadb::server::stops::a_store_that_is_stopped_just_after_a_record_has_failed_ends`.
 
 **Cost.** None: its next start recovers the rows, as the restart would have.

@@ -11,7 +11,7 @@ none of those. Any doubt leaves the check by table in force.
 **Still open.** Values are compared only if they are whole numbers and the write sets show them. So a key of text, loose writes to grandchildren, loose writes that cascade, and write sets of over 1 MiB are as before.
 A longer wait would let those through, but would hold payments up for as long as a cascade takes. That was not built.
 
-**Tests.** In `mariadb::cascades`: `a_slow_cascade_gets_past_steady_loose_writes`, and `a_retry_does_not_commit_after_a_child_that_it_has_missed` for what must still fail.
+**Tests.** In `mariadb::commit::cascades`: `a_slow_cascade_gets_past_steady_loose_writes`, and `a_retry_does_not_commit_after_a_child_that_it_has_missed` for what must still fail.
 `a_slow_cascade_by_a_key_of_text_gets_past_steady_loose_writes` is expected to fail.
 
 **Attack.** Some 2,000 random pairs of a parent's change and a child's write ran on three members, at two isolation levels. They had integers of four widths at their limits, keys of two columns, keys that are not unique,

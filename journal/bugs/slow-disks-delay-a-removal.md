@@ -6,7 +6,7 @@ A reviewer of the fault tests found the bug at da5c29de.
 A newcomer starts its server twice, on empty rows and then on a checkpoint. That took 116 s, nearly all in syncs. It then gained slowly on the log: a schema change costs it 11 to 46 syncs, which is 2 to 9 s, and they came 5 s apart.
 
 - A new data directory now gets the accounts and the server's four wsrep tables as it is made, where one pass of syncs covers them. The server's first start fell from 54 s to 25 s.
-  The test is `mariadb::failovers::a_new_members_tables_are_made_before_its_first_start`.
+  The test is `mariadb::apply::failovers::a_new_members_tables_are_made_before_its_first_start`.
 - Schema changes are spaced 15 s apart. No test pins that figure.
 
 The removal then took 115, 120 and 139 s, in [the runs](../scenario-runs.md) that were timed. The last had five members, which have rows already and so gain nothing from the first change.

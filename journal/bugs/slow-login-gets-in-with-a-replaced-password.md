@@ -7,6 +7,6 @@ by their numbers. The first free number was asked of one of Synod's own sessions
 
 **Fix.** The number is read from the server's counter.
 
-**Test.** `mariadb::configured_users::a_login_that_outlasts_such_a_statement_is_refused` needs no race, and fails without the fix.
+**Test.** `mariadb::accounts::configured_users::a_login_that_outlasts_such_a_statement_is_refused` needs no race, and fails without the fix.
 
 **Cost.** What was meant from the start: on a member whose entry differed from the primary's, an older connection gets 1040 for a login or a `COM_CHANGE_USER` as that user.

@@ -6,6 +6,6 @@
 
 **Fix.** The order remembers the last position that anybody has asked to commit, and a snapshot holds there.
 
-**Test.** `mariadb::holdups::sessions_that_take_snapshots_without_a_pause_let_commits_through`.
+**Test.** `mariadb::maintenance::holdups::sessions_that_take_snapshots_without_a_pause_let_commits_through`.
 
 **Cost.** A snapshot also waits for the commits that were waiting before it. Nothing was measured.

@@ -5,4 +5,4 @@ The other three were a DEL after two dashes and a blank of `latin1`, which are r
 
 A colon now counts as a parameter outside the body of a program, unless `=` follows. A variable can also be called `x` or `1n`, so no schedule is allowed in a program's own text.
 
-The test is `mariadb::parsing::no_spelling_hides_a_parameter_or_a_variable`. It costs `ALTER EVENT ... ON SCHEDULE` in a program, which now takes `EXECUTE IMMEDIATE`.
+The test is `mariadb::schema::parsing::no_spelling_hides_a_parameter_or_a_variable`. It costs `ALTER EVENT ... ON SCHEDULE` in a program, which now takes `EXECUTE IMMEDIATE`.

@@ -8,6 +8,6 @@ Who found it was not recorded.
 
 **Fix.** Only a request at `REPEATABLE READ` puts the question off.
 
-**Test.** `mariadb::freshness::a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_committed_before_it`.
+**Test.** `mariadb::reads::freshness::a_transaction_that_outlasts_a_failed_request_of_writes_sees_what_was_committed_before_it`.
 
 **Cost.** At `SERIALIZABLE` such a request takes one more round. That was not measured.

@@ -7,6 +7,6 @@ A reviewer of the fault tests found it at da5c29de, with the fuzzer.
 
 **Fix.** The launcher reads the messages as they come. At the one that announces that wait it kills the recovery, and exits with an error that says to make room. The rows are not blamed.
 
-**Test.** `mariadb::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends`.
+**Test.** `mariadb::server::stops::a_store_that_starts_on_a_full_disk_says_so_and_ends`.
 
 **Cost.** The store must be started again, which systemd does by itself.

@@ -7,7 +7,7 @@ The session then read the server's status, after the shutdown had freed a part o
 
 **Fix.** The stop waits for that writing however long it takes (`audit.rs`). The shutdown has to write the same pages.
 
-**Test.** `mariadb::false_alarms::a_stop_waits_for_a_scrub_that_waits_for_the_disk`.
+**Test.** `mariadb::maintenance::false_alarms::a_stop_waits_for_a_scrub_that_waits_for_the_disk`.
 
 **Cost.** That wait has no limit, so on a disk that hangs, an orderly stop hangs until the process is killed. No format changes. The time of a stop was not measured.
 

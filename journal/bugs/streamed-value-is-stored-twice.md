@@ -10,6 +10,6 @@ such as that value or the closing of a statement, made Synod forget that the cli
 A tester of this fix found that a dropped batch (`COM_STMT_BULK_EXECUTE`) loses the types of its values, which a driver sends only when they change. The retry stored 4.6e18 for 2.5. Such a batch now
 closes the session too, which `half_a_payment_does_not_commit_after_an_error_that_drivers_hide` checks.
 
-**Test.** `mariadb::hidden_aborts::a_value_that_was_sent_ahead_of_a_dropped_execution_is_not_stored_twice`.
+**Test.** `mariadb::session::hidden_aborts::a_value_that_was_sent_ahead_of_a_dropped_execution_is_not_stored_twice`.
 
 **Cost.** Such a client loses its connection where it got 1213.

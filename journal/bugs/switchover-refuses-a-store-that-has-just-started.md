@@ -1,6 +1,6 @@
 # A switchover refused a store that had just started
 
-**How it showed.** Once, in `mariadb::false_alarms::a_torn_page_that_is_free_costs_neither_the_rows_nor_their_copies`, status said healthy a tenth of a second after a store had started. `synod switchover` then called that member behind.
+**How it showed.** Once, in `mariadb::maintenance::false_alarms::a_torn_page_that_is_free_costs_neither_the_rows_nor_their_copies`, status said healthy a tenth of a second after a store had started. `synod switchover` then called that member behind.
 One of the project's tests found it.
 
 **Cause,** by reading. Until the leader has heard of a store, status takes that member's own word. The leader's first news is of the position at which the store started, and the next comes a heartbeat later.

@@ -7,6 +7,6 @@ that after an earlier read at `REPEATABLE READ` it gave the member's position, a
 
 **Fix.** It gives the position of the snapshot that the transaction already has, if any. At any level but `REPEATABLE READ` there is no true answer, so it gives 1235 and names that level.
 
-**Test.** `synod_snapshot_gives_only_a_position_that_later_reads_will_have` in `mariadb/freshness.rs`.
+**Test.** `synod_snapshot_gives_only_a_position_that_later_reads_will_have` in `mariadb/reads/freshness.rs`.
 
 **Cost.** That refusal. It also meets `START TRANSACTION WITH CONSISTENT SNAPSHOT` on the binlog's port at those levels. `mariadb-dump` sets `REPEATABLE READ` first.

@@ -7,6 +7,6 @@ So does a query of `information_schema`, and c933f687 crashes too. A plain `SELE
 
 **Fix.** The server sets a flag in the session while its tables are aside. No table is made while that is set: a `CREATE TABLE` of any engine gets 1235. The server itself lets no function make a sequence. The flag's place is tried out at each start.
 
-**Test.** `mariadb::crashes::a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown`.
+**Test.** `mariadb::rules::crashes::a_temporary_table_that_a_listings_function_has_made_crashes_no_shutdown`.
 
 **Cost.** That refusal, also for a function that would drop its table again. The library uses one more of the server's functions.

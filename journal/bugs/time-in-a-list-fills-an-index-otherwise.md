@@ -8,7 +8,7 @@ Who found it was not recorded.
 
 **Fix.** A change that says `DEFAULT`, `STORED` or `PERSISTENT` keeps its date and its modes. It is refused if it might fill an index from a list of more than plain literals.
 
-**Tests.** `mariadb::unrepeatable::no_index_is_filled_from_a_time_that_has_the_statements_date` and `an_alter_table_fills_a_column_in_its_sessions_modes`.
+**Tests.** `mariadb::rules::unrepeatable::no_index_is_filled_from_a_time_that_has_the_statements_date` and `an_alter_table_fills_a_column_in_its_sessions_modes`.
 
 **Cost.** That refusal, also where the list and the key have nothing to do with each other. A change that computes an existing stored column anew still takes the server's modes, unlike da5c29de.
 

@@ -5,4 +5,4 @@ A replica takes a time of 0 seconds for its own clock. A reviewer of schema chan
 
 `timestamp` is not among [the variables that `SET STATEMENT` may set](set-statement-crashes-replicas.md), and a schema change whose time is below one second gets 1235.
 
-Test: `mariadb::rights::no_replica_dates_a_schema_change_by_its_own_clock`. Cost: that refusal.
+Test: `mariadb::accounts::rights::no_replica_dates_a_schema_change_by_its_own_clock`. Cost: that refusal.

@@ -7,6 +7,6 @@ and readers who repeated it brought all three down. It takes no privilege but to
 
 **Fix.** `matches.rs` gives a partition the search that is meant before each read.
 
-**Test.** `mariadb::fulltext::two_searches_of_partitions_find_what_they_do_in_a_plain_table`.
+**Test.** `mariadb::apply::fulltext::two_searches_of_partitions_find_what_they_do_in_a_plain_table`.
 
 **Cost.** Each row of such a search costs a look at the partitions before its own, which was not measured. It rests on two more layouts in the server's memory.

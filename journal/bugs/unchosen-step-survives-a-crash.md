@@ -8,7 +8,7 @@ the same `SETVAL` without logging it, since the row was unchanged, and after the
 **Fix.** The session logs the step, and writes the row once it is chosen. It holds the commit order meanwhile, so the position is never stored before the row.
 A sequence is now told by its handler's class, since the missing undo record shows too late. Should InnoDB fail to write a chosen step, the process ends and applies it after its start.
 
-**Test.** `mariadb::sequences::a_step_that_is_not_chosen_does_not_survive_a_crash`. Six sessions also took steps for 25 s under `KILL`, time limits, deadlocks and schema changes: no value was given twice, no server ended, and all members had the same rows in their sequences.
+**Test.** `mariadb::commit::sequences::a_step_that_is_not_chosen_does_not_survive_a_crash`. Six sessions also took steps for 25 s under `KILL`, time limits, deadlocks and schema changes: no value was given twice, no server ended, and all members had the same rows in their sequences.
 
 A tester of this fix found that [a `SETVAL()` that fails could take values back](failed-setval-takes-values-back.md), as it could before.
 

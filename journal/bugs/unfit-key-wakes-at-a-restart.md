@@ -7,7 +7,7 @@ Now no statement leaves such a key. Before InnoDB makes, alters or renames a tab
 Keys come from InnoDB's dictionary and definitions from their files, so no cache has a say. Renaming needed one more hook, on InnoDB's `rename_table`.
 A key without a parent is the same on all members, and is allowed.
 
-Tests: `mariadb::foreign_keys::no_statement_leaves_a_key_that_does_not_fit`, and `a_parent_is_refused_just_if_innodb_would_refuse_its_child`, which holds our rule for types against InnoDB's.
+Tests: `mariadb::rules::foreign_keys::no_statement_leaves_a_key_that_does_not_fit`, and `a_parent_is_refused_just_if_innodb_would_refuse_its_child`, which holds our rule for types against InnoDB's.
 
 Cost: those statements are refused. So a dump that changes a key's type cannot be loaded over the old tables, and `pt-online-schema-change` cannot swap in a parent that its children do not fit.
 Drop the children or their keys first. Adoption refuses such a key. Each change of a table reads the list of keys once or twice more, which was not measured.

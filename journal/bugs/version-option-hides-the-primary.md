@@ -19,6 +19,6 @@ is the primary. The router chose between the two by looking for the word `MariaD
 **Fix.** The last one, in `Greeting::is_of_primary`. No member changes, so routers and members of both releases mix. That was tried by hand on both engines, in both
 directions and across a switchover. A router of 0f3f3aec still has the bug.
 
-**Tests.** `mariadb::settings::the_router_finds_a_primary_whose_version_does_not_name_mariadb`, and the router's `a_client_is_held_past_a_mariadb_replica_whatever_its_version_says`.
+**Tests.** `mariadb::server::settings::the_router_finds_a_primary_whose_version_does_not_name_mariadb`, and the router's `a_client_is_held_past_a_mariadb_replica_whatever_its_version_says`.
 
 **Cost.** None.

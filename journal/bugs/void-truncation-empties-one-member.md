@@ -5,7 +5,7 @@ A `TRUNCATE` changes no definition, so its recovery took it for not run. That di
 
 The footprint of a `TRUNCATE` now has the highest ID of InnoDB's tables. If there is a higher one after the recovery, the change is whole. That holds for rows that are taken back, too.
 
-The test is `mariadb::last_copy::a_recovery_tells_that_a_truncation_has_taken_effect`. It costs one query before each `TRUNCATE`, and one more start of the server after a crash in one.
+The test is `mariadb::schema::last_copy::a_recovery_tells_that_a_truncation_has_taken_effect`. It costs one query before each `TRUNCATE`, and one more start of the server after a crash in one.
 The marker has one more word, which earlier builds pass over.
 
 **The attack.** Another session's trial of a `CREATE OR REPLACE` makes tables too. A crash with one of those beside a `TRUNCATE` that had not run made that count as whole, so the primary alone kept

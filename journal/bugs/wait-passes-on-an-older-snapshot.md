@@ -6,6 +6,6 @@
 
 **Fix.** It fails with 1205 if the transaction has an older snapshot, or one whose position is not known, as the row store does for a minimum position.
 
-**Test.** `mariadb::freshness::a_wait_fails_if_the_session_would_still_read_older_rows`.
+**Test.** `mariadb::reads::freshness::a_wait_fails_if_the_session_would_still_read_older_rows`.
 
 **Cost.** Such a client must roll back first. A wait in the same statement as its read can get 1205 too, so send it by itself.

@@ -5,5 +5,5 @@ A reviewer of transactions found it at da5c29de.
 
 No session now inserts such a row, whatever its statement or its variables. Other histories, as dumps have them, still load.
 
-The test is `mariadb::unrepeatable::no_versioned_row_starts_at_zero`. It costs a look at the columns' flags for each insert, which was not measured. An update of such a row in an adopted
+The test is `mariadb::rules::unrepeatable::no_versioned_row_starts_at_zero`. It costs a look at the columns' flags for each insert, which was not measured. An update of such a row in an adopted
 table would insert its past version, and so is refused too, by reading.

@@ -6,8 +6,8 @@ use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options};
 
 use super::{Place, end_of_log, scalar};
+use crate::mariadb::accounts::configured_users::wait_until_users_are_logged;
 use crate::mariadb::as_owner;
-use crate::mariadb::configured_users::wait_until_users_are_logged;
 use crate::support::*;
 
 /// The first decides how statements end, the second whether the rows can be read, and the others are secrets.

@@ -1,0 +1,5 @@
+//! Users and their privileges.
+
+pub mod configured_users;
+pub mod rights;
+mod users;

@@ -1,0 +1,5 @@
+//! What replicas make of the log.
+
+mod before_images;
+mod failovers;
+mod fulltext;

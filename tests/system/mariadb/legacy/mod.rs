@@ -1,0 +1,3 @@
+//! Tables that only an earlier build could make.
+
+mod inherited;

@@ -1,0 +1,5 @@
+//! What a query sees.
+
+mod freshness;
+mod plans;
+mod snapshots;

@@ -1,0 +1,11 @@
+//! What the primary refuses.
+
+pub mod crashes;
+mod database_names;
+pub mod definitions;
+mod depth;
+pub mod foreign_keys;
+mod hostile;
+mod replacements;
+mod unrepeatable;
+mod variables;

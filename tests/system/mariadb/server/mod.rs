@@ -1,0 +1,9 @@
+//! Starting, stopping, copying and adopting a server.
+
+mod adoption;
+mod commands;
+mod copied_files;
+pub mod copies;
+mod readiness;
+mod settings;
+mod stops;

@@ -1,0 +1,8 @@
+//! What a client is told about its transactions.
+
+mod answers;
+mod hidden_aborts;
+mod id_owners;
+mod ids;
+mod kills;
+mod sessions;
