@@ -18,7 +18,7 @@ use synod_telemetry::{Counter, Metrics};
 use tokio::sync::Semaphore;
 use wsrep::{Event, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::park::block_on_unless;
 use crate::{reads, session};
@@ -91,10 +91,10 @@ impl Logins {
     }
 
     /// A right password queues like a wrong one, since a guesser would otherwise take any delay for a no.
-    pub fn check(&self, member: &Member, thread: &Thread, is_right: bool) -> Result<(), Failure> {
+    pub fn check(&self, member: &Member, thread: &Thread, is_right: bool) -> Result<(), ClientError> {
         let key = self.hasher.hash_one((thread.user(), thread.address()));
         let turn = self.queues[key as usize % QUEUES].clone().acquire_owned();
-        let is_over = || (thread.is_interrupted() || thread.has_lost_client()).then(Failure::interrupted);
+        let is_over = || (thread.is_interrupted() || thread.has_lost_client()).then(ClientError::interrupted);
         let turn = block_on_unless(turn, is_over)?;
         if is_right {
             return self.seat(member, thread);
@@ -122,7 +122,7 @@ impl Logins {
     }
 
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
-    fn seat(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
+    fn seat(&self, member: &Member, thread: &Thread) -> Result<(), ClientError> {
         let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
         // A first number that is yet to be given is from before the numbers started over.
         let bars = |&first: &u64| {
@@ -130,13 +130,13 @@ impl Logins {
         };
         if bars(&self.all_barred.load(SeqCst)) {
             let why = "this member may have old passwords until a primary has logged its users; try again";
-            return Err(Failure::new(failure::UNAVAILABLE, why));
+            return Err(ClientError::new(client_error::UNAVAILABLE, why));
         }
         // The empty name matches every other.
         let is_barred = |name| self.barred.lock().get(name).is_some_and(bars);
         if is_barred(name.as_str()) || is_barred("") {
             let why = "this member was applying a statement about that user; connect again";
-            return Err(Failure::new(failure::UNAVAILABLE, why));
+            return Err(ClientError::new(client_error::UNAVAILABLE, why));
         }
         let otherwise = if users.is_empty() { Access::Admin } else { Access::ReadWrite };
         let access = users.iter().find(|user| user.name == name).map_or(otherwise, |user| user.access);
@@ -151,7 +151,7 @@ impl Logins {
             seats.take(thread.connection(), access);
         }
         let why = "Too many connections; close some, or raise store.max_connections";
-        if has_room { Ok(()) } else { Err(Failure::new(failure::UNAVAILABLE, why)) }
+        if has_room { Ok(()) } else { Err(ClientError::new(client_error::UNAVAILABLE, why)) }
     }
 
     pub fn observe(&self, member: &Member, thread: &Thread, event: Event) {
@@ -208,7 +208,7 @@ impl Logins {
         if thread.wants_strong_reads() && !thread.has_lost_client() && !self.had_all_accounts(member, thread)
         {
             let why = "this member cannot tell yet whether that name and password are right; try again, or use another member";
-            thread.raise(failure::UNAVAILABLE, why);
+            thread.raise(client_error::UNAVAILABLE, why);
         }
         // A guesser that hangs up must not leave a thread and a connection behind.
         let is_over = || (began.elapsed() >= DELAY || thread.has_lost_client()).then_some(());

@@ -3,12 +3,12 @@
 use synod_mariadb_server::tokens;
 use wsrep::{Subject, Thread};
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 use crate::rules::expressions::is_listed;
 use crate::rules::variables::split_settings;
 
 /// Checks the statement that the thread is about to log as `events`.
-pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
+pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     if thread.subject() != Some(Subject::Accounts) {
         return Ok(());
     }
@@ -28,7 +28,7 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     } else {
         return Ok(());
     };
-    Err(Failure::unrepeatable(why))
+    Err(ClientError::unrepeatable(why))
 }
 
 /// Whether the server logs the session's account with the statement. It does not for a grant of a role.

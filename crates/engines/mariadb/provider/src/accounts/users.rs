@@ -3,12 +3,12 @@
 use synod_config::Access;
 use wsrep::{Sql, Subject, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::table_rules::look;
 
 /// Checks a statement that the thread is about to log.
-pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
+pub fn check(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let name = thread.user();
     if matches!(thread.subject(), Some(Subject::ViewOrTrigger | Subject::StoredProgram)) {
         check_account(member, thread, &name)?;
@@ -20,13 +20,13 @@ pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
     // replicas that follow the binlog lack, and so any user could stop them.
     if thread.is_setting() {
         let why = "a configured user cannot change its own account; change its [[users]] entry instead";
-        return Err(Failure::new(failure::NOT_SUPPORTED, why));
+        return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
     }
     // The server checks some rights only after it has logged a statement. And it has one privilege for seeing triggers or
     // events and for changing them, which a reader of the binlog needs.
     if user.access == Access::ReadOnly {
-        return Err(Failure::new(
-            failure::DENIED,
+        return Err(ClientError::new(
+            client_error::DENIED,
             "a read-only user cannot change the schema or any account",
         ));
     }
@@ -35,7 +35,7 @@ pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
 
 /// A reader of the binlog keeps `TRIGGER` and `EVENT` if it is renamed, and has them on the socket file too. So this goes by
 /// the account's mark and rights. A session also keeps them once its account has gone by yet another name.
-fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), Failure> {
+fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), ClientError> {
     let name: String = name.bytes().map(|byte| format!("{byte:02x}")).collect();
     let accounts = format!(
         "SELECT account.Host, JSON_EXISTS(Priv, '$.synod_configured') AND Create_priv <=> 'N' AND 'Y' IN (Trigger_priv, Event_priv)
@@ -43,7 +43,7 @@ fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), Fai
          WHERE account.User IN (_utf8mb4 x'{name}', '') LIMIT 1000000"
     );
     let Some(cells) = look(member, move |sql: &mut Sql| sql.cells(&accounts)) else {
-        return Err(Failure::new(failure::ABORTED, "the tables of accounts are locked; try again"));
+        return Err(ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again"));
     };
     let accounts = cells.as_chunks().0;
     // The owner may have the name of a configured user.
@@ -56,12 +56,12 @@ fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), Fai
     } else {
         return Ok(());
     };
-    Err(Failure::new(failure::DENIED, why))
+    Err(ClientError::new(client_error::DENIED, why))
 }
 
 /// Checks a read that asks for row locks.
-pub fn check_locking(thread: &Thread) -> Result<(), Failure> {
+pub fn check_locking(thread: &Thread) -> Result<(), ClientError> {
     let why = "a read-only user cannot lock rows; leave out FOR UPDATE and LOCK IN SHARE MODE, and use REPEATABLE READ";
     let is_reader = crate::session::with(thread, |local| local.session.is_reader());
-    if is_reader { Err(Failure::new(failure::DENIED, why)) } else { Ok(()) }
+    if is_reader { Err(ClientError::new(client_error::DENIED, why)) } else { Ok(()) }
 }

@@ -17,7 +17,7 @@ use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
 use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::legacy::inherited::schema_version;
 use crate::member::Member;
 use crate::rules::definitions;
@@ -55,7 +55,11 @@ pub fn are_changed_by(member: &Member, events: &[u8]) -> bool {
 ///
 /// A commit looks each new document up by its number, and misses it if the row had a higher primary key under the same number.
 /// InnoDB gives a row a new number only if it sees its text change. So a row whose key changes is shown to have had no text.
-pub fn to_hide(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<Vec<Range<usize>>, Failure> {
+pub fn to_hide(
+    member: &Member,
+    thread: &Thread,
+    row: &ChangingRow,
+) -> Result<Vec<Range<usize>>, ClientError> {
     type Known = (BTreeMap<Vec<u8>, Option<Indexes>>, (Position, bool));
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
     KNOWN.with_borrow_mut(|(known, known_version)| {
@@ -83,8 +87,8 @@ pub fn to_hide(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<Ve
         let is_in_changed_key =
             |place| indexes.ordered_keys().any(|key| key.contains(&place) && changes(&key));
         if thread.is_replicated() && indexes.texts().any(|(place, _)| is_in_changed_key(place)) {
-            return Err(Failure::new(
-                failure::NOT_SUPPORTED,
+            return Err(ClientError::new(
+                client_error::NOT_SUPPORTED,
                 "the FULLTEXT index could lose this row, since its text is also in a key that changes; \
                  change the primary key before the transaction writes any indexed text, or in one of its own",
             ));

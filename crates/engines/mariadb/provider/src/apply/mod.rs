@@ -19,7 +19,7 @@ use crate::maintenance::inspect;
 use crate::member::Member;
 use crate::park::block_on;
 use crate::schema::outcome::Ending;
-use crate::{failure, schema};
+use crate::{client_error, schema};
 
 /// What the thread is about to commit. The server's calls name only the last position.
 enum Turn {
@@ -46,7 +46,7 @@ thread_local! {
 /// The server is raising this error on the current thread.
 pub fn note_error(code: u32) {
     FIRST_ERROR.set(FIRST_ERROR.get().or(Some(code)));
-    if code == failure::ABORTED {
+    if code == client_error::ABORTED {
         IS_VICTIM.set(true);
     }
     if inspect::is_sign_of_damage(code) {
@@ -218,7 +218,7 @@ pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result
         return Ok(());
     }
     let mut numbers = error_numbers(&error);
-    HAS_LACKED_ROOM.set(wsrep::take_lack_of_room() || failure::is_about_room(&numbers, &error));
+    HAS_LACKED_ROOM.set(wsrep::take_lack_of_room() || client_error::is_about_room(&numbers, &error));
     numbers.sort_by_key(|&number| Some(number) == FIRST_ERROR.get());
     Err(numbers)
 }

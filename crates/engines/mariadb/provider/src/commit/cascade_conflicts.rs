@@ -22,10 +22,10 @@ use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use wsrep::Thread;
 
+use crate::client_error::{self, ClientError};
 use crate::commit::cascade_values::Suspects;
 use crate::commit::conflicts::{Conflicts, table_hash};
 use crate::commit::key_graph::{Link, Name, Relinking};
-use crate::failure::{self, Failure};
 
 /// A write set is read under the commit lock only up to this size. A larger one may have removed any key.
 pub const READABLE_BYTES: usize = 1 << 20;
@@ -114,7 +114,7 @@ impl Overlaps {
         work: &Work,
         draft: &Draft,
         conflicts: &Conflicts,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), ClientError> {
         let is_since = |time: Option<&Instant>| time.is_some_and(|&time| time >= work.began);
         let has_removed = removals(work, draft);
         let is_relinked = |table: &u64| {
@@ -123,12 +123,12 @@ impl Overlaps {
                 || columns.any(|(column, time)| is_since(Some(time)) && has_removed(*table, column))
         };
         if is_since(Some(&self.since)) || work.tables.iter().any(is_relinked) {
-            return Err(Failure::aborted());
+            return Err(ClientError::aborted());
         }
         if !work.may_miss_children() {
             return Ok(());
         }
-        let all = self.links.as_ref().ok_or_else(Failure::aborted)?;
+        let all = self.links.as_ref().ok_or_else(ClientError::aborted)?;
         let links = work.tables.iter().filter_map(|table| all.get(table)).flatten();
         let is_loose = |link: &Link| conflicts.may_have_many_parents(link.child[0]);
         // The write set lacks the rows that a cascade has changed, in a child of one of the transaction's tables.
@@ -147,7 +147,7 @@ impl Overlaps {
         let length = (2 * work.began.elapsed()).clamp(SHORTEST_CLAIM, LONGEST_CLAIM);
         OWED.set(Some(Owed { connection: thread.connection(), children, length }));
         let why = "the transaction was rolled back, since another may have added a child to a row that it has changed; try it again";
-        Err(Failure::new(failure::ABORTED, why))
+        Err(ClientError::new(client_error::ABORTED, why))
     }
 
     /// The transaction is being sequenced.

@@ -14,7 +14,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use wsrep::Thread;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::maintenance::blockers::{ROW_POLL, read_row_waits};
 use crate::member::Member;
 use crate::park::PATIENCE;
@@ -43,7 +43,7 @@ static LINE: Mutex<Line> = Mutex::new(Line { places: VecDeque::new(), looked: No
 static HOLDER: AtomicU64 = AtomicU64::new(NOBODY);
 
 /// Waits until the thread's transaction has the turn, behind all that asked earlier. It fails as a wait for a row does.
-pub fn take(member: &Member, thread: &Thread) -> Result<(), Failure> {
+pub fn take(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     // Rows that belong to no transaction of the server's are never committed.
     let Some(transaction) = thread.transaction().filter(|&it| it != HOLDER.load(SeqCst)) else {
         return Ok(());
@@ -83,28 +83,28 @@ fn change_line(change: impl FnOnce(&mut VecDeque<Place>)) {
     }
 }
 
-fn wait(member: &Member, thread: &Thread, transaction: u64) -> Result<(), Failure> {
+fn wait(member: &Member, thread: &Thread, transaction: u64) -> Result<(), ClientError> {
     let began = Instant::now();
     let mut limit = None;
     loop {
         // An abort gives the turn away at once, so it must be seen here even if the turn has come.
         if member.victims.is_aborted(transaction) {
             thread.request_rollback();
-            return Err(Failure::aborted());
+            return Err(ClientError::aborted());
         }
         if HOLDER.load(SeqCst) == transaction {
             return Ok(());
         }
-        Failure::of_interruption(thread).map_or(Ok(()), Err)?;
+        ClientError::of_interruption(thread).map_or(Ok(()), Err)?;
         look_for_deadlock(member);
         if LINE.lock().places.iter().skip(1).any(|it| it.transaction == transaction && it.is_in_the_way) {
             thread.request_rollback();
             let why = "the transaction was rolled back, for a deadlock with another that writes text with a FULLTEXT index; try it again";
-            return Err(Failure::new(failure::ABORTED, why));
+            return Err(ClientError::new(client_error::ABORTED, why));
         }
         if began.elapsed() >= *limit.get_or_insert_with(|| thread.row_lock_limit()) {
             let why = "lock wait timeout exceeded: one transaction at a time writes text with a FULLTEXT index; try again";
-            return Err(Failure::new(failure::TIMED_OUT, why));
+            return Err(ClientError::new(client_error::TIMED_OUT, why));
         }
         std::thread::park_timeout(PATIENCE);
     }

@@ -17,12 +17,12 @@ use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Positi
 use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Loan, Thread};
 
+use crate::client_error::{self, ClientError};
 use crate::commit::cascade_conflicts::{Overlaps, Work};
 use crate::commit::conflicts::{Conflicts, Keys, Tables};
 use crate::commit::ids::Ids;
 use crate::commit::key_graph::{self, Relinking};
 use crate::commit::victims::Fate;
-use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
 use crate::park::{PATIENCE, Ticket};
 use crate::schema::outcome::Ending;
@@ -147,12 +147,12 @@ impl Sequencer {
 
     /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
     /// and if it is rows, end the loan under which the committer is running the thread.
-    pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
+    pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, ClientError> {
         self.try_commit(thread, draft, offer)
             .inspect_err(|_| session::with(thread, |local| local.id.abandon()))
     }
 
-    fn try_commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
+    fn try_commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, ClientError> {
         let (session, held_id, slot) =
             session::with(thread, |local| (local.session.clone(), local.id.get(), local.take_slot()));
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
@@ -162,7 +162,7 @@ impl Sequencer {
         }
         let outlived = session::with(thread, |local| local.id.outlived());
         if draft.bytes() > MAX_TXN_BYTES {
-            return Err(Failure::too_large());
+            return Err(ClientError::too_large());
         }
         session.owe_answer();
         let ticket = Ticket::new();
@@ -176,16 +176,16 @@ impl Sequencer {
             return Err(self.member.not_primary());
         }
         if session.is_fenced() {
-            return Err(Failure::fenced());
+            return Err(ClientError::fenced());
         }
-        state.throttle.admit(draft.bytes()).map_err(Failure::not_admitted)?;
+        state.throttle.admit(draft.bytes()).map_err(ClientError::not_admitted)?;
         let position = state.batches.tip().position.next();
         let payload = match offer {
             Offer::Rows { transaction, keys, work, flags } => {
                 let State { overlaps, conflicts, .. } = &mut *state;
                 overlaps.check(thread, work, draft, conflicts)?;
                 if !self.member.victims.decide(transaction, Fate::Sequenced) {
-                    return Err(Failure::aborted());
+                    return Err(ClientError::aborted());
                 }
                 overlaps.add(work, draft, conflicts);
                 let depends_on = state.conflicts.add(
@@ -218,7 +218,12 @@ impl Sequencer {
 
     /// Puts a step of a sequence in the log, and has `write` take it once it is chosen. The thread's transaction and its ID have no
     /// part in that.
-    pub fn log_step(&self, thread: &Thread, draft: &mut Draft, write: impl FnOnce()) -> Result<(), Failure> {
+    pub fn log_step(
+        &self,
+        thread: &Thread,
+        draft: &mut Draft,
+        write: impl FnOnce(),
+    ) -> Result<(), ClientError> {
         // The session writes the row, so an applier only stores the position here.
         let nothing = Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0));
         // A replica locks the sequence against everything else that uses it.
@@ -226,7 +231,7 @@ impl Sequencer {
         keys.set_serial();
         let ticket = Ticket::new();
         let mut state = self.wait_for_room(thread, thread.transaction(), STEP_PATIENCE)?;
-        state.throttle.admit(draft.bytes()).map_err(Failure::not_admitted)?;
+        state.throttle.admit(draft.bytes()).map_err(ClientError::not_admitted)?;
         let position = state.batches.tip().position.next();
         // Were the position stored before the row, a crash in between would lose the step.
         let hold =
@@ -244,7 +249,11 @@ impl Sequencer {
     }
 
     /// Runs `work` at a moment when no schema change is sequenced and unfinished. It must not sleep.
-    pub fn between_schema_changes<T>(&self, thread: &Thread, work: impl FnOnce() -> T) -> Result<T, Failure> {
+    pub fn between_schema_changes<T>(
+        &self,
+        thread: &Thread,
+        work: impl FnOnce() -> T,
+    ) -> Result<T, ClientError> {
         // The server has yet to start the statement's own clock.
         let _state = self.wait_for_room(thread, None, thread.time_limit().unwrap_or(Duration::MAX))?;
         Ok(work())
@@ -257,7 +266,7 @@ impl Sequencer {
         thread: &Thread,
         transaction: Option<u64>,
         patience: Duration,
-    ) -> Result<MutexGuard<'_, State>, Failure> {
+    ) -> Result<MutexGuard<'_, State>, ClientError> {
         loop {
             let mut state = self.state.lock();
             if state.is_deposed {
@@ -269,24 +278,24 @@ impl Sequencer {
                 return Ok(state);
             }
             if state.schema_change.is_some() && state.schema_change_began.elapsed() > patience {
-                return Err(Failure::new(
-                    failure::TIMED_OUT,
+                return Err(ClientError::new(
+                    client_error::TIMED_OUT,
                     "a schema change is holding up writes; try again",
                 ));
             }
             let may_be_in_the_way = state.schema_change.is_some_and(|it| self.member.schema.needs_tables(it));
             if may_be_in_the_way && transaction.is_some() {
-                return Err(Failure::aborted());
+                return Err(ClientError::aborted());
             }
             self.gate.wait_for(&mut state, PATIENCE);
             drop(state);
             if transaction.is_some_and(|it| self.member.victims.is_aborted(it)) {
-                return Err(Failure::aborted());
+                return Err(ClientError::aborted());
             }
             if session::with(thread, |local| local.session.is_evicted()) {
-                return Err(Failure::aborted());
+                return Err(ClientError::aborted());
             }
-            if let Some(failure) = Failure::of_interruption(thread) {
+            if let Some(failure) = ClientError::of_interruption(thread) {
                 return Err(failure);
             }
         }
@@ -319,7 +328,7 @@ impl Sequencer {
 
     /// Waits for the log's verdict. Neither `KILL` nor a timeout ends this wait, since they cannot take a
     /// transaction back.
-    pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, Failure> {
+    pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, ClientError> {
         match sent.ticket.wait() {
             Verdict::Chosen => Ok(sent.tip),
             Verdict::Refused => Err(self.member.not_primary()),

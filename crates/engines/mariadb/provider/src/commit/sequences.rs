@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, sequence_step};
 use wsrep::{Sql, SqlError, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::{Member, WAIT, wait_up_to};
 
 /// How soon a sequence that is locked is tried again.
@@ -57,14 +57,14 @@ impl Caches {
     }
 
     /// Keeps a request of the new term from opening any table before that is done.
-    pub fn before_request(&self, member: &Member, thread: &Thread) -> Result<(), Failure> {
+    pub fn before_request(&self, member: &Member, thread: &Thread) -> Result<(), ClientError> {
         let is_done = || self.closers.load(SeqCst) == 0;
         if is_done() || member.sequencer_for(thread).is_err() {
             return Ok(());
         }
         wait_up_to(WAIT, is_done);
         let why = "a session of this member's time as a replica still holds a sequence; try it again";
-        is_done().then_some(()).ok_or_else(|| Failure::new(failure::TIMED_OUT, why))
+        is_done().then_some(()).ok_or_else(|| ClientError::new(client_error::TIMED_OUT, why))
     }
 }
 
@@ -94,10 +94,13 @@ pub fn log_step(
     table: &[u8],
     image: &[u8],
     write: impl FnOnce(),
-) -> Result<(), Failure> {
+) -> Result<(), ClientError> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
     let Some(events) = sequence_step(table, image, now) else {
-        return Err(Failure::new(failure::NOT_SUPPORTED, "this sequence has other columns than Synod knows"));
+        return Err(ClientError::new(
+            client_error::NOT_SUPPORTED,
+            "this sequence has other columns than Synod knows",
+        ));
     };
     let mut draft = Draft::default();
     draft.append(&events);

@@ -7,7 +7,7 @@ use synod_mariadb_record::{Draft, Summary};
 use synod_types::MAX_TXN_BYTES;
 use wsrep::{Effort, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 
 /// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
@@ -17,9 +17,9 @@ const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Dur
 const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, time: Duration::from_secs(6) };
 
 /// Holds the thread's write set against its changes in InnoDB.
-pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summary, Failure> {
+pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
     if draft.bytes() > MAX_TXN_BYTES {
-        return Err(Failure::too_large());
+        return Err(ClientError::too_large());
     }
     let Some(changed) = thread.changed_rows() else {
         return Err(refusal(member, thread, "InnoDB has undone some of its statements by itself"));
@@ -29,7 +29,7 @@ pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summ
         effort.rows <= limit.rows && effort.entries <= limit.entries && effort.time <= limit.time
     };
     if !is_within(MAX_EFFORT) && !is_within(PROMISED_EFFORT) {
-        return Err(Failure::too_much_effort(MAX_EFFORT, PROMISED_EFFORT));
+        return Err(ClientError::too_much_effort(MAX_EFFORT, PROMISED_EFFORT));
     }
     let Some(summary) = draft.summarize() else {
         return Err(refusal(
@@ -46,11 +46,11 @@ pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summ
 }
 
 /// Tells the operator that the thread's transaction must not commit, and returns what to tell the client.
-pub fn refusal(member: &Member, thread: &Thread, why: &str) -> Failure {
+pub fn refusal(member: &Member, thread: &Thread, why: &str) -> ClientError {
     let cause =
         "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
     let why = format!("{why}{}", if crate::rules::examined::has_met_overlap(thread) { cause } else { "" });
     member.counters.refused_write_sets.inc();
     tracing::warn!("refused the write set of session {} of {}: {why}", thread.connection(), thread.user());
-    Failure::new(failure::ABORTED, format!("the transaction was rolled back, since {why}"))
+    ClientError::new(client_error::ABORTED, format!("the transaction was rolled back, since {why}"))
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use synod_types::Position;
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 use crate::member::Member;
 use crate::rules::foreign_keys::{self, CASCADES, is_listed_as, stored};
 
@@ -24,7 +24,7 @@ thread_local! {
 }
 
 impl Ways {
-    pub fn read(member: &Member) -> Result<Self, Failure> {
+    pub fn read(member: &Member) -> Result<Self, ClientError> {
         let keys = foreign_keys::read(member, format!("TYPE & {CASCADES}"))?;
         let (mut ways, mut rest): (Vec<_>, Vec<_>) = (keys.into_iter().map(|key| key.tables))
             .partition(|[child, _]| stored(child).is_none_or(|it| it.has_virtual_key()));

@@ -14,8 +14,8 @@ use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
 use wsrep::{ChangingRow, Thread};
 
+use crate::client_error::{self, ClientError};
 use crate::commit::fulltext_turns;
-use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::rules::definitions;
 use crate::rules::foreign_keys::{self, Key, is_listed_as, stored};
@@ -99,7 +99,7 @@ struct Ban {
     has_documents: bool,
     /// Replicas skip the checks that the session has skipped.
     is_for_foreign_key: bool,
-    refusal: Failure,
+    refusal: ClientError,
 }
 
 impl Ban {
@@ -125,7 +125,7 @@ struct TableRules {
 
 impl TableRules {
     /// Returns whether the row needs the [turn](crate::commit::fulltext_turns).
-    fn judge(&self, row: &ChangingRow) -> Result<bool, Failure> {
+    fn judge(&self, row: &ChangingRow) -> Result<bool, ClientError> {
         match self.bans.iter().find(|it| it.forbids(row)) {
             Some(ban) => Err(ban.refusal.clone()),
             None => Ok(self.new_documents.iter().any(|it| it.covers(row))),
@@ -154,7 +154,7 @@ pub fn schema_version(member: &Member) -> (Position, bool) {
 ///
 /// A schema change alters InnoDB's list and the definitions one after the other, and a sound key can look unfit in between.
 /// So a refusal counts only if no change was under way.
-pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), Failure> {
+pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), ClientError> {
     let mut deadline = None;
     loop {
         let version @ (_, has_ended) = schema_version(member);
@@ -165,8 +165,8 @@ pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), 
         if thread.is_interrupted()
             || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
         {
-            return Err(Failure::new(
-                failure::TIMED_OUT,
+            return Err(ClientError::new(
+                client_error::TIMED_OUT,
                 "this row cannot be judged during a schema change; try again",
             ));
         }
@@ -183,7 +183,7 @@ fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
 }
 
 /// Nothing is kept that rests on a failed read, and no row passes meanwhile.
-fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -> Result<bool, Failure> {
+fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
     let is_current = |it: &Known| it.version == schema_version(member);
     if !reads_table_again
         && let Some(rules) =
@@ -199,7 +199,7 @@ fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -
 }
 
 impl Known {
-    fn read(member: &Member) -> Result<Self, Failure> {
+    fn read(member: &Member) -> Result<Self, ClientError> {
         let version = schema_version(member);
         let keys = foreign_keys::read(member, "TRUE".into())?;
         let dangers = definitions::if_all_are_read(|| dangers(&keys))?;
@@ -215,10 +215,10 @@ impl Known {
         };
         let (mut bans, mut new_documents) = (Vec::new(), Vec::new());
         let mut ban = |rule, when, code, why: &str| {
-            let is_for_foreign_key = code != failure::NOT_SUPPORTED;
+            let is_for_foreign_key = code != client_error::NOT_SUPPORTED;
             let refusal = match when {
-                When::Always => Failure { code, ..Failure::unrepeatable(why) },
-                _ => Failure::new(failure::NOT_SUPPORTED, why),
+                When::Always => ClientError { code, ..ClientError::unrepeatable(why) },
+                _ => ClientError::new(client_error::NOT_SUPPORTED, why),
             };
             bans.push(Ban {
                 rule,
@@ -230,19 +230,19 @@ impl Known {
         };
         if definition.has_period_key && !definition.partitioning.is_empty() {
             let why = "replicas would misjudge this table's key WITHOUT OVERLAPS; use ALTER TABLE ... REMOVE PARTITIONING";
-            ban(Rule::Writing, When::Always, failure::NOT_SUPPORTED, why);
+            ban(Rule::Writing, When::Always, client_error::NOT_SUPPORTED, why);
         }
         if may_vary_by_default(&definition)
             && indexes.keys_on_virtual_columns().any(|(_, is_unique)| is_unique)
         {
             let why = "DEFAULT() in a virtual column may not be constant, so replicas could find other duplicates; drop its UNIQUE key first";
-            ban(Rule::Writing, When::Always, failure::NOT_SUPPORTED, why);
+            ban(Rule::Writing, When::Always, client_error::NOT_SUPPORTED, why);
         }
         // An ordinary deletion is an update here.
         let is_versioned = definition.versioning.is_some();
         if is_versioned && definition.has_fulltext_key {
             let why = "deleting history can crash the replicas while the table has a FULLTEXT index; drop that index first";
-            ban(Rule::Deleting, When::Always, failure::NOT_SUPPORTED, why);
+            ban(Rule::Deleting, When::Always, client_error::NOT_SUPPORTED, why);
         }
         if definition.has_fulltext_key {
             // A row whose primary key changes may get a new document too. An earlier build's table may get one at any change.

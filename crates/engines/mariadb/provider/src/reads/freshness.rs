@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::{reads, session};
@@ -48,7 +48,7 @@ impl Freshness {
 }
 
 /// A request is about to run.
-pub fn before_request(member: &Member, thread: &Thread) -> Result<(), Failure> {
+pub fn before_request(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let is_unasked =
         !thread.has_begun() && thread.with_query(|it| names_objects_unasked(it) && !reads::reads_no_rows(it));
     if is_unasked { catch_up(member, thread) } else { Ok(()) }
@@ -90,7 +90,7 @@ fn may_call_routine(words: &[&[u8]]) -> bool {
 
 /// The server has looked for a client's default database without waiting, and found none. It is too late to look again, so
 /// unless the database is really missing, the client is told to try again.
-pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) -> Result<(), Failure> {
+pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) -> Result<(), ClientError> {
     if !thread.is_remote() || !thread.wants_strong_reads() {
         return Ok(());
     }
@@ -101,18 +101,19 @@ pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) ->
             "this member cannot tell yet whether that database exists; try again, or use another member"
         }
     };
-    Err(Failure::new(failure::UNAVAILABLE, why))
+    Err(ClientError::new(client_error::UNAVAILABLE, why))
 }
 
 /// The thread is raising the error `code`. Returns the true one, if that denies a table to `COM_FIELD_LIST`, for which the
 /// server does not wait either. The thread has a lock on the name, so a change that makes the table interrupts this wait.
-pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
+pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
     let is_unasked = code == NO_SUCH_TABLE
         && thread.is_listing_fields()
         && thread.wants_strong_reads()
         && !session::with(thread, |local| local.freshness.is_fresh(thread));
     let why = "this member cannot tell yet whether that table exists; try again, or use another member";
-    (is_unasked && reads::confirm(member, thread).is_err()).then(|| Failure::new(failure::UNAVAILABLE, why))
+    (is_unasked && reads::confirm(member, thread).is_err())
+        .then(|| ClientError::new(client_error::UNAVAILABLE, why))
 }
 
 /// Whether the thread may send its answer, or a part. A `COM_FIELD_LIST` that succeeds is first seen here, so it can only wait
@@ -132,7 +133,7 @@ pub fn may_send_fields(member: &Member, thread: &Thread, is_last: bool) -> bool 
             && thread.statement() >= member.schema.first_statement_after.load(SeqCst)
     };
     let why = "this member cannot tell yet which columns that table has; try again, or use another member";
-    !must_check || is_right() || (is_last && thread.answer_with_error(failure::UNAVAILABLE, why))
+    !must_check || is_right() || (is_last && thread.answer_with_error(client_error::UNAVAILABLE, why))
 }
 
 /// A statement is about to use a table.
@@ -146,7 +147,7 @@ pub fn before_table(member: &Member, thread: &Thread) {
     }
 }
 
-fn catch_up(member: &Member, thread: &Thread) -> Result<(), Failure> {
+fn catch_up(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let may_be_stale =
         session::with(thread, |local| local.session.is_remote && !local.freshness.is_fresh(thread));
     if !may_be_stale || thread.is_changing_schema() {

@@ -14,8 +14,8 @@ use synod_types::Position;
 use tokio::sync::Notify;
 use wsrep::Thread;
 
+use crate::client_error::{self, ClientError};
 use crate::engine::MariaDb;
-use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
 use crate::park::{Ticket, block_on_unless};
 use crate::session;
@@ -41,18 +41,18 @@ pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
 }
 
 /// Waits until this member shows every commit that was acknowledged before the call.
-pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, ClientError> {
     let position = confirm(member, thread)?;
     session::with(thread, |local| local.freshness.note_wait());
     Ok(position)
 }
 
 /// The same, where that does not count for the session's current request.
-pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, Failure> {
+pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, ClientError> {
     confirm_within(member, thread, WAIT)
 }
 
-pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Result<Position, Failure> {
+pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Result<Position, ClientError> {
     let admission = session::with(thread, |local| local.session.admission(member))?;
     let (ticket, began) = (Ticket::new(), Instant::now());
     let mut waiting = member.reads.waiting.lock();
@@ -70,8 +70,8 @@ pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Resu
     let position = block_on_unless(ticket.answered(|position| member.order.position() >= position), || {
         let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
         role_changed()
-            .or_else(|| Failure::of_interruption(thread))
-            .or_else(|| (began.elapsed() > limit).then(|| Failure::new(failure::TIMED_OUT, why)))
+            .or_else(|| ClientError::of_interruption(thread))
+            .or_else(|| (began.elapsed() > limit).then(|| ClientError::new(client_error::TIMED_OUT, why)))
     })?;
     role_changed().map_or(Ok(position), Err)
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 
 thread_local! {
     /// How many of this thread's reads have failed.
@@ -26,10 +26,10 @@ pub fn noted<T>(result: io::Result<T>) -> Option<T> {
 }
 
 /// Gives the result of `judge`, unless that has failed to read a file which may well exist.
-pub fn if_all_are_read<T>(judge: impl FnOnce() -> T) -> Result<T, Failure> {
+pub fn if_all_are_read<T>(judge: impl FnOnce() -> T) -> Result<T, ClientError> {
     let before = FAILURES.get();
     let verdict = judge();
     let why =
         "this member cannot read a definition that the statement needs; try again, or use another member";
-    if FAILURES.get() == before { Ok(verdict) } else { Err(Failure::new(failure::UNAVAILABLE, why)) }
+    if FAILURES.get() == before { Ok(verdict) } else { Err(ClientError::new(client_error::UNAVAILABLE, why)) }
 }

@@ -6,7 +6,7 @@
 
 use synod_mariadb_server::{in_lower_case, tokens};
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 use crate::rules::expressions::is_listed;
 
 const LIMIT: usize = 700;
@@ -23,14 +23,14 @@ const JOINERS: &str = "and else elseif except intersect or select then union whe
 /// Words that can have joiners within an operand, as the `:` of an assignment can.
 const SPANNERS: &str = "xor :";
 
-pub fn check(events: &[u8]) -> Result<(), Failure> {
+pub fn check(events: &[u8]) -> Result<(), ClientError> {
     if synod_mariadb_record::statements(events).iter().all(|(_, text)| depth(text) <= LIMIT) {
         return Ok(());
     }
     let why = format!(
         "an expression is nested more than {LIMIT} levels deep; group its terms in parentheses, or split it"
     );
-    Err(Failure::new(STACK_OVERRUN, why))
+    Err(ClientError::new(STACK_OVERRUN, why))
 }
 
 /// What has been read inside one pair of parentheses, or one `CASE`.

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 
 thread_local! {
     /// The last statement that has passed.
@@ -19,13 +19,13 @@ thread_local! {
 }
 
 /// The thread's statement is about to make such a check.
-pub fn check(thread: &Thread) -> Result<(), Failure> {
+pub fn check(thread: &Thread) -> Result<(), ClientError> {
     let has_limit = |statement: &[u8]| {
         let mut pairs = tokens(statement).zip(tokens(statement).skip(1));
         pairs.any(|(one, next)| one.eq_ignore_ascii_case(b"rows") && next.eq_ignore_ascii_case(b"examined"))
     };
     if PASSED.get() != thread.statement() && thread.with_query(has_limit) {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "below REPEATABLE READ, ROWS EXAMINED can stop the check of this table's key after its row is written; \
              use a plain LIMIT, or REPEATABLE READ",
         ));

@@ -13,8 +13,8 @@ use synod_mariadb_record::without_foreign_key_checks;
 use synod_mariadb_server::{Definition, Indexes, tokens};
 use wsrep::{NewTable, Sql, Thread};
 
+use crate::client_error::{self, ClientError};
 use crate::commit::key_graph::LISTED_LENGTH;
-use crate::failure::{self, Failure};
 use crate::legacy::children::Ways;
 use crate::member::Member;
 use crate::rules::definitions;
@@ -145,10 +145,10 @@ impl Key {
         (!are_alike || (self.actions & SETS_NULL != 0 && !child.are_nullable(own))).then_some(Flaw::Columns)
     }
 
-    fn refusal(&self, flaw: Flaw) -> Failure {
+    fn refusal(&self, flaw: Flaw) -> ClientError {
         let (name, [child, parent]) = (&self.name, &self.tables);
         let what = if flaw == Flaw::Index { "lack an index" } else { "not fit its columns" };
-        Failure::unrepeatable(&format!(
+        ClientError::unrepeatable(&format!(
             "the foreign key {name} from {child} to {parent} would {what}; drop that key first"
         ))
     }
@@ -191,7 +191,7 @@ fn listed_as(name: &str) -> impl Iterator<Item = PathBuf> {
 }
 
 /// The keys that meet `condition`. This opens no table.
-pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
+pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, ClientError> {
     let list = move |sql: &mut Sql| {
         let source = format!("FROM information_schema.INNODB_SYS_FOREIGN WHERE {condition}");
         let keys = sql.cells(&format!("SELECT ID, FOR_NAME, REF_NAME, TYPE {source}"))?;
@@ -200,7 +200,8 @@ pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
             if keys.is_empty() { Vec::new() } else { sql.cells(&format!("{columns} ORDER BY POS"))? };
         Ok((keys, columns))
     };
-    let unreadable = || Failure::new(failure::UNAVAILABLE, "Synod cannot read the foreign keys; try again");
+    let unreadable =
+        || ClientError::new(client_error::UNAVAILABLE, "Synod cannot read the foreign keys; try again");
     let (keys, columns) = look(member, list).ok_or_else(unreadable)?;
     // All writes wait for this after a schema change, so no key may search the whole list.
     let (mut columns_of, mut counts) = (HashMap::<_, [Vec<_>; 2]>::new(), HashMap::<_, usize>::new());
@@ -221,13 +222,13 @@ pub fn read(member: &Member, condition: String) -> Result<Vec<Key>, Failure> {
 }
 
 /// The keys from and to a table. The server has spelled out any quote in its name.
-fn keys_of(member: &Member, table: &str) -> Result<Vec<Key>, Failure> {
+fn keys_of(member: &Member, table: &str) -> Result<Vec<Key>, ClientError> {
     read(member, format!("BINARY LEFT('{table}', {LISTED_LENGTH}) IN (FOR_NAME, REF_NAME)"))
 }
 
 /// Judges the keys that refer to `name`, which a table with this definition is about to get. A table that it replaces takes its
 /// own keys along, and InnoDB judges those that the statement adds.
-pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Result<(), Failure> {
+pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Result<(), ClientError> {
     let Some(indexes) = Indexes::parse(definition) else { return Ok(()) };
     let planned = Planned { name, indexes: &indexes, renamed: Vec::new() };
     let keys = keys_of(member, name)?;
@@ -238,7 +239,7 @@ pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Resul
         child == parent && child.len() >= LISTED_LENGTH && listed_as(child).any(|it| it != own_file)
     };
     if keys.iter().any(is_in_doubt) {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "the name is too long to be told from that of a table with a foreign key; use a shorter one",
         ));
     }
@@ -249,7 +250,7 @@ pub fn check_new_parent(member: &Member, name: &str, definition: &[u8]) -> Resul
 /// InnoDB is about to give a table another name. Its own keys and those of its children go along.
 ///
 /// An `ALTER TABLE` has done the rest of its work by then, so replicas run it too. Those of an earlier build must get the same error.
-pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Failure> {
+pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), ClientError> {
     // A partition that becomes a table has its former table's definition.
     let from = innodb_name(from);
     let check = || {
@@ -259,15 +260,15 @@ pub fn check_renaming(member: &Member, [from, to]: [&Path; 2]) -> Result<(), Fai
     };
     definitions::if_all_are_read(check)
         .flatten()
-        .map_err(|refusal| Failure { code: CANNOT_RENAME, ..refusal })
+        .map_err(|refusal| ClientError { code: CANNOT_RENAME, ..refusal })
 }
 
 /// Judges the keys from and to the table that a statement is about to make or alter.
-pub fn check_table(member: &Member, table: &NewTable) -> Result<(), Failure> {
+pub fn check_table(member: &Member, table: &NewTable) -> Result<(), ClientError> {
     let Some(indexes) = Indexes::parse(&table.definition) else { return Ok(()) };
     // InnoDB crashes if it cascades into such an index of a table that the server has not opened.
-    let virtual_key = Failure::new(
-        failure::NOT_SUPPORTED,
+    let virtual_key = ClientError::new(
+        client_error::NOT_SUPPORTED,
         "a cascade into an index on a virtual column, or a hashed UNIQUE key, can crash the server; \
          make the column STORED, use an ordinary key, or do without the cascade",
     );
@@ -308,7 +309,7 @@ pub fn check_table(member: &Member, table: &NewTable) -> Result<(), Failure> {
         if let Some(flaw) = key.flaw(Some(&planned)) {
             let refusal = key.refusal(flaw);
             return Err(if flaw == Flaw::Index {
-                Failure { code: INDEX_IS_NEEDED, ..refusal }
+                ClientError { code: INDEX_IS_NEEDED, ..refusal }
             } else {
                 refusal
             });
@@ -341,7 +342,7 @@ fn names_dropped_keys(table: &NewTable) -> bool {
 
 /// Refuses a `TRUNCATE`, an `OPTIMIZE` or a `REPAIR` of a table that has an unfit key already. No statement that comes before its
 /// turn can make one.
-pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) -> Result<(), Failure> {
+pub fn check_rebuild(member: &Member, thread: &Thread, tables: &[[&[u8]; 2]]) -> Result<(), ClientError> {
     // After a truncated table, the server names its parents.
     let count = if thread.is_rebuilding_tables() { usize::MAX } else { thread.is_truncating_table().into() };
     for &table in tables.iter().take(count) {

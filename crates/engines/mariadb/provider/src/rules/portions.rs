@@ -4,27 +4,27 @@
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
 
 /// The thread is about to run a request, or a statement of a stored program.
-pub fn check(thread: &Thread) -> Result<(), Failure> {
+pub fn check(thread: &Thread) -> Result<(), ClientError> {
     if thread.is_in_program() && thread.with_query(changes_portion) {
         let why = "FOR PORTION OF in a stored program can crash the server; send the statement by itself, or use EXECUTE IMMEDIATE";
-        return Err(Failure::new(failure::NOT_SUPPORTED, why));
+        return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
     }
     Ok(())
 }
 
 /// The thread is about to run any statement, which may be a prepared one.
-pub fn check_cursor(thread: &Thread) -> Result<(), Failure> {
+pub fn check_cursor(thread: &Thread) -> Result<(), ClientError> {
     if thread.is_deleting()
         && thread.prepared_statement().is_some()
         && thread.asks_for_cursor()
         && thread.with_query(may_return_rows)
     {
         let why = "DELETE ... RETURNING through a cursor crashes the server; execute it without a cursor or a fetch size";
-        return Err(Failure::new(failure::NOT_SUPPORTED, why));
+        return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
     }
     Ok(())
 }

@@ -6,16 +6,16 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 
 /// `names` are those that the server has offered with the statement. The first is that of the new table.
-pub fn check(names: &[Vec<&[u8]>]) -> Result<(), Failure> {
+pub fn check(names: &[Vec<&[u8]>]) -> Result<(), ClientError> {
     let table = names.first().and_then(|first| <[&[u8]; 2]>::try_from(&first[..]).ok());
     if table.is_some_and(is_free) {
         return Ok(());
     }
-    Err(Failure::new(
-        failure::NOT_SUPPORTED,
+    Err(ClientError::new(
+        client_error::NOT_SUPPORTED,
         "CREATE OR REPLACE could lose the table or sequence that has this name; DROP it and CREATE it, or make a new one and \
          swap the two with RENAME TABLE",
     ))

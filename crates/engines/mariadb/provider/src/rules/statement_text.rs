@@ -5,14 +5,14 @@
 use synod_mariadb_server::{are_comments_run_everywhere, are_comments_set_apart, in_lower_case, tokens};
 use wsrep::{Parsing, Subject, Thread};
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 use crate::rules::expressions::{UNITS, are_repeatable, is_listed};
 
 /// The words in a partition's bound that mean the same at any time, in any zone, and under any variable that is not the parser's.
 const TIMELESS: &str = "b date day maxvalue month null timestamp to_days to_seconds x year yearweek";
 
 /// Checks the schema change that the thread is about to log as `events`.
-pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
+pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     let typed = thread.with_query(in_lower_case);
     let typed: Vec<&[u8]> = tokens(&typed).collect();
     let statements = synod_mariadb_record::statements(events);
@@ -59,7 +59,7 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     } else {
         return Ok(());
     };
-    Err(Failure::unrepeatable(why))
+    Err(ClientError::unrepeatable(why))
 }
 
 /// Why the session, a replica and [`tokens`] might not agree on where the quotes and comments of `text` end.

@@ -8,7 +8,7 @@ use std::path::Path;
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
 use wsrep::{HarmOfDefaults, NewTable, Sql, SqlError, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::definitions;
 use crate::rules::expressions::{is_listed, is_repeatable};
@@ -16,50 +16,53 @@ use crate::rules::expressions::{is_listed, is_repeatable};
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;
 
-pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
+pub fn check(member: &Member, table: &NewTable) -> Result<(), ClientError> {
     definitions::if_all_are_read(|| check_as_read(member, table))?
 }
 
-fn check_as_read(member: &Member, table: &NewTable) -> Result<(), Failure> {
+fn check_as_read(member: &Member, table: &NewTable) -> Result<(), ClientError> {
     let Some(definition) = Definition::parse(&table.definition) else {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
         ));
     };
     // A replica would scan all of a table without a key for each row that changes, and keep its rows in another order.
     if !definition.has_primary_key && !definition.is_sequence {
-        return Err(Failure::new(failure::NO_PRIMARY_KEY, "a table needs a primary key to be replicated"));
+        return Err(ClientError::new(
+            client_error::NO_PRIMARY_KEY,
+            "a table needs a primary key to be replicated",
+        ));
     }
     // Sessions share an open table, whose default keeps a pointer to the variable of a session that may have ended.
     if definition.defaults.iter().any(|(_, default)| names_user_variable(default)) {
-        return Err(Failure::new(
-            failure::NOT_SUPPORTED,
+        return Err(ClientError::new(
+            client_error::NOT_SUPPORTED,
             "a DEFAULT from a user variable can crash the server; name the variable in the INSERT or in a trigger",
         ));
     }
     if table.has_data_directory {
-        return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
+        return Err(ClientError::unrepeatable("DATA DIRECTORY names a folder of one member"));
     }
     // InnoDB takes no number below one that has committed, and transactions do not commit in the order of their inserts.
     if definition.has_document_id {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "replicas would refuse an FTS_DOC_ID that commits after a higher one; rename that column, and InnoDB keeps its own",
         ));
     }
     if definition.has_hashed_key && !definition.partitioning.is_empty() {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",
         ));
     }
     if definition.has_period_key && !definition.partitioning.is_empty() {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "replicas would misjudge a key WITHOUT OVERLAPS in a partitioned table; do without the partitions",
         ));
     }
     // When a statement is run again, `open_table` writes through a link to the `TABLE` that it had the last time.
     if has_default_from_sequence(&definition) {
-        return Err(Failure::new(
-            failure::NOT_SUPPORTED,
+        return Err(ClientError::new(
+            client_error::NOT_SUPPORTED,
             "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
         ));
     }
@@ -67,28 +70,28 @@ fn check_as_read(member: &Member, table: &NewTable) -> Result<(), Failure> {
     if Indexes::parse(&table.definition)
         .is_some_and(|it| it.most_parts() > synod_mariadb_audit::MOST_KEY_PARTS)
     {
-        return Err(Failure::new(
-            failure::NOT_SUPPORTED,
+        return Err(ClientError::new(
+            client_error::NOT_SUPPORTED,
             "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
     if may_vary_by_default(&definition)
         && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
     {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "DEFAULT() in a virtual column may not be constant here, which would corrupt a key; write the value out, or make the column STORED",
         ));
     }
     crate::rules::foreign_keys::check_table(member, table)?;
     check_versioning(member, table, &definition)?;
     match unrepeatable_filling(table, &definition) {
-        Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
+        Some(why) if has_rows(member, table) => Err(ClientError::unrepeatable(why)),
         _ => Ok(()),
     }
 }
 
 /// A virtual column's constants are in the server's time zone, but an `ALTER TABLE` would fill its index in the session's.
-pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     // A column's `DEFAULT()` is a constant too. The present time is none.
     let is_of_constant = |call: &[&[u8]]| {
         call[0] == b"default" || (call[0] == b"unix_timestamp" && !b"`)".contains(&call[2][0]))
@@ -100,7 +103,7 @@ pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure>
         && Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(reads_zone))
         && thread.overridden_variables().iter().any(|it| it == "time_zone")
     {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "a virtual column's constant would be read in this time zone; first SET time_zone = DEFAULT",
         ));
     }
@@ -109,7 +112,7 @@ pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), Failure>
 
 /// An `ALTER TABLE` that may fill a column works out the constants of each `IN` with its own date and modes, as earlier builds do.
 /// It must not fill an index from those, since every other statement takes the server's.
-pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     if table.is_instant || !thread.may_fill_column() {
         return Ok(());
     }
@@ -128,7 +131,7 @@ pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
     if Definition::parse(&table.definition).is_some_and(|it| it.virtual_columns.iter().any(may_vary))
         && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
     {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "a virtual column's IN would take this statement's date and modes; say DEFAULT or STORED only in a change that is instant, or before the key is made",
         ));
     }
@@ -143,7 +146,7 @@ pub fn may_vary_by_default(definition: &Definition) -> bool {
 }
 
 /// What an earlier build may have given the table at `path`. A temporary table's path is absolute.
-pub fn harm_of_defaults(thread: &Thread, path: &Path) -> Result<HarmOfDefaults, Failure> {
+pub fn harm_of_defaults(thread: &Thread, path: &Path) -> Result<HarmOfDefaults, ClientError> {
     let read = || path.is_relative().then(|| definitions::read(path.with_extension("frm"))).flatten();
     let file = match definitions::if_all_are_read(read) {
         Ok(file) => file.unwrap_or_default(),
@@ -170,30 +173,30 @@ fn names_user_variable(printed: &[u8]) -> bool {
     Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)
 }
 
-fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) -> Result<(), Failure> {
+fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) -> Result<(), ClientError> {
     let Some(versioning) = definition.versioning else { return Ok(()) };
     if versioning == Versioning::TransactionIds {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "transaction IDs differ between members; version the table by timestamps",
         ));
     }
     // `REPLACE` and then `DELETE HISTORY` remove one document twice, and a replica may apply both in one transaction.
     if definition.has_fulltext_key {
-        return Err(Failure::new(
-            failure::NOT_SUPPORTED,
+        return Err(ClientError::new(
+            client_error::NOT_SUPPORTED,
             "a FULLTEXT index on a system-versioned table can crash the replicas; keep the text in a table of its own",
         ));
     }
     let mut words = tokens(&definition.partitioning);
     let is_by_time = words.any(|word| word == b"SYSTEM_TIME");
     if is_by_time && words.any(|word| word == b"LIMIT" || word == b"AUTO") {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "each member would begin a partition at another row; partition by INTERVAL, and without AUTO",
         ));
     }
     let gains_versioning = original_definition(table).is_some_and(|it| it.versioning.is_none());
     if table.gains_cascade || (gains_versioning && has_cascade(member, table)) {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "each member would keep another history; version it without cascades",
         ));
     }

@@ -9,7 +9,7 @@ use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
 use wsrep::{Subject, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::rules::statement_text;
@@ -23,18 +23,18 @@ fn is_changing_tables(thread: &Thread) -> bool {
     thread.subject() == Some(Subject::Tables) && thread.is_replicated() && !thread.is_changing_schema()
 }
 
-fn refusal() -> Failure {
+fn refusal() -> ClientError {
     let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
-    Failure::new(failure::NOT_SUPPORTED, advice)
+    ClientError::new(client_error::NOT_SUPPORTED, advice)
 }
 
 /// The thread is about to run a `CREATE TABLE`.
-pub fn before_statement(thread: &Thread) -> Result<(), Failure> {
+pub fn before_statement(thread: &Thread) -> Result<(), ClientError> {
     if !is_changing_tables(thread) {
         return Ok(());
     }
     thread.with_query(|text| match may_replace_table(text).then(|| statement_text::ambiguity(thread, text)) {
-        Some(Some(why)) => Err(Failure::unrepeatable(why)),
+        Some(Some(why)) => Err(ClientError::unrepeatable(why)),
         Some(None) if has_query(text) => Err(refusal()),
         // It would be refused later too, but would lock the name and write a definition first, which others could see.
         None if has_query(text)
@@ -81,12 +81,12 @@ fn has_query(creation: &[u8]) -> bool {
 }
 
 /// The thread is about to make a table of InnoDB's.
-pub fn before_creation(thread: &Thread) -> Result<(), Failure> {
+pub fn before_creation(thread: &Thread) -> Result<(), ClientError> {
     if is_changing_tables(thread) { Err(refusal()) } else { Ok(()) }
 }
 
 /// The thread is about to drop a table. It may take back one that it has just made.
-pub fn before_drop(thread: &Thread) -> Result<(), Failure> {
+pub fn before_drop(thread: &Thread) -> Result<(), ClientError> {
     if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
         return Err(refusal());
     }
@@ -117,9 +117,9 @@ pub fn before_alter(thread: &Thread) {
         && thread.is_replicated()
         && !thread.is_changing_schema()
     {
-        stop(thread, Failure::unrepeatable("it would rebuild the table on one member; leave out LOCAL"));
+        stop(thread, ClientError::unrepeatable("it would rebuild the table on one member; leave out LOCAL"));
     } else if is_changing_tables(thread) && thread.is_remote() {
-        stop(thread, Failure::unrepeatable("it works on the files of one member"));
+        stop(thread, ClientError::unrepeatable("it works on the files of one member"));
     }
 }
 
@@ -128,7 +128,7 @@ pub fn before_table(thread: &Thread) {
     if thread.is_altering_routine() {
         stop(
             thread,
-            Failure::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
+            ClientError::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
         );
     }
 }
@@ -137,7 +137,7 @@ pub fn before_table(thread: &Thread) {
 /// out, it does not log the statement, and yet runs it. So it does a `CREATE TABLE` whose engine it has refused.
 pub fn before_error(thread: &Thread, code: u32) {
     let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
-    if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
+    if code == client_error::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
         thread.interrupt();
     }
     if WRONG_ENGINE.contains(&code)
@@ -149,7 +149,7 @@ pub fn before_error(thread: &Thread, code: u32) {
     }
 }
 
-fn stop(thread: &Thread, failure: Failure) {
+fn stop(thread: &Thread, failure: ClientError) {
     session::refuse(thread, failure);
     thread.interrupt();
 }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
 use crate::schema::home::unquoted;
 use crate::schema::rehearsal::Name;
@@ -22,14 +22,14 @@ thread_local! {
 }
 
 /// The thread's statement has met a row of `table`, in that mode.
-pub fn check(thread: &Thread, table: Option<&[u8]>) -> Result<(), Failure> {
+pub fn check(thread: &Thread, table: Option<&[u8]>) -> Result<(), ClientError> {
     if PASSED.get() == thread.statement() {
         return Ok(());
     }
     thread.with_query(|statement| {
         let may_assign_thrice = statement.iter().filter(|&&byte| byte == b'=').count() > 2;
         if may_assign_thrice && let Some(why) = crate::rules::statement_text::ambiguity(thread, statement) {
-            return Err(Failure::unrepeatable(why));
+            return Err(ClientError::unrepeatable(why));
         }
         // A variable may have a keyword for its name.
         let mut previous: &[u8] = b"";
@@ -38,12 +38,12 @@ pub fn check(thread: &Thread, table: Option<&[u8]>) -> Result<(), Failure> {
         }));
         let columns = assigned_columns(&all);
         if HashSet::<&String>::from_iter(&columns).len() < columns.len() {
-            return Err(Failure::new(ASSIGNED_TWICE, "under SIMULTANEOUS_ASSIGNMENT, assign each column only once"));
+            return Err(ClientError::new(ASSIGNED_TWICE, "under SIMULTANEOUS_ASSIGNMENT, assign each column only once"));
         }
         // A view can give a column any number of names. A second value shows in the old row, and does no other harm.
         if columns.len() > 2 && table.is_some_and(|table| !inserts_into(thread, &all, table)) {
             let why = "under SIMULTANEOUS_ASSIGNMENT, an upsert through a view may assign only two columns; name the table";
-            return Err(Failure::new(failure::NOT_SUPPORTED, why));
+            return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
         }
         PASSED.set(thread.statement());
         Ok(())

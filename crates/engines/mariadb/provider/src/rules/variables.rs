@@ -7,7 +7,7 @@
 use synod_mariadb_server::{Footprint, tokens};
 use wsrep::{Parsing, Subject, Thread};
 
-use crate::failure::Failure;
+use crate::client_error::ClientError;
 use crate::rules::expressions::is_listed;
 use crate::session;
 
@@ -79,9 +79,9 @@ const BLOCKS: &str = "begin case declare for if loop repeat while";
 const SHORTEST_WAIT: u64 = 60;
 
 /// Checks the schema change that the thread is about to log as `events`.
-pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
+pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     if thread.subject().is_none() {
-        return Err(Failure::unrepeatable("Synod does not know this kind of statement"));
+        return Err(ClientError::unrepeatable("Synod does not know this kind of statement"));
     }
     let text = thread.with_query(<[u8]>::to_vec);
     split_settings(&Vec::from_iter(tokens(&text)))?;
@@ -98,21 +98,23 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
                     true => format!("use SET STATEMENT {name} = ... FOR"),
                     false => format!("first SET {name} = DEFAULT"),
                 };
-            return Err(Failure::unrepeatable(&format!("replicas lack this session's {name}; {advice}")));
+            return Err(ClientError::unrepeatable(&format!("replicas lack this session's {name}; {advice}")));
         }
     }
     let [modes, _] = thread.dialect();
     if let Some(mode) = unknown_mode(&modes) {
-        return Err(Failure::unrepeatable(&format!("Synod does not know {mode}; take it out of sql_mode")));
+        return Err(ClientError::unrepeatable(&format!(
+            "Synod does not know {mode}; take it out of sql_mode"
+        )));
     }
     // An applier keeps its own, and stores that with a routine, a trigger or an event.
     if modes.contains("NO_DIR_IN_CREATE") != thread.global_mode().contains("NO_DIR_IN_CREATE") {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "replicas keep their own NO_DIR_IN_CREATE; leave that mode as the server has it",
         ));
     }
     if was_read_otherwise(thread) {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "a mode or a character set may have changed since it was parsed; use EXECUTE IMMEDIATE",
         ));
     }
@@ -120,36 +122,36 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     let rebuilds = thread.is_altering_table() || thread.is_dropping_index() || thread.is_rebuilding_tables();
     let is_of_dump = || Footprint::only_toggles_keys(&logged) && thread.may_alter_in_place();
     if rebuilds && !thread.has_explicit_timestamps() && !is_of_dump() {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "some members might give a TIMESTAMP a default; first SET explicit_defaults_for_timestamp = ON",
         ));
     }
     let names_its_database =
         thread.subject() == Some(Subject::Database) && !all.iter().any(|it| is_listed("alter", it));
     if has_left_database(thread) && !names_its_database {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "the default database has changed since it was parsed; use EXECUTE IMMEDIATE",
         ));
     }
     if thread.time_limit().is_some() && sets("max_statement_time") {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "the limit would hold on replicas too; SET max_statement_time in the session",
         ));
     }
     if thread.seconds() == 0 {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "a replica takes a time of 0 seconds for its own clock; SET timestamp to 1 or more",
         ));
     }
     // `NOWAIT` and `WAIT` set this variable too. The server ignores it here from now on, and a replica would not.
     if thread.lock_wait_seconds() < SHORTEST_WAIT && says_how_long_to_wait(&text) {
-        return Err(Failure::unrepeatable(
+        return Err(ClientError::unrepeatable(
             "a reader on a replica would make it fail there; SET lock_wait_timeout in the session instead",
         ));
     }
     // Replicas would take the name of a temporary one for that of the lasting one which it hides.
     if (thread.is_renaming_tables() || thread.is_dropping_sequences()) && thread.has_temporary_tables() {
-        return Err(Failure::temporary_tables());
+        return Err(ClientError::temporary_tables());
     }
     Ok(())
 }
@@ -170,7 +172,9 @@ fn unknown_mode(modes: &str) -> Option<&str> {
 pub type Setting<'a> = [&'a [u8]; 2];
 
 /// Splits a statement's tokens into what its `SET STATEMENT` sets, and the rest. Each must be allowed, and constant.
-pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>, &'a [&'a [u8]]), Failure> {
+pub fn split_settings<'a>(
+    mut rest: &'a [&'a [u8]],
+) -> Result<(Vec<Setting<'a>>, &'a [&'a [u8]]), ClientError> {
     let mut settings = Vec::new();
     let mut is_in_list = false;
     loop {
@@ -179,7 +183,7 @@ pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>,
                 let name = name.escape_ascii();
                 let why =
                     format!("SET STATEMENT may not set {name} for a schema change; set it in the session");
-                return Err(Failure::unrepeatable(&why));
+                return Err(ClientError::unrepeatable(&why));
             }
             [name, b"=", value, end, after @ ..]
                 if is_in_list && is_constant(value) && is_listed(", for", end) =>
@@ -189,7 +193,7 @@ pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>,
                 rest = after;
             }
             _ if is_in_list => {
-                return Err(Failure::unrepeatable(
+                return Err(ClientError::unrepeatable(
                     "SET STATEMENT must give each variable one keyword, whole number or quoted text",
                 ));
             }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use wsrep::{Subject, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 
 /// How many of the sessions' statements have given a database another collation.
 static CHANGES: AtomicU64 = AtomicU64::new(0);
@@ -51,10 +51,13 @@ fn has_looked(thread: &Thread) -> bool {
 }
 
 /// The thread's statement has its turn.
-pub fn check(thread: &Thread) -> Result<(), Failure> {
+pub fn check(thread: &Thread) -> Result<(), ClientError> {
     let has_changed = thread.refresh_database() || SEEN.get() != CHANGES.load(SeqCst);
     if has_changed && has_looked(thread) {
-        return Err(Failure::new(failure::ABORTED, "a database has got another collation; try it again"));
+        return Err(ClientError::new(
+            client_error::ABORTED,
+            "a database has got another collation; try it again",
+        ));
     }
     Ok(())
 }

@@ -42,8 +42,8 @@ use wsrep::{Applier, Flags, NewTable, Pass, Sql, Subject, Thread, Uncached};
 
 use crate::accounts::configured::{self, Loan};
 use crate::accounts::roster::Roster;
+use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::{Offer, Sequencer};
-use crate::failure::{self, Failure};
 use crate::legacy::doubtful::Doubtful;
 use crate::legacy::replay_accounts;
 use crate::maintenance::inspect;
@@ -264,7 +264,7 @@ pub fn begin(
     sequencer: Arc<Sequencer>,
     events: &[u8],
     names: &[Vec<&[u8]>],
-) -> Result<Tip, Failure> {
+) -> Result<Tip, ClientError> {
     variables::check(thread, events)?;
     statement_text::check(thread, events)?;
     crate::accounts::senders::check(thread, events)?;
@@ -284,7 +284,7 @@ pub fn begin(
         || alters_beside_foreign_keys(member, events),
     )?;
     if !thread.reopen_locked_tables() {
-        return Err(Failure::new(thread.error(), "the locked tables could not be opened again"));
+        return Err(ClientError::new(thread.error(), "the locked tables could not be opened again"));
     }
     let no_copy = keep_copies_off(member, thread)?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
@@ -297,7 +297,7 @@ pub fn begin(
     let moves_before = session::with(thread, |local| local.trigger_moves);
     if thread.is_dropping_trigger() && member.schema.trigger_moves() != moves_before {
         let why = "another schema change may have moved the trigger meanwhile; try it again";
-        return Err(call_off(member, thread, &sequencer, tip, Failure::new(failure::ABORTED, why)));
+        return Err(call_off(member, thread, &sequencer, tip, ClientError::new(client_error::ABORTED, why)));
     }
     // Another change may have made a table of that name meanwhile.
     if replaces && let Err(failure) = replacements::check(names) {
@@ -308,7 +308,7 @@ pub fn begin(
     }
     if thread.subject() == Some(Subject::Accounts) {
         let Some(users) = configured::describe(member, Some(statement_of(events))) else {
-            let why = Failure::new(failure::ABORTED, "the tables of accounts are locked; try again");
+            let why = ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again");
             return Err(call_off(member, thread, &sequencer, tip, why));
         };
         *member.schema.users_before.lock() = Some((tip.position, users));
@@ -345,7 +345,13 @@ fn alters_beside_foreign_keys(member: &Member, events: &[u8]) -> bool {
 }
 
 /// Logs a void result for a change that has not begun, and returns the error for its client.
-fn call_off(member: &Member, thread: &Thread, sequencer: &Sequencer, tip: Tip, why: Failure) -> Failure {
+fn call_off(
+    member: &Member,
+    thread: &Thread,
+    sequencer: &Sequencer,
+    tip: Tip,
+    why: ClientError,
+) -> ClientError {
     member.queue.end_own_change(tip.position, false);
     let ending = Ending { error: why.code, is_void: true, digest: None };
     let result = sequencer.finish_schema_change(tip.position, ending, true);
@@ -354,7 +360,7 @@ fn call_off(member: &Member, thread: &Thread, sequencer: &Sequencer, tip: Tip, w
 }
 
 /// The change that a session or an applier runs is about to make `table`.
-pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     // `OPTIMIZE` and its like keep the definition, and report an error as a row.
     if !member.schema.is_known_to_succeed.load(SeqCst) && thread.subject() == Some(Subject::Tables) {
         table_rules::check(member, table)?;
@@ -370,18 +376,22 @@ pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result
 }
 
 /// InnoDB would keep the list of deleted documents that [`crate::apply::fulltext::before_change`] wanted to be rid of.
-pub fn check_without_rebuild(member: &Member) -> Result<(), Failure> {
+pub fn check_without_rebuild(member: &Member) -> Result<(), ClientError> {
     let why =
         "this FULLTEXT index could hide rows; add it in a statement of its own, or say ALGORITHM = COPY";
     if member.schema.is_known_to_succeed.load(SeqCst) {
         Ok(())
     } else {
-        Err(Failure::new(failure::NOT_SUPPORTED, why))
+        Err(ClientError::new(client_error::NOT_SUPPORTED, why))
     }
 }
 
 /// Judges a table that gets another name, as [`check_table`] does a new one.
-pub fn check_renaming(member: &Member, thread: &Thread, paths: [&std::path::Path; 2]) -> Result<(), Failure> {
+pub fn check_renaming(
+    member: &Member,
+    thread: &Thread,
+    paths: [&std::path::Path; 2],
+) -> Result<(), ClientError> {
     let is_judged = thread.is_changing_schema() && thread.subject() == Some(Subject::Tables);
     if is_judged && !member.schema.is_known_to_succeed.load(SeqCst) {
         foreign_keys::check_renaming(member, paths)?;
@@ -393,24 +403,24 @@ pub fn check_renaming(member: &Member, thread: &Thread, paths: [&std::path::Path
 ///
 /// A `KILL` gets through while the server uses the tables of statistics, with `wsrep_on` turned off. It then fails the parsing of
 /// triggers, unless that is for a `RENAME TABLE`. Only the true error keeps [`end`] from logging a result that no replica would come to.
-pub fn forget_kill(member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
+pub fn forget_kill(member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
     const SYNTAX: u32 = 1064;
     let is_own = || member.schema.connection() == Some(thread.connection());
     (code == SYNTAX && is_own() && thread.is_interrupted()).then(|| {
         thread.ignore_interruptions();
-        Failure::interrupted()
+        ClientError::interrupted()
     })
 }
 
 /// The rest of step 2, and step 3.
-pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
+pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     member.schema.unsettled.end_statement();
     // `CREATE VIEW` may run a function to learn a column's type, and the server ends the change with that function's first
     // statement. The view would be made after its result. No handler in the function can take the interruption.
     if member.schema.is_of_view.load(SeqCst) && thread.subject() != Some(Subject::ViewOrTrigger) {
         let why = "this cannot be replicated: a function runs a statement during CREATE VIEW; declare it NOT DETERMINISTIC";
-        thread.raise(failure::NOT_SUPPORTED, why);
+        thread.raise(client_error::NOT_SUPPORTED, why);
         thread.interrupt();
     }
     let error = thread.error();
@@ -423,7 +433,8 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     }
     // The server has forgotten a timeout by now.
     let is_stopped = thread.is_interrupted()
-        || [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT, failure::TIMED_OUT].contains(&error);
+        || [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT, client_error::TIMED_OUT]
+            .contains(&error);
     if error != 0 && !ending.is_void && is_stopped {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
         member
@@ -459,7 +470,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
 fn own_outcome(member: &Member, thread: &Thread, tip: Tip) -> Outcome {
     // `OPTIMIZE` and its like give the client their error as a row, also when they are a part of `ALTER TABLE`.
     let is_stopped_quietly = thread.error() == 0 && thread.has_overrun_limit();
-    let error = if is_stopped_quietly { failure::STATEMENT_TIMEOUT } else { thread.error() };
+    let error = if is_stopped_quietly { client_error::STATEMENT_TIMEOUT } else { thread.error() };
     let errors = Vec::from_iter((error != 0).then_some(error));
     let mut outcome = member.schema.observer.end(member, errors, false);
     let is_idle = member.schema.shows_in_definitions.load(SeqCst)

@@ -11,7 +11,7 @@ use synod_types::TxnId;
 use wsrep::Sql;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::failure;
+use crate::client_error;
 use crate::member::Member;
 
 /// The server's own tables that hold accounts and stored programs.
@@ -41,7 +41,7 @@ pub struct Ending {
 
 impl Ending {
     /// That of a change whose primary has crashed in it, or was lost before it had logged a result.
-    pub const GIVEN_UP: Self = Self { error: failure::INTERRUPTED, is_void: true, digest: None };
+    pub const GIVEN_UP: Self = Self { error: client_error::INTERRUPTED, is_void: true, digest: None };
 }
 
 /// How a schema change ended here.

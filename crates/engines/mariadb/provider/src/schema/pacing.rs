@@ -15,8 +15,8 @@ use synod_runtime::PeerStore;
 use synod_types::Position;
 use wsrep::{Subject, Thread};
 
+use crate::client_error::{self, ClientError};
 use crate::commit::order::Hold;
-use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
 use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
@@ -68,7 +68,7 @@ impl Spacing {
         thread: &Thread,
         is_atomic: impl Fn() -> bool,
         alters_beside_foreign_keys: impl Fn() -> bool,
-    ) -> Result<Option<MutexGuard<'_, Pace>>, Failure> {
+    ) -> Result<Option<MutexGuard<'_, Pace>>, ClientError> {
         // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
         let holds_locks = session::with(thread, |local| local.session.holds_locks());
         let is_safe = || is_atomic() && !alters_beside_foreign_keys();
@@ -78,11 +78,13 @@ impl Spacing {
         let began = Instant::now();
         let has_waited_too_long = || holds_locks && began.elapsed() > LONGEST_WAIT_WITH_LOCKS;
         let timed_out =
-            || Failure::new(failure::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
+            || ClientError::new(client_error::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
         let give_up = || {
             (member.sequencer_for(thread).err())
-                .or_else(|| session::with(thread, |local| local.session.is_evicted()).then(Failure::aborted))
-                .or_else(|| Failure::of_interruption(thread))
+                .or_else(|| {
+                    session::with(thread, |local| local.session.is_evicted()).then(ClientError::aborted)
+                })
+                .or_else(|| ClientError::of_interruption(thread))
                 .or_else(|| has_waited_too_long().then(timed_out))
         };
         let mut pace = loop {
@@ -113,7 +115,7 @@ impl Spacing {
             let may_catch_up = are_behind && furthest(&stores) >= oldest;
             if is_risky && !may_catch_up && began.elapsed() > WAIT {
                 let why = "a crash in this statement could cost the last copy of the rows; try again once a replica runs";
-                return Err(Failure::new(failure::TIMED_OUT, why));
+                return Err(ClientError::new(client_error::TIMED_OUT, why));
             }
             give_up().map_or(Ok(()), Err)?;
             std::thread::sleep(POLL);
@@ -126,14 +128,19 @@ impl Spacing {
 pub fn keep_copies_off<'a>(
     member: &'a Member,
     thread: &Thread,
-) -> Result<RwLockReadGuard<'a, Vec<Hold<'static>>>, Failure> {
+) -> Result<RwLockReadGuard<'a, Vec<Hold<'static>>>, ClientError> {
     let (began, is_of_view) = (Instant::now(), thread.subject() == Some(Subject::ViewOrTrigger));
     let patience = if is_of_view { LONGEST_WAIT_OF_VIEW } else { LONGEST_WAIT_WITH_LOCKS };
     loop {
         match member.pauses.try_read().filter(|pauses| pauses.is_empty()) {
             Some(pauses) => return Ok(pauses),
             None if began.elapsed() < patience => std::thread::sleep(POLL),
-            None => return Err(Failure::new(failure::TIMED_OUT, "this member is being copied; try again")),
+            None => {
+                return Err(ClientError::new(
+                    client_error::TIMED_OUT,
+                    "this member is being copied; try again",
+                ));
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use synod_mariadb_server::{REHEARSAL, meaning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::rules::table_rules;
@@ -34,25 +34,25 @@ thread_local! {
     static COPY: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
 }
 
-pub fn reserved_name() -> Failure {
-    Failure::unrepeatable(&format!("tables named {REHEARSAL}... are each member's own; use another name"))
+pub fn reserved_name() -> ClientError {
+    ClientError::unrepeatable(&format!("tables named {REHEARSAL}... are each member's own; use another name"))
 }
 
 /// Refuses a schema change that would make or use a table with a rehearsal's name.
-pub fn check_names(statement: &[u8]) -> Result<(), Failure> {
+pub fn check_names(statement: &[u8]) -> Result<(), ClientError> {
     let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
     if text.contains(REHEARSAL) { Err(reserved_name()) } else { Ok(()) }
 }
 
 /// Checks the statement that the thread is about to log as `events`, and says whether it has `OR REPLACE`.
-pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Failure> {
+pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, ClientError> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     let mut statements = synod_mariadb_record::statements(events);
     let (database, statement) = statements.pop().unwrap_or_default();
     let all = Vec::from_iter(tokens(&statement));
     let (settings, rest) = split_settings(&all)?;
     let Some(creation) = Creation::parse(&statement, rest) else {
-        return Err(Failure::unrepeatable("Synod cannot find the table's name in the statement"));
+        return Err(ClientError::unrepeatable("Synod cannot find the table's name in the statement"));
     };
 
     let (is_copy, replaces) = (!statements.is_empty(), creation.replaces);
@@ -90,28 +90,29 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Fa
     let rehearsing = Sql::spawn(&member.server, "synod-rehearsal", move |sql| {
         run(sql, &preparation, &creation, &own_name)
     });
-    let rehearsing = rehearsing.map_err(|error| Failure::new(failure::UNAVAILABLE, error.to_string()))?;
+    let rehearsing =
+        rehearsing.map_err(|error| ClientError::new(client_error::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => {
             COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
             table_rules::check(member, &table).map(|()| replaces)
         }
-        Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
+        Ok(None) => Err(ClientError::unrepeatable("the table would not be InnoDB's")),
         Err(error) if error.code == NO_SUCH_TABLE && thread.has_temporary_tables() => {
-            Err(Failure::temporary_tables())
+            Err(ClientError::temporary_tables())
         }
         // The real statement might not fail, and nothing is known of the table that it would make.
-        Err(error) => Err(Failure::new(error.code, error.message.replace(&name, &real_name))),
+        Err(error) => Err(ClientError::new(error.code, error.message.replace(&name, &real_name))),
     }
 }
 
 /// Checks the table that the thread's statement is about to make, if that copies a temporary one.
-pub fn check_copy(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+pub fn check_copy(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     match COPY.get() {
         Some((statement, rehearsed))
             if statement == thread.statement() && rehearsed != meaning(table.definition.clone()) =>
         {
-            Err(Failure::unrepeatable(
+            Err(ClientError::unrepeatable(
                 "replicas would copy this temporary table otherwise; spell out the definition",
             ))
         }

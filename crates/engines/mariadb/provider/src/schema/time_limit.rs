@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use wsrep::{Allowance, Pass, Subject, Thread};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::Member;
 use crate::rules::table_rules;
 
@@ -63,12 +63,12 @@ fn has_many_rows(member: &Member, path: &Path) -> bool {
 }
 
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.
-pub fn explain(thread: &Thread, code: u32) -> Option<Failure> {
+pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
     let advice = "this held up all writes for too long, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
                   or allow it longer with SET max_statement_time = SECONDS";
-    let is_interruption = [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&code);
+    let is_interruption = [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT].contains(&code);
     let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();
-    (is_interruption && is_ours).then(|| Failure::new(failure::STATEMENT_TIMEOUT, advice))
+    (is_interruption && is_ours).then(|| ClientError::new(client_error::STATEMENT_TIMEOUT, advice))
 }
 
 /// The size of the files of the table at `path`, which has no extension, and of its partitions.

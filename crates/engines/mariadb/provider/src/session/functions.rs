@@ -8,7 +8,7 @@ use synod_runtime::{Admission, Role};
 use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
-use crate::failure::{self, Failure};
+use crate::client_error::{self, ClientError};
 use crate::member::{Member, WAIT};
 use crate::park::block_on_unless;
 use crate::session::{self, refuse};
@@ -41,7 +41,7 @@ impl Aggregate for Sum {
 
 fn answer<T>(
     thread: &Thread,
-    work: impl FnOnce(&'static Member) -> Result<T, Failure>,
+    work: impl FnOnce(&'static Member) -> Result<T, ClientError>,
 ) -> Result<T, Refusal> {
     work(Member::get()).map_err(|failure| refuse(thread, failure))
 }
@@ -49,7 +49,7 @@ fn answer<T>(
 /// Rehearses a bug. It exists only once the machine's owner has run `CREATE FUNCTION`, and only on the socket file.
 fn panic(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     assert!(thread.is_remote(), "synod_panic() was called");
-    Err(refuse(thread, Failure::new(failure::NOT_SUPPORTED, "this works only on the socket file")))
+    Err(refuse(thread, ClientError::new(client_error::NOT_SUPPORTED, "this works only on the socket file")))
 }
 
 fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
@@ -84,9 +84,13 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     })
 }
 
-fn if_known(position: u64) -> Result<u64, Failure> {
+fn if_known(position: u64) -> Result<u64, ClientError> {
     let why = "this snapshot was taken beside a slow commit, so its position is not known; try the transaction again";
-    if position == UNKNOWN_POSITION { Err(Failure::new(failure::TIMED_OUT, why)) } else { Ok(position) }
+    if position == UNKNOWN_POSITION {
+        Err(ClientError::new(client_error::TIMED_OUT, why))
+    } else {
+        Ok(position)
+    }
 }
 
 /// A session that has a role keeps it until it is closed.
@@ -105,19 +109,26 @@ fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
 fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         if !thread.has_begun() {
-            return Err(Failure::new(failure::BAD_ARGUMENT, "call synod_snapshot right after BEGIN"));
+            return Err(ClientError::new(
+                client_error::BAD_ARGUMENT,
+                "call synod_snapshot right after BEGIN",
+            ));
         }
         if !thread.keeps_snapshot() {
             let why = "later reads would not use this snapshot; begin the transaction at REPEATABLE READ";
-            return Err(Failure::new(failure::NOT_SUPPORTED, why));
+            return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
         }
         session::with(thread, |local| local.session.admission(member))?;
         let hold = member.order.hold_in_turn();
         let began = Instant::now();
-        let late =
-            || Failure::new(failure::TIMED_OUT, "a schema change or a large commit is under way; try again");
+        let late = || {
+            ClientError::new(
+                client_error::TIMED_OUT,
+                "a schema change or a large commit is under way; try again",
+            )
+        };
         block_on_unless(member.order.reached(hold.position), || {
-            Failure::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
+            ClientError::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
         let earlier = thread.snapshot_position();
         thread.begin_snapshot();
@@ -130,7 +141,7 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
         let sequencer = member.sequencer_for(thread)?;
         // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
         if thread.is_in_denied_transaction() {
-            return Err(Failure::denied_before());
+            return Err(ClientError::denied_before());
         }
         session::with(thread, |local| {
             let (session, owner) = (local.session.clone(), local.user.clone());
@@ -145,18 +156,20 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
             [Value::Text(text)] => String::from_utf8_lossy(text).parse::<TxnId>().ok(),
             _ => None,
         };
-        let id =
-            id.ok_or(Failure::new(failure::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'"))?;
+        let id = id.ok_or(ClientError::new(
+            client_error::BAD_ARGUMENT,
+            "synod_txn_status takes an ID such as '21-4711'",
+        ))?;
         let is_admin = |name: &str| match &member.config.users[..] {
             [] => true,
             users => users.iter().any(|user| user.name == name && user.access == Access::Admin),
         };
         let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
-        let runtime = member.runtime().ok_or_else(Failure::recovering)?;
+        let runtime = member.runtime().ok_or_else(ClientError::recovering)?;
         let lookup = member.tasks.spawn(async move {
             crate::session::lookup::outcome(member, runtime, id, user.as_deref()).await
         });
-        let outcome = block_on_unless(lookup, || Failure::of_interruption(thread))?;
+        let outcome = block_on_unless(lookup, || ClientError::of_interruption(thread))?;
         Ok(outcome.expect("a lookup does not panic").to_string())
     })
 }
@@ -165,15 +178,22 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
 fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |member| {
         let &[Value::Integer(position @ 0..), Value::Integer(limit @ 0..)] = arguments else {
-            return Err(Failure::new(failure::BAD_ARGUMENT, "synod_wait takes a position and milliseconds"));
+            return Err(ClientError::new(
+                client_error::BAD_ARGUMENT,
+                "synod_wait takes a position and milliseconds",
+            ));
         };
         let admission = session::with(thread, |local| local.session.admission(member))?;
         let (began, limit) = (Instant::now(), Duration::from_millis(limit as u64));
-        let late =
-            || Failure::new(failure::TIMED_OUT, format!("this member has not reached position {position}"));
+        let late = || {
+            ClientError::new(
+                client_error::TIMED_OUT,
+                format!("this member has not reached position {position}"),
+            )
+        };
         block_on_unless(member.order.reached(Position(position as u64)), || {
             (admission.is_over().then(|| member.role_changed(&admission)))
-                .or_else(|| Failure::of_interruption(thread))
+                .or_else(|| ClientError::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
         })?;
         let is_too_old = |snapshot| snapshot < position as u64 || snapshot == UNKNOWN_POSITION;
@@ -181,7 +201,7 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
             let why = format!(
                 "this transaction's snapshot may be older than position {position}; roll back, and wait before reading"
             );
-            return Err(Failure::new(failure::TIMED_OUT, why));
+            return Err(ClientError::new(client_error::TIMED_OUT, why));
         }
         Ok(member.order.position().0)
     })

@@ -20,10 +20,10 @@ use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::{Cork, Event, Refusal, Thread};
 
+use crate::client_error::{self, ClientError};
 use crate::commit::permits::Slot;
 use crate::commit::write_sets;
 use crate::engine::MariaDb;
-use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::reads;
 use crate::reads::freshness::{self, Freshness};
@@ -56,12 +56,12 @@ pub struct Session {
 
 impl Session {
     /// The role that the session belongs to: the first that the member has had since it was opened.
-    pub fn admission(&self, member: &Member) -> Result<Admission<MariaDb>, Failure> {
+    pub fn admission(&self, member: &Member) -> Result<Admission<MariaDb>, ClientError> {
         if let Some(admission) = self.admission.get() {
             return Ok(admission.clone());
         }
         let current =
-            member.runtime().and_then(|runtime| runtime.admit().ok()).ok_or_else(Failure::recovering)?;
+            member.runtime().and_then(|runtime| runtime.admit().ok()).ok_or_else(ClientError::recovering)?;
         Ok(if self.is_remote { self.admission.get_or_init(|| current).clone() } else { current })
     }
 
@@ -203,7 +203,7 @@ struct Request {
     /// A transaction that it has sequenced, and whose outcome this member has not learned.
     in_doubt: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
-    refusal: Option<Failure>,
+    refusal: Option<ClientError>,
 }
 
 thread_local! {
@@ -272,9 +272,9 @@ impl Local {
     }
 
     /// Returns the only answer that the request may get from now on.
-    pub fn note_doubt(&mut self, id: TxnId) -> Failure {
+    pub fn note_doubt(&mut self, id: TxnId) -> ClientError {
         self.request.in_doubt = Some(id.original());
-        Failure::unknown_outcome(id.original())
+        ClientError::unknown_outcome(id.original())
     }
 
     pub fn note_made_table(&mut self) {
@@ -303,7 +303,7 @@ impl Local {
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.program.end_statement(thread);
         self.has_sent_values |= thread.is_taking_value();
-        if self.is_owed_abort && failed && failure::tells_of_abort(thread.error()) {
+        if self.is_owed_abort && failed && client_error::tells_of_abort(thread.error()) {
             self.is_owed_abort = self.must_hear_abort && !self.is_heard(thread);
         }
         // A request without an answer tells the client nothing of an abort that has come before it.
@@ -311,9 +311,9 @@ impl Local {
             !thread.is_autocommitting() || (self.is_in_transaction && thread.gives_no_answer());
         if failed && ends_request && self.is_in_transaction {
             // After an error that tells of an abort, a transaction without changes is already the client's next one.
-            let is_denial = match failure::tells_of_abort(thread.error()) {
+            let is_denial = match client_error::tells_of_abort(thread.error()) {
                 true => thread.has_written(),
-                false => failure::means_not_committed(thread.error()),
+                false => client_error::means_not_committed(thread.error()),
             };
             if is_denial {
                 thread.deny_transaction();
@@ -365,44 +365,46 @@ impl Local {
     }
 
     /// No error may say that nothing was committed, if something was or may have been.
-    fn make_truthful(&self, failure: Failure) -> Failure {
+    fn make_truthful(&self, failure: ClientError) -> ClientError {
         match (self.request.in_doubt, self.request.committed) {
-            (Some(id), _) => Failure::unknown_outcome(id),
-            (None, Some(id)) if failure::means_not_committed(failure.code) => failure.after_commit(id),
+            (Some(id), _) => ClientError::unknown_outcome(id),
+            (None, Some(id)) if client_error::means_not_committed(failure.code) => failure.after_commit(id),
             _ => failure,
         }
     }
 
     /// The true answer, if `code` contradicts what the request has done. For OK, `code` is 0.
-    fn contradiction(&self, thread: &Thread, code: u32) -> Option<Failure> {
-        let is_of_commit = self.request.committer == Some(thread.statement()) || failure::is_about_file(code);
+    fn contradiction(&self, thread: &Thread, code: u32) -> Option<ClientError> {
+        let is_of_commit =
+            self.request.committer == Some(thread.statement()) || client_error::is_about_file(code);
         if let (None, Some(id)) = (self.request.in_doubt, self.request.committed)
             && is_of_commit
-            && ![0, failure::UNKNOWN_OUTCOME].contains(&code)
+            && ![0, client_error::UNKNOWN_OUTCOME].contains(&code)
         {
             return Some(
-                Failure::new(code, "the statement may have done all of its work, or a part").after_commit(id),
+                ClientError::new(code, "the statement may have done all of its work, or a part")
+                    .after_commit(id),
             );
         }
         let is_false = match self.request.in_doubt {
-            Some(_) => code != failure::UNKNOWN_OUTCOME,
-            None => self.request.committed.is_some() && failure::means_not_committed(code),
+            Some(_) => code != client_error::UNKNOWN_OUTCOME,
+            None => self.request.committed.is_some() && client_error::means_not_committed(code),
         };
-        is_false.then(|| self.make_truthful(Failure::new(code, "run only the rest of it again")))
+        is_false.then(|| self.make_truthful(ClientError::new(code, "run only the rest of it again")))
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
-    fn correct(&self, member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
+    fn correct(&self, member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
         match &self.request.refusal {
-            Some(refusal) if failure::stands_for_refusal(code) => Some(refusal.clone()),
+            Some(refusal) if client_error::stands_for_refusal(code) => Some(refusal.clone()),
             // Without a query, that number has its usual meaning of an unknown command.
-            _ if code == failure::NOT_READY && thread.with_query(|query| !query.is_empty()) => {
+            _ if code == client_error::NOT_READY && thread.with_query(|query| !query.is_empty()) => {
                 let why =
                     "this member is starting, stopping or being copied; try again, or use another member";
-                Some(self.make_truthful(Failure::new(failure::UNAVAILABLE, why)))
+                Some(self.make_truthful(ClientError::new(client_error::UNAVAILABLE, why)))
             }
             // The server's own refusal of a write does not say where the primary is.
-            _ if code == failure::NOT_PRIMARY && !thread.is_selecting() && !member.is_primary() => {
+            _ if code == client_error::NOT_PRIMARY && !thread.is_selecting() && !member.is_primary() => {
                 Some(self.make_truthful(member.not_primary()))
             }
             _ => self.contradiction(thread, code),
@@ -436,7 +438,7 @@ pub fn is_in_transaction(thread: &Thread) -> bool {
 }
 
 /// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
-pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
+pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let Some(admission) = with(thread, |local| local.unconfirmed.clone()) else { return Ok(()) };
     with(thread, |local| local.slot = None);
     reads::wait_for_latest(member, thread)?;
@@ -445,10 +447,11 @@ pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
 }
 
 /// Fails the current statement, and with it the rest of the request.
-pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
+pub fn refuse(thread: &Thread, failure: ClientError) -> Refusal {
     let failure = with(thread, |local| {
         // An earlier refusal interrupts the thread, which ends its waits as a time limit would.
-        let earlier = local.request.refusal.clone().filter(|_| failure.code == failure::STATEMENT_TIMEOUT);
+        let earlier =
+            local.request.refusal.clone().filter(|_| failure.code == client_error::STATEMENT_TIMEOUT);
         let failure = earlier.unwrap_or_else(|| local.make_truthful(failure));
         local.request.refusal.insert(failure).clone()
     });
@@ -462,8 +465,8 @@ pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
 /// A schema change has been judged by the error that stopped it. That may now be replaced, if it denies an earlier commit.
 pub fn correct_after_change(thread: &Thread) {
     let code = thread.error();
-    if failure::means_not_committed(code) && with(thread, |local| local.request.committed.is_some()) {
-        let failure = Failure::new(code, thread.message());
+    if client_error::means_not_committed(code) && with(thread, |local| local.request.committed.is_some()) {
+        let failure = ClientError::new(code, thread.message());
         thread.forget_error();
         refuse(thread, failure);
     }
@@ -475,10 +478,10 @@ pub fn correct_after_change(thread: &Thread) {
 /// the preparation of a `SELECT` and in `COM_STATISTICS`. The client would go on in autocommit, and its `COMMIT` succeed.
 pub fn report_abort(thread: &Thread) {
     with(thread, |local| local.id.note_rollback(thread, true));
-    refuse(thread, Failure::aborted());
+    refuse(thread, ClientError::aborted());
     with(thread, |local| {
         // Another error, such as 1317, is about one statement, and the client would go on to commit the rest.
-        let is_misled = local.is_in_transaction && !failure::tells_of_abort(thread.error());
+        let is_misled = local.is_in_transaction && !client_error::tells_of_abort(thread.error());
         let is_unheard = local.is_in_transaction && !thread.is_nested() && !local.is_heard(thread);
         local.is_owed_abort = thread.error() == 0 || is_misled || is_unheard;
         local.must_hear_abort = local.is_in_transaction;
@@ -518,7 +521,7 @@ fn report_rollback(thread: &Thread) {
     let is_refusal = |local: &Local| local.request.refusal.as_ref().is_some_and(|it| it.code == error);
     // Outside a request, the session is being reset or closed, or is aborted by another thread.
     let is_expected = with(thread, |local| !local.session.is_busy() || is_refusal(local));
-    if is_expected || thread.is_ending_transaction() || failure::tells_of_abort(error) {
+    if is_expected || thread.is_ending_transaction() || client_error::tells_of_abort(error) {
         return;
     }
     thread.forget_error();
@@ -552,7 +555,7 @@ fn has_ended_with_transaction(thread: &Thread, ends_request: bool) -> bool {
 
 /// Whether the statement has an error that asks for another try.
 fn has_denial(thread: &Thread) -> bool {
-    failure::means_not_committed(thread.error()) || failure::tells_of_abort(thread.error())
+    client_error::means_not_committed(thread.error()) || client_error::tells_of_abort(thread.error())
 }
 
 /// The server gives `EXPLAIN UPDATE` the kind of an `UPDATE`.
@@ -591,7 +594,7 @@ fn addresses(text: &[u8]) -> Range<usize> {
     start.addr()..end.addr()
 }
 
-fn raise(thread: &Thread, failure: &Failure) {
+fn raise(thread: &Thread, failure: &ClientError) {
     IS_RAISING.set(true);
     thread.raise(failure.code, &failure.message);
     IS_RAISING.set(false);
@@ -665,7 +668,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                     local.cork = thread.cork();
                 }
             });
-            let at_once = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
+            let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
                 .or_else(|| crate::rules::portions::check_cursor(thread).err());
             // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither. And a
             // prepared write would first fail in its wait for the majority, with another error.
@@ -706,13 +709,13 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
             unlogged::before_error(thread, code);
             crate::rules::examined::note_error(thread, code);
-            let correction = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
+            let correction = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
                 .or_else(|| time_limit::explain(thread, code))
                 .or_else(|| crate::schema::forget_kill(member, thread, code))
                 .or_else(|| freshness::before_denying_table(member, thread, code))
                 .or_else(|| with(thread, |local| local.correct(member, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.
-            let is_read = correction.is_none() && !failure::means_not_committed(code);
+            let is_read = correction.is_none() && !client_error::means_not_committed(code);
             if let Some(failure) = correction {
                 raise(thread, &failure);
             } else if is_read && let Err(failure) = confirm_late(member, thread) {

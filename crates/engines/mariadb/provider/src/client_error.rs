@@ -49,12 +49,12 @@ pub fn stands_for_refusal(code: u32) -> bool {
 }
 
 #[derive(Clone, Debug)]
-pub struct Failure {
+pub struct ClientError {
     pub code: u32,
     pub message: String,
 }
 
-impl Failure {
+impl ClientError {
     pub fn new(code: u32, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
