@@ -1,8 +1,8 @@
 //! Limits how many transactions execute at once. When hundreds do, they meet at InnoDB's latches, which wake all of
 //! their waiters at each release, and the server spends its time on that.
 //!
-//! A transaction has a *slot* from its start until it asks to commit. One that takes long is waiting for a lock or a
-//! disk, or is large, and should keep nobody out. So a slot expires, and the limit can delay but never deadlock.
+//! A transaction has a *permit* from its start until it asks to commit. One that takes long is waiting for a lock or a
+//! disk, or is large, and should keep nobody out. So a permit expires, and the limit can delay but never deadlock.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,10 +16,10 @@ use crate::park::Ticket;
 
 /// This is about how many a latch can bear, so it does not grow with the number of cores. Fewer would leave cores idle
 /// while the next in line is woken.
-pub const SLOTS: usize = 32;
+pub const PERMITS: usize = 32;
 const LIFETIME: Duration = Duration::from_millis(10);
 
-pub struct Slots {
+pub struct Permits {
     limit: usize,
     state: Mutex<State>,
     has_waiters: Notify,
@@ -27,28 +27,28 @@ pub struct Slots {
 
 #[derive(Default)]
 struct State {
-    /// The number of each slot in use and when it was given out, oldest first.
+    /// The number of each permit in use and when it was given out, oldest first.
     taken: VecDeque<(u64, Instant)>,
     last_number: u64,
     waiting: VecDeque<Arc<Ticket<u64>>>,
 }
 
 /// Dropping it lets the next transaction in.
-pub struct Slot<'a> {
-    slots: &'a Slots,
+pub struct Permit<'a> {
+    permits: &'a Permits,
     number: u64,
 }
 
-impl Slots {
+impl Permits {
     pub fn new(limit: usize) -> Self {
         Self { limit, state: Mutex::default(), has_waiters: Notify::new() }
     }
 
-    /// Waits for a slot, behind all who asked earlier.
-    pub fn take(&self) -> Slot<'_> {
+    /// Waits for a permit, behind all who asked earlier.
+    pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
         if state.taken.len() < self.limit {
-            return Slot { slots: self, number: state.give_out() };
+            return Permit { permits: self, number: state.give_out() };
         }
         let ticket = Ticket::new();
         state.waiting.push_back(ticket.clone());
@@ -56,10 +56,10 @@ impl Slots {
             self.has_waiters.notify_one();
         }
         drop(state);
-        Slot { slots: self, number: ticket.wait() }
+        Permit { permits: self, number: ticket.wait() }
     }
 
-    /// Takes back old slots, whenever somebody waits for one.
+    /// Takes back old permits, whenever somebody waits for one.
     pub async fn expire(&self) {
         loop {
             self.has_waiters.notified().await;
@@ -92,9 +92,9 @@ impl State {
     }
 }
 
-impl Drop for Slot<'_> {
+impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.slots.free(|number, _| number == self.number);
+        self.permits.free(|number, _| number == self.number);
     }
 }
 
@@ -106,10 +106,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_more_run_than_there_are_slots() {
-        let (slots, running) = (Slots::new(3), AtomicUsize::new(0));
+    fn no_more_run_than_there_are_permits() {
+        let (permits, running) = (Permits::new(3), AtomicUsize::new(0));
         let work = || {
-            let _slot = slots.take();
+            let _permit = permits.take();
             assert!(running.fetch_add(1, SeqCst) < 3);
             std::thread::yield_now();
             running.fetch_sub(1, SeqCst);
@@ -120,12 +120,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_slot_that_is_kept_does_not_keep_others_out() {
-        let slots: &Slots = Box::leak(Box::new(Slots::new(1)));
-        let kept = slots.take();
-        tokio::spawn(slots.expire());
-        let _next = tokio::task::spawn_blocking(|| slots.take()).await.unwrap();
+    async fn a_permit_that_is_kept_does_not_keep_others_out() {
+        let permits: &Permits = Box::leak(Box::new(Permits::new(1)));
+        let kept = permits.take();
+        tokio::spawn(permits.expire());
+        let _next = tokio::task::spawn_blocking(|| permits.take()).await.unwrap();
         drop(kept);
-        assert_eq!(slots.state.lock().taken.len(), 1, "an expired slot is not freed twice");
+        assert_eq!(permits.state.lock().taken.len(), 1, "an expired permit is not freed twice");
     }
 }

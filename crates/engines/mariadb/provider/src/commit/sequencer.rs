@@ -153,10 +153,10 @@ impl Sequencer {
     }
 
     fn try_commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, ClientError> {
-        let (session, held_id, slot) =
-            session::with(thread, |local| (local.session.clone(), local.id.get(), local.take_slot()));
+        let (session, held_id, permit) =
+            session::with(thread, |local| (local.session.clone(), local.id.get(), local.take_permit()));
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
-        drop(slot);
+        drop(permit);
         if held_id.is_some_and(|it| it.epoch != self.epoch) {
             return Err(self.member.not_primary());
         }

@@ -21,7 +21,7 @@ use synod_types::{Position, Tip, TxnId};
 use wsrep::{Cork, Event, Refusal, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::commit::permits::Slot;
+use crate::commit::permits::Permit;
 use crate::commit::write_sets;
 use crate::engine::MariaDb;
 use crate::member::Member;
@@ -173,7 +173,7 @@ pub struct Local {
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
-    slot: Option<Slot<'static>>,
+    permit: Option<Permit<'static>>,
     /// Holds back the answers to a one-shot request's statements, until the last.
     cork: Option<Cork>,
     request: Request,
@@ -254,7 +254,7 @@ impl Local {
             prepared_read: None,
             is_in_transaction: false,
             unconfirmed: None,
-            slot: None,
+            permit: None,
             cork: None,
             request,
         }
@@ -289,8 +289,8 @@ impl Local {
         self.unconfirmed.is_some()
     }
 
-    pub fn take_slot(&mut self) -> Option<Slot<'static>> {
-        self.slot.take()
+    pub fn take_permit(&mut self) -> Option<Permit<'static>> {
+        self.permit.take()
     }
 
     fn is_heard(&self, thread: &Thread) -> bool {
@@ -356,7 +356,7 @@ impl Local {
         });
         if ends_request {
             self.freshness.end_request(thread);
-            self.slot = None;
+            self.permit = None;
             self.cork = None;
             self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
@@ -419,7 +419,7 @@ pub fn admit_if_primary(member: &Member, thread: &Thread) -> bool {
     admission.is_some_and(|it| with(thread, |local| local.session.admission.set(it).is_ok()))
 }
 
-/// If the thread is starting a [one-shot](crate::reads::one_shot) request on the primary, waits for a slot and returns true.
+/// If the thread is starting a [one-shot](crate::reads::one_shot) request on the primary, waits for a permit and returns true.
 pub fn start_one_shot(member: &'static Member, thread: &Thread) -> bool {
     let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
         && thread.writes_without_snapshot();
@@ -427,8 +427,8 @@ pub fn start_one_shot(member: &'static Member, thread: &Thread) -> bool {
     let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
         return false;
     };
-    let slot = member.slots.take();
-    with(thread, |local| (local.unconfirmed, local.slot) = (Some(admission), Some(slot)));
+    let permit = member.permits.take();
+    with(thread, |local| (local.unconfirmed, local.permit) = (Some(admission), Some(permit)));
     true
 }
 
@@ -440,7 +440,7 @@ pub fn is_in_transaction(thread: &Thread) -> bool {
 /// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
 pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let Some(admission) = with(thread, |local| local.unconfirmed.clone()) else { return Ok(()) };
-    with(thread, |local| local.slot = None);
+    with(thread, |local| local.permit = None);
     reads::wait_for_latest(member, thread)?;
     with(thread, |local| local.unconfirmed = None);
     if admission.is_over() { Err(member.role_changed(&admission)) } else { Ok(()) }
