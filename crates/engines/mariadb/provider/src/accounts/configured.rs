@@ -85,7 +85,7 @@ pub fn split(lines: &str) -> Vec<Vec<&str>> {
 }
 
 /// The configured users are the primary's until this is [ended](Self::end).
-pub struct Loan {
+pub struct UserOverlay {
     /// The users whose entries are not this member's.
     others: Vec<String>,
     /// What applies this member's entries to those that the primary had configured.
@@ -95,7 +95,7 @@ pub struct Loan {
     own_lines: String,
 }
 
-impl Loan {
+impl UserOverlay {
     /// If the statement `is_old`, users with the same entry are taken too, which mends whatever came before it in the log.
     pub fn begin(member: &Member, logged: &[u8], statement: Option<Vec<u8>>, is_old: bool) -> Option<Self> {
         if logged.is_empty() {

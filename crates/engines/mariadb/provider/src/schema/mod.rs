@@ -40,7 +40,7 @@ use synod_runtime::Fault;
 use synod_types::{Epoch, Position, Timestamp, Tip};
 use wsrep::{Applier, Flags, NewTable, Pass, Sql, Subject, Thread, Uncached};
 
-use crate::accounts::configured::{self, Loan};
+use crate::accounts::configured::{self, UserOverlay};
 use crate::accounts::roster::Roster;
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::{Offer, Sequencer};
@@ -503,7 +503,7 @@ pub fn apply_change(
     block_on(member.order.reached(tip.position.previous()));
     member.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
     let is_old = is_old(member, tip);
-    let loan = Loan::begin(member, users, Some(statement_of(events)), is_old);
+    let overlay = UserOverlay::begin(member, users, Some(statement_of(events)), is_old);
     // Only a member that may have to log the result needs to know whether it is void.
     start(member, tip, events, ending.is_none());
     member.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
@@ -528,8 +528,8 @@ pub fn apply_change(
         });
     let has_lacked_room = apply::has_lacked_room();
     member.logins.note_change();
-    if let Some(loan) = loan {
-        loan.end(member);
+    if let Some(overlay) = overlay {
+        overlay.end(member);
     }
     member.schema.is_known_to_succeed.store(false, SeqCst);
     let is_for_earlier_build =
@@ -626,8 +626,10 @@ pub fn apply_result(
     if !users.is_empty() && !crate::legacy::doubtful::apply_reset(member, users) {
         if change == Position(0) {
             let has_replayed = crate::accounts::roster::has_replayed(member);
-            if let Some(loan) = Loan::begin(member, users, None, is_old(member, tip) || has_replayed) {
-                loan.end(member);
+            if let Some(overlay) =
+                UserOverlay::begin(member, users, None, is_old(member, tip) || has_replayed)
+            {
+                overlay.end(member);
             }
             if has_replayed {
                 crate::legacy::local_grants::take(member, users);
