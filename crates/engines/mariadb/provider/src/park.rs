@@ -7,7 +7,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 /// How often a thread that may wait for long looks up, to see whether it has been killed.
-pub const PATIENCE: Duration = Duration::from_millis(20);
+pub const RECHECK_PERIOD: Duration = Duration::from_millis(20);
 
 struct Unpark(Thread);
 
@@ -39,7 +39,7 @@ pub fn block_on_unless<T, E>(
                 return Ok(done);
             }
             give_up().map_or(Ok(()), Err)?;
-            thread::park_timeout(PATIENCE);
+            thread::park_timeout(RECHECK_PERIOD);
         }
     })
 }

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use wsrep::Flags;
 
 use crate::commit::order::Order;
-use crate::park::PATIENCE;
+use crate::park::RECHECK_PERIOD;
 use crate::schema::outcome::Ending;
 
 /// The subscription waits while this much is queued. It is a few tenths of a second of payments, which is also what
@@ -245,7 +245,7 @@ impl Queue {
             let is_early = state.own_change == Some(position) || is_last_change;
             let last = state.entries[state.mergeable() - 1].tip.position;
             match (!is_early).then(|| order.try_claim(position, last)).flatten() {
-                None => drop(self.has_work.wait_for(&mut state, PATIENCE)),
+                None => drop(self.has_work.wait_for(&mut state, RECHECK_PERIOD)),
                 Some(last) => {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
                     let job = state.pop(count);

@@ -17,7 +17,7 @@ use wsrep::Thread;
 use crate::client_error::{self, ClientError};
 use crate::maintenance::blockers::{ROW_POLL, read_row_waits};
 use crate::member::Member;
-use crate::park::PATIENCE;
+use crate::park::RECHECK_PERIOD;
 use crate::rules::table_rules::look;
 
 /// The server gives this number to no transaction.
@@ -106,7 +106,7 @@ fn wait(member: &Member, thread: &Thread, transaction: u64) -> Result<(), Client
             let why = "lock wait timeout exceeded: one transaction at a time writes text with a FULLTEXT index; try again";
             return Err(ClientError::new(client_error::TIMED_OUT, why));
         }
-        std::thread::park_timeout(PATIENCE);
+        std::thread::park_timeout(RECHECK_PERIOD);
     }
 }
 

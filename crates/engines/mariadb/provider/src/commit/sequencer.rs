@@ -24,7 +24,7 @@ use crate::commit::ids::Ids;
 use crate::commit::key_graph::{self, Relinking};
 use crate::commit::victims::Fate;
 use crate::member::{Member, WAIT};
-use crate::park::{PATIENCE, Ticket};
+use crate::park::{RECHECK_PERIOD, Ticket};
 use crate::schema::outcome::Ending;
 use crate::session::{self, Session};
 
@@ -34,7 +34,7 @@ const MAX_QUEUED_BYTES: usize = 3 << 20;
 
 /// A step of a sequence waits for a schema change only until that is this old. The step holds the sequence's lock, and
 /// the schema change may need a table from a session that waits for that lock, where no abort reaches it.
-const STEP_PATIENCE: Duration = Duration::from_secs(1);
+const STEP_WAIT_LIMIT: Duration = Duration::from_secs(1);
 
 /// What a session wants to commit.
 pub enum Offer<'a> {
@@ -230,7 +230,7 @@ impl Sequencer {
         let mut keys = Keys::default();
         keys.set_serial();
         let ticket = Ticket::new();
-        let mut state = self.wait_for_room(thread, thread.transaction(), STEP_PATIENCE)?;
+        let mut state = self.wait_for_room(thread, thread.transaction(), STEP_WAIT_LIMIT)?;
         state.throttle.admit(draft.bytes()).map_err(ClientError::not_admitted)?;
         let position = state.batches.tip().position.next();
         // Were the position stored before the row, a crash in between would lose the step.
@@ -287,7 +287,7 @@ impl Sequencer {
             if may_be_in_the_way && transaction.is_some() {
                 return Err(ClientError::aborted());
             }
-            self.gate.wait_for(&mut state, PATIENCE);
+            self.gate.wait_for(&mut state, RECHECK_PERIOD);
             drop(state);
             if transaction.is_some_and(|it| self.member.victims.is_aborted(it)) {
                 return Err(ClientError::aborted());

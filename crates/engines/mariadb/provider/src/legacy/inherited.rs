@@ -33,7 +33,7 @@ const CLEARS_ON_UPDATE: u8 = 8;
 const FOLLOWS_UPDATE: u8 = CASCADES_UPDATE | CLEARS_ON_UPDATE;
 
 /// A row that would be refused waits this long for a schema change to end.
-const PATIENCE: Duration = Duration::from_secs(2);
+const SCHEMA_CHANGE_WAIT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(1);
 
 /// A use of a table that meets a harmful foreign key. Whether InnoDB enforces an unfit one depends on the member's past.
@@ -163,7 +163,7 @@ pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), 
             return if verdict? { fulltext_turns::take(member, thread) } else { Ok(()) };
         }
         if thread.is_interrupted()
-            || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
+            || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + SCHEMA_CHANGE_WAIT)
         {
             return Err(ClientError::new(
                 client_error::TIMED_OUT,

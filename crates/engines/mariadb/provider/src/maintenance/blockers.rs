@@ -18,11 +18,11 @@ use crate::member::Member;
 use crate::session::Session;
 
 /// After this long, the sessions that are in the way are closed.
-const PATIENCE: Duration = Duration::from_secs(1);
+const EVICT_AFTER: Duration = Duration::from_secs(1);
 /// After this long the wait is ended.
 const LIMIT: Duration = Duration::from_secs(4);
 /// After this long a schema change has all closed, if it waits for a lock whose holder the server does not name.
-const PATIENCE_WITH_ALL: Duration = Duration::from_secs(5);
+const EVICT_ALL_AFTER: Duration = Duration::from_secs(5);
 /// After this long the server is restarted for a session's change that waits in InnoDB, and so cannot give up either.
 const LAST_LIMIT: Duration = Duration::from_secs(7);
 
@@ -135,7 +135,7 @@ impl Blockers {
         self.held = holders.iter().map(|(it, _)| (*it, longer(self.held.get(it).copied()))).collect();
         self.waited =
             (!holders.is_empty()).then(|| if self.has_timed_out { LIMIT } else { longer(self.waited) });
-        let Some(waited) = self.waited.filter(|&it| it >= PATIENCE) else { return };
+        let Some(waited) = self.waited.filter(|&it| it >= EVICT_AFTER) else { return };
         let sessions = member.sessions.matching(|it| self.held.contains_key(&it.connection));
         let changer = member.schema.connection();
         // A server that shuts down ends no session before the log has stopped waiting.
@@ -150,7 +150,7 @@ impl Blockers {
         }
         // A backup is waited for, and so are the machine's owner and our own sessions, which have no number.
         if !sessions.iter().all(|it| it.is_remote) || self.held.contains_key(&0) {
-            self.waited = Some(PATIENCE);
+            self.waited = Some(EVICT_AFTER);
         } else if let Some(changer) = changer.filter(|_| waited >= LIMIT) {
             wsrep::time_out_wait(changer);
             self.has_timed_out = true;
@@ -173,7 +173,7 @@ impl Blockers {
         // `OPTIMIZE` leaves a table to be closed, and a session that waits to commit keeps its statement's tables open.
         member.schema.set_needs_tables(change.filter(|_| self.shown.is_some() && shows(WAITING_FOR_FLUSH)));
         self.shown = surely_waits.then(|| self.shown.map_or(Duration::ZERO, |it| it + step));
-        if self.shown >= Some(PATIENCE_WITH_ALL) {
+        if self.shown >= Some(EVICT_ALL_AFTER) {
             for session in member.sessions.matching(|it| it.is_remote && Some(it.connection) != changer) {
                 evict(member, &session, "a table lock holds up the log");
             }
@@ -181,7 +181,7 @@ impl Blockers {
         // `ANALYZE` and its like send their rows while all writes wait.
         if let Some(changer) = changer.filter(|_| shows(WRITING)) {
             self.written += step.min(ROW_POLL);
-            if self.written >= 2 * PATIENCE {
+            if self.written >= 2 * EVICT_AFTER {
                 tracing::warn!("closing session {changer}: its schema change waits for it to read");
                 wsrep::hang_up(changer);
             }
@@ -194,7 +194,7 @@ impl Blockers {
     /// rarely during any long change.
     fn close_unused_tables(&mut self, change: Position, sql: &mut Sql) {
         self.change.take_if(|(position, ..)| *position != change);
-        let (_, began, due) = self.change.get_or_insert((change, Instant::now(), PATIENCE));
+        let (_, began, due) = self.change.get_or_insert((change, Instant::now(), EVICT_AFTER));
         if began.elapsed() >= *due {
             *due *= 2;
             let _ = sql.query("FLUSH LOCAL TABLES");

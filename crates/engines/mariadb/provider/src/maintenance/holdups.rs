@@ -10,7 +10,7 @@ use wsrep::{Sql, SqlError};
 use crate::member::Member;
 
 /// Looks are a second apart, so a cause that is this old has been seen twice, and has begun less than 3 s ago.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const REPORT_AFTER: Duration = Duration::from_millis(1500);
 
 const SETTINGS: &str =
     "SELECT @@global.read_only <> 0 OR @@global.wsrep_reject_queries <> 'NONE', @@global.max_connections";
@@ -43,7 +43,7 @@ impl Holdups {
     /// What holds up writes, if the last commit is at `position`.
     pub fn current(&self, position: Position) -> Option<Holdup> {
         let seen =
-            self.0.lock().filter(|seen| seen.lasts_at(position) && seen.since.elapsed() >= PATIENCE)?;
+            self.0.lock().filter(|seen| seen.lasts_at(position) && seen.since.elapsed() >= REPORT_AFTER)?;
         Holdup::after(seen.since.elapsed(), seen.cause)
     }
 

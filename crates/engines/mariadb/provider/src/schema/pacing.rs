@@ -18,7 +18,7 @@ use wsrep::{Subject, Thread};
 use crate::client_error::{self, ClientError};
 use crate::commit::order::Hold;
 use crate::member::{Member, WAIT};
-use crate::park::{PATIENCE, block_on_unless};
+use crate::park::{RECHECK_PERIOD, block_on_unless};
 use crate::session;
 
 /// The time between schema changes while a member lags. One costs it 11 to 46 syncs, so this lets a disk catch up that takes
@@ -88,7 +88,7 @@ impl Spacing {
                 .or_else(|| has_waited_too_long().then(timed_out))
         };
         let mut pace = loop {
-            match self.0.try_lock_for(PATIENCE) {
+            match self.0.try_lock_for(RECHECK_PERIOD) {
                 Some(pace) => break pace,
                 None => give_up().map_or(Ok(()), Err)?,
             }

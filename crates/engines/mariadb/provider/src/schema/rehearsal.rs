@@ -22,8 +22,8 @@ use crate::rules::variables::split_settings;
 use crate::schema::home::Home;
 
 /// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own.
-const PATIENCE: u32 = 60;
-const PATIENCE_UNDER_LOCKS: u32 = 1;
+const LOCK_WAIT_SECONDS: u32 = 60;
+const LOCK_WAIT_SECONDS_UNDER_LOCKS: u32 = 1;
 
 const NO_SUCH_TABLE: u32 = 1146;
 /// The server's error for a system-versioned table in `mysql`.
@@ -73,7 +73,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Cl
     for [name, value] in settings {
         preparation.push([b"SET SESSION ", name, b" = ", value].concat());
     }
-    let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
+    let patience = if thread.has_locked_tables() { LOCK_WAIT_SECONDS_UNDER_LOCKS } else { LOCK_WAIT_SECONDS };
     let [mode, character_set] = thread.dialect();
     let checks =
         if is_overridden("foreign_key_checks") { "NOT @@GLOBAL.foreign_key_checks" } else { "DEFAULT" };
