@@ -166,7 +166,7 @@ impl Logins {
                 let is_seated = self.seats.lock().taken.contains_key(&thread.connection());
                 if !is_seated && self.seat(member, thread).is_err() {
                     session::with(thread, |local| local.session.evict());
-                    member.keeper.wake();
+                    member.sql_thread.wake();
                 }
             }
             Event::Disconnected => drop(self.seats.lock().leave(thread.connection())),

@@ -81,7 +81,7 @@ impl Replay {
         }
         self.apply(&window)?;
         block_on(member.order.reached(tip.position));
-        member.keeper.flush_now(member, tip.position)?;
+        member.sql_thread.flush_now(member, tip.position)?;
         self.sum_rows(Moment::End);
         member.schema.doubtful.lock_out(member);
         Ok(feed.send(&member.order.tip())?)

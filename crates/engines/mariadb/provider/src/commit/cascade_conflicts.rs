@@ -53,7 +53,7 @@ impl Work<'_> {
 }
 
 /// What has happened to the tables in one term, and when it last did.
-pub struct Overlaps {
+pub struct CascadeConflicts {
     /// Nothing is known of the time before this.
     since: Instant,
     /// By each of their parent's names. Is `None` until they have been read.
@@ -67,7 +67,7 @@ pub struct Overlaps {
     suspects: Suspects,
 }
 
-impl Overlaps {
+impl CascadeConflicts {
     pub fn new() -> Self {
         Self {
             since: Instant::now(),

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Loan, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::commit::cascade_conflicts::{Overlaps, Work};
+use crate::commit::cascade_conflicts::{CascadeConflicts, Work};
 use crate::commit::conflicts::{Conflicts, Keys, Tables};
 use crate::commit::ids::Ids;
 use crate::commit::key_graph::{self, Relinking};
@@ -81,7 +81,7 @@ struct State {
     pending: VecDeque<Pending>,
     ids: Ids,
     conflicts: Conflicts,
-    overlaps: Overlaps,
+    cascades: CascadeConflicts,
     throttle: Throttle,
     clock: CommitClock,
     /// The schema change that nothing may follow until it has finished.
@@ -121,7 +121,7 @@ impl Sequencer {
             pending: VecDeque::new(),
             ids: Ids::default(),
             conflicts: Conflicts::new(tip.position),
-            overlaps: Overlaps::new(),
+            cascades: CascadeConflicts::new(),
             throttle: Throttle::default(),
             clock: CommitClock::default(),
             schema_change: None,
@@ -182,12 +182,12 @@ impl Sequencer {
         let position = state.batches.tip().position.next();
         let payload = match offer {
             Offer::Rows { transaction, keys, work, flags } => {
-                let State { overlaps, conflicts, .. } = &mut *state;
-                overlaps.check(thread, work, draft, conflicts)?;
+                let State { cascades, conflicts, .. } = &mut *state;
+                cascades.check(thread, work, draft, conflicts)?;
                 if !self.member.victims.decide(transaction, Fate::Sequenced) {
                     return Err(ClientError::aborted());
                 }
-                overlaps.add(work, draft, conflicts);
+                cascades.add(work, draft, conflicts);
                 let depends_on = state.conflicts.add(
                     position,
                     keys,
@@ -388,17 +388,17 @@ impl Sequencer {
 
     /// Reads the foreign keys, unless they are known. A schema change that ends meanwhile knows better.
     pub fn read_links(&self) {
-        let are_known = self.state.lock().overlaps.knows_links();
+        let are_known = self.state.lock().cascades.knows_links();
         if !are_known && let Some(links) = key_graph::read(self.member) {
-            let overlaps = &mut self.state.lock().overlaps;
-            if !overlaps.knows_links() {
-                overlaps.set_links(links);
+            let cascades = &mut self.state.lock().cascades;
+            if !cascades.knows_links() {
+                cascades.set_links(links);
             }
         }
     }
 
     pub fn relink(&self, change: Option<Relinking>) {
-        self.state.lock().overlaps.relink(change);
+        self.state.lock().cascades.relink(change);
     }
 
     fn depose(&self) {
@@ -485,7 +485,7 @@ impl Term for MariaDbTerm {
     fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
         let mut state = self.0.state.lock();
         let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.original().number, user);
-        self.0.member.keeper.wake();
+        self.0.member.sql_thread.wake();
         is_fenced.then(|| state.batches.tip().position)
     }
 

@@ -41,7 +41,7 @@ pub fn is_sign_of_damage(code: u32) -> bool {
     SIGNS_OF_DAMAGE.contains(&code)
 }
 
-pub struct Audits {
+pub struct Inspections {
     suspicion: Notify,
     failed_read: Notify,
     /// The tables on which reads failed when they were last tried, each with the error.
@@ -55,7 +55,7 @@ pub struct Audits {
     snapshot_threads: Runtime,
 }
 
-impl Audits {
+impl Inspections {
     pub fn new() -> io::Result<Self> {
         let mut threads = Builder::new_current_thread();
         let snapshot_threads =
@@ -132,7 +132,7 @@ fn session_task<T>(
         return Err(io::Error::other(synod_runtime::Closed));
     }
     Ok(Sql::task(&member.server, move |sql| {
-        let _open = member.audits.sessions.read();
+        let _open = member.inspections.sessions.read();
         work(&mut Local(sql))
     }))
 }
@@ -167,7 +167,7 @@ pub fn snapshot_at(
                 Err(error) => drop(deliver.send(Err(error))),
             }
         });
-        serve.map(|serve| member.audits.snapshot_threads.spawn_blocking(serve))
+        serve.map(|serve| member.inspections.snapshot_threads.spawn_blocking(serve))
     });
     async move {
         let Some(_task) = started.transpose()? else { return Ok(None) };
@@ -187,7 +187,7 @@ pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::
         if member.schema.last_begun() <= position { missing } else { Ok(None) }
     };
     let mut flush = || {
-        let _held = member.audits.writing.lock();
+        let _held = member.inspections.writing.lock();
         let writing =
             in_session(member, "synod-scrub", |sql| audit::write_pages(sql, &|| member.closed.initialized()));
         writing?.join().expect("a panic ends the process")
@@ -225,7 +225,7 @@ pub async fn follow_definitions(member: &'static Member) {
 /// Scrubs whenever there is reason to. An error alone proves nothing, so it never sets the rows aside.
 pub async fn scrub_on_suspicion(member: &'static Member) {
     loop {
-        member.audits.suspicion.notified().await;
+        member.inspections.suspicion.notified().await;
         let _ = tokio::task::spawn_blocking(move || scrub_now(member)).await;
         tokio::time::sleep(SUSPICION_REST).await;
     }
@@ -254,11 +254,11 @@ pub async fn follow_unreadable_tables(member: &'static Member) {
         let found = tried.ok().filter(|_| member.schema.last_begun() <= position);
         let is_all_well = found.as_ref().is_some_and(BTreeMap::is_empty);
         if let Some(found) = found {
-            *member.audits.unreadable.lock() = found;
+            *member.inspections.unreadable.lock() = found;
         }
         tokio::time::sleep(TRYING_REST + began.elapsed() * TRYING_REST_FACTOR).await;
         if is_all_well {
-            member.audits.failed_read.notified().await;
+            member.inspections.failed_read.notified().await;
         }
     }
 }

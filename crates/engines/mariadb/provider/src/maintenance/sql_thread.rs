@@ -28,7 +28,7 @@ const CHANGE_POLL: Duration = Duration::from_millis(50);
 /// A request that runs when its session's role ends may finish for this long. A commit is always answered.
 const GRACE: Duration = Duration::from_secs(1);
 
-pub struct Keeper {
+pub struct SqlThread {
     pub holdups: Holdups,
     flushed: AtomicU64,
     last_round: Mutex<Instant>,
@@ -36,7 +36,7 @@ pub struct Keeper {
     running: Mutex<Option<JoinHandle<()>>>,
 }
 
-impl Keeper {
+impl SqlThread {
     /// For rows that were recovered at `flushed`.
     pub fn new(flushed: Position) -> Self {
         let last_round = Mutex::new(Instant::now());
@@ -125,7 +125,7 @@ impl Rounds {
             let is_changing_schema = self.member.schema.running().is_some();
             if Instant::now() >= due {
                 match self.round(sql) {
-                    Ok(()) => *self.member.keeper.last_round.lock() = Instant::now(),
+                    Ok(()) => *self.member.sql_thread.last_round.lock() = Instant::now(),
                     Err(error) => tracing::warn!("cannot check on the server: {error}"),
                 }
                 sql.reopen();
@@ -146,7 +146,7 @@ impl Rounds {
     fn round(&mut self, sql: &mut Sql) -> Result<(), Box<dyn std::error::Error>> {
         crate::accounts::logins::end_slow_ones();
         self.restore_settings(sql)?;
-        self.member.keeper.holdups.look(self.member, sql)?;
+        self.member.sql_thread.holdups.look(self.member, sql)?;
         self.member.server.show_majority(self.member.runtime().is_some_and(|runtime| runtime.is_current()));
         self.reload_certificate(sql);
         self.member.schema.roster.update(self.member);
@@ -165,7 +165,7 @@ impl Rounds {
     }
 
     fn measure_flushed(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
-        let (keeper, position) = (&self.member.keeper, self.member.order.position());
+        let (keeper, position) = (&self.member.sql_thread, self.member.order.position());
         if position > keeper.flushed() {
             let (written, flushed) = log_sequence(sql)?;
             let durable = self.sample.take_if(|(_, needed)| *needed <= flushed).map(|(position, _)| position);

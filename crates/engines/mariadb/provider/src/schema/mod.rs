@@ -50,12 +50,12 @@ use crate::maintenance::inspect;
 use crate::member::Member;
 use crate::park::block_on;
 use crate::rules::{foreign_keys, replacements, statement_text, table_rules, variables};
-use crate::schema::orphaned::Awaited;
+use crate::schema::orphaned::Orphans;
 use crate::schema::outcome::{
     Ending, Observer, Outcome, is_digest_of_earlier_build, is_digest_of_nothing, shows_in_definitions,
 };
-use crate::schema::pacing::{Spacing, keep_copies_off};
-use crate::schema::reply_gate::Unsettled;
+use crate::schema::pacing::{Pacing, keep_copies_off};
+use crate::schema::reply_gate::ReplyGate;
 use crate::schema::shortage::Shortage;
 use crate::{apply, session};
 
@@ -100,9 +100,9 @@ pub struct Schema {
     pub first_statement_after: AtomicU64,
     /// Whether the session has met an error since its change began, even one that the server has passed over.
     has_met_error: AtomicBool,
-    spacing: Spacing,
-    pub awaited: Awaited,
-    pub unsettled: Unsettled,
+    pacing: Pacing,
+    pub orphans: Orphans,
+    pub reply_gate: ReplyGate,
     pub roster: Roster,
     /// Is set once an applier's change has not fitted on the disk.
     pub shortage: OnceLock<Shortage>,
@@ -128,11 +128,11 @@ impl Schema {
         Self {
             last_non_atomic: last.as_ref().map_or(0, |(position, _)| position.0).into(),
             last_beside_foreign_keys: 0.into(),
-            spacing: Spacing::default(),
-            awaited: Awaited::default(),
+            pacing: Pacing::default(),
+            orphans: Orphans::default(),
             roster: Roster::default(),
             shortage: OnceLock::new(),
-            unsettled: Unsettled::of(last.as_ref().map(|(position, _)| *position)),
+            reply_gate: ReplyGate::of(last.as_ref().map(|(position, _)| *position)),
             last: Mutex::new(last),
             running: Mutex::default(),
             footprint: Mutex::default(),
@@ -277,7 +277,7 @@ pub fn begin(
     if replaces {
         replacements::check(names)?;
     }
-    let _turn = member.schema.spacing.wait_for_turn(
+    let _turn = member.schema.pacing.wait_for_turn(
         member,
         thread,
         || is_atomic(member, events),
@@ -323,8 +323,8 @@ pub fn begin(
     let is_shown = !matches!(thread.subject(), None | Some(Subject::Accounts | Subject::Extension));
     member.schema.shows_in_definitions.store(is_shown && shows_in_definitions(&statement_of(events)), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
-    member.schema.unsettled.begin(thread, tip.position);
-    member.keeper.wake();
+    member.schema.reply_gate.begin(thread, tip.position);
+    member.sql_thread.wake();
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
     thread.ignore_interruptions();
     Ok(tip)
@@ -415,7 +415,7 @@ pub fn forget_kill(member: &Member, thread: &Thread, code: u32) -> Option<Client
 /// The rest of step 2, and step 3.
 pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
-    member.schema.unsettled.end_statement();
+    member.schema.reply_gate.end_statement();
     // `CREATE VIEW` may run a function to learn a column's type, and the server ends the change with that function's first
     // statement. The view would be made after its result. No handler in the function can take the interruption.
     if member.schema.is_of_view.load(SeqCst) && thread.subject() != Some(Subject::ViewOrTrigger) {
@@ -441,7 +441,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
     }
     if has_left_no_trace {
-        member.schema.unsettled.forget();
+        member.schema.reply_gate.forget();
         forget(member, tip.position);
     } else {
         finish(member, tip.position, outcome);
@@ -451,7 +451,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     let result = sequencer.finish_schema_change(tip.position, ending, true);
     let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
     if is_chosen && !ending.is_void {
-        member.schema.unsettled.forget();
+        member.schema.reply_gate.forget();
     }
     if !has_left_no_trace {
         // Until the result is chosen, a strong read on a replica would give the position before this one.
@@ -739,7 +739,7 @@ fn remove_marker(member: &Member) {
 }
 
 fn flush(member: &Member, position: Position) {
-    if let Err(why) = member.keeper.flush_now(member, position) {
+    if let Err(why) = member.sql_thread.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
     }
 }

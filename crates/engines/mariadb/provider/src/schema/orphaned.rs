@@ -20,14 +20,14 @@ const HEAD_START: Duration = Duration::from_secs(8);
 /// the change's own primary its rows, so it must outlive that by this long. The time in which that primary's lease ran out counts.
 const AFTERMATH: Duration = Duration::from_millis(400);
 
-pub struct Awaited {
+pub struct Orphans {
     end: Arc<Mutex<LogEnd>>,
     started: Instant,
     /// The last change that was found to have lost its primary, and when.
     orphan: Mutex<Option<(Tip, Instant)>>,
 }
 
-impl Default for Awaited {
+impl Default for Orphans {
     fn default() -> Self {
         Self { end: Arc::default(), started: Instant::now(), orphan: Mutex::default() }
     }
@@ -58,7 +58,7 @@ impl LogEnd {
     }
 }
 
-impl Awaited {
+impl Orphans {
     /// Whether this member may become the primary that voids `change`, which is the last record that has arrived.
     pub fn may_void(&self, member: &Member, change: Tip) -> bool {
         let has_just_started = self.started.elapsed() < HEAD_START

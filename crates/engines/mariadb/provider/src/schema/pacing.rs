@@ -35,7 +35,7 @@ const POLL: Duration = Duration::from_millis(5);
 
 /// Its lock is held until a schema change has begun, so they pass one at a time.
 #[derive(Default)]
-pub struct Spacing(Mutex<Pace>);
+pub struct Pacing(Mutex<Pace>);
 
 /// A token bucket, which every schema change draws on, whether or not a member lags.
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Pace {
     }
 }
 
-impl Spacing {
+impl Pacing {
     /// Waits until the thread's statement may be logged. No other that waits may until the result is dropped.
     pub fn wait_for_turn(
         &self,

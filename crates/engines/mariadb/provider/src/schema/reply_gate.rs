@@ -19,7 +19,7 @@ use crate::member::{Member, WAIT, wait_up_to};
 const LAST_MOMENT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Unsettled {
+pub struct ReplyGate {
     change: Mutex<Option<Change>>,
     /// Whether there is one. Every answer looks at this.
     is_set: AtomicBool,
@@ -34,7 +34,7 @@ struct Change {
     statement: Option<Progress>,
 }
 
-impl Unsettled {
+impl ReplyGate {
     /// For a server that starts on rows which end with the change at `position`, if they do.
     pub fn of(position: Option<Position>) -> Self {
         let change = position.map(|position| Change { position, connection: None, statement: None });

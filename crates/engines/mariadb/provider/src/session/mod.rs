@@ -537,7 +537,7 @@ fn close_if_cut_short(member: &Member, thread: &Thread) {
         if local.request.text.contains(&statement.end) {
             tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
             local.session.evict();
-            member.keeper.wake();
+            member.sql_thread.wake();
         }
     });
 }
@@ -636,7 +636,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 session.wants_role.store(true, SeqCst);
                 // While the member recovers this fails, and `Sessions::admit` gives the session its role.
                 if session.admission(member).is_ok_and(|it| it.is_over()) {
-                    member.keeper.wake();
+                    member.sql_thread.wake();
                 }
             }
         }
@@ -703,7 +703,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             unlogged::after_drop(member, thread);
         }
         Event::Failing(code) => {
-            member.audits.note_error(code);
+            member.inspections.note_error(code);
             if is_unsound_write(thread, code) {
                 with(thread, |local| local.request.unsound_write = Some(code));
             }
@@ -736,7 +736,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
             with(thread, |local| local.end_statement(thread, failed, ends_request));
             if ends_request {
-                member.schema.unsettled.end_request(thread);
+                member.schema.reply_gate.end_request(thread);
             }
         }
         Event::RolledBack { had_work } => {
