@@ -14,8 +14,8 @@ use synod_mariadb_server::{reapply_entry, recorded_entries};
 use synod_runtime::Fault;
 use wsrep::{Sql, SqlError};
 
-use crate::member::Member;
 use crate::rules::table_rules::look;
+use crate::state::ProviderState;
 
 /// It has the entry that was last applied for each user. Its columns are `is_listed`, `name` and `entry`.
 pub const ENTRIES: &str = "synod_users";
@@ -37,7 +37,7 @@ pub const SESSION: &str = "SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00
 
 /// The primary's rows of its configured users, and of any account in `statement` that may be configured one day.
 /// Without a statement, the [names of its other accounts](crate::legacy::doubtful) and its [local grants](crate::legacy::local_grants) follow.
-pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> {
+pub fn describe(provider: &ProviderState, statement: Option<Vec<u8>>) -> Option<Vec<u8>> {
     let read = move |sql: &mut Sql| {
         sql.query(SESSION)?;
         let mut users = BTreeSet::from_iter(entries(sql)?.into_keys());
@@ -55,7 +55,7 @@ pub fn describe(member: &Member, statement: Option<Vec<u8>>) -> Option<Vec<u8>> 
         };
         Ok((lines_of(sql, &Vec::from_iter(users))? + &list).into_bytes())
     };
-    look(member, read)
+    look(provider, read)
 }
 
 pub fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {
@@ -97,13 +97,18 @@ pub struct UserOverlay {
 
 impl UserOverlay {
     /// If the statement `is_old`, users with the same entry are taken too, which mends whatever came before it in the log.
-    pub fn begin(member: &Member, logged: &[u8], statement: Option<Vec<u8>>, is_old: bool) -> Option<Self> {
+    pub fn begin(
+        provider: &ProviderState,
+        logged: &[u8],
+        statement: Option<Vec<u8>>,
+        is_old: bool,
+    ) -> Option<Self> {
         if logged.is_empty() {
             return None;
         }
         let logged = String::from_utf8_lossy(logged).into_owned();
-        let config = member.config.clone();
-        run(member, move |sql| {
+        let config = provider.config.clone();
+        run(provider, move |sql| {
             let rows = split(&logged);
             let theirs = BTreeMap::from_iter(rows.iter().filter_map(|row| match row[..] {
                 [ENTRIES, user, _, _, entry] => Some((user.to_owned(), entry.to_owned())),
@@ -127,7 +132,7 @@ impl UserOverlay {
                 others.iter().cloned().partition(|it| theirs.contains_key(it));
             let statements = shared.iter().flat_map(|user| reapply_entry(&config, &unhex(user))).collect();
             let own_lines = lines_of(sql, &own)?;
-            Member::get().logins.bar(others.iter().map(|it| unhex(it)));
+            ProviderState::get().logins.bar(others.iter().map(|it| unhex(it)));
             for user in users {
                 put_in_place(sql, user, &rows)?;
             }
@@ -137,28 +142,28 @@ impl UserOverlay {
     }
 
     /// A restore has no entries of its own. The new cluster's first start applies those.
-    pub fn end(self, member: &Member) {
-        if member.is_replaying || self.others.is_empty() {
+    pub fn end(self, provider: &ProviderState) {
+        if provider.is_replaying || self.others.is_empty() {
             return;
         }
-        run(member, move |sql| {
+        run(provider, move |sql| {
             self.statements.iter().try_for_each(|statement| sql.query(statement).map(drop))?;
             self.own.iter().try_for_each(|user| put_in_place(sql, user, &split(&self.own_lines)))?;
             sql.query("FLUSH PRIVILEGES")?;
             Ok(())
         });
-        end_bars(member);
+        end_bars(provider);
     }
 }
 
 /// Makes the configured users anew from their entries, and gives the `others` their `logged` rows. Those users cannot log in
 /// until [`end_bars`]. A restore has no entries of its own, and takes the users from the primary's next record.
-pub fn reset(member: &Member, logged: &[u8], others: BTreeSet<String>) {
-    let (logged, config) = (String::from_utf8_lossy(logged).into_owned(), member.config.clone());
-    let is_replaying = member.is_replaying;
-    run(member, move |sql| {
+pub fn reset(provider: &ProviderState, logged: &[u8], others: BTreeSet<String>) {
+    let (logged, config) = (String::from_utf8_lossy(logged).into_owned(), provider.config.clone());
+    let is_replaying = provider.is_replaying;
+    run(provider, move |sql| {
         let configured = BTreeSet::from_iter(entries(sql)?.into_keys());
-        Member::get().logins.bar(configured.union(&others).map(|it| unhex(it)));
+        ProviderState::get().logins.bar(configured.union(&others).map(|it| unhex(it)));
         others.difference(&configured).try_for_each(|user| put_in_place(sql, user, &split(&logged)))?;
         for user in configured.iter().filter(|_| !is_replaying) {
             put_in_place(sql, user, &[])?;
@@ -170,8 +175,8 @@ pub fn reset(member: &Member, logged: &[u8], others: BTreeSet<String>) {
 }
 
 /// The accounts are this member's own again. A new session has a higher ID than any connection that has seen them otherwise.
-pub fn end_bars(member: &Member) {
-    member.logins.admit_from(member.server.next_connection());
+pub fn end_bars(provider: &ProviderState) {
+    provider.logins.admit_from(provider.server.next_connection());
 }
 
 /// The user's entry is written last, and is blank until then. So after a crash, the next start applies its own or drops it.
@@ -244,11 +249,13 @@ fn literal(digits: &str) -> String {
 }
 
 pub fn run<T: Send + 'static>(
-    member: &Member,
+    provider: &ProviderState,
     work: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
 ) -> T {
     let work = move |sql: &mut Sql| sql.query(SESSION).and_then(|_| work(sql)).map_err(std::io::Error::other);
-    let done = Sql::spawn(&member.server, "synod-accounts", work)
+    let done = Sql::spawn(&provider.server, "synod-accounts", work)
         .and_then(|session| session.join().expect("a panic ends the process"));
-    done.unwrap_or_else(|error| member.fail(Fault::Disk(format!("cannot set the configured users: {error}"))))
+    done.unwrap_or_else(|error| {
+        provider.fail(Fault::Disk(format!("cannot set the configured users: {error}")))
+    })
 }

@@ -19,8 +19,8 @@ use tokio::sync::Semaphore;
 use wsrep::{Event, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
 use crate::park::block_on_unless;
+use crate::state::ProviderState;
 use crate::{reads, session};
 
 /// The server's errors for a wrong name or password.
@@ -91,15 +91,20 @@ impl Logins {
     }
 
     /// A right password queues like a wrong one, since a guesser would otherwise take any delay for a no.
-    pub fn check(&self, member: &Member, thread: &Thread, is_right: bool) -> Result<(), ClientError> {
+    pub fn check(
+        &self,
+        provider: &ProviderState,
+        thread: &Thread,
+        is_right: bool,
+    ) -> Result<(), ClientError> {
         let key = self.hasher.hash_one((thread.user(), thread.address()));
         let turn = self.queues[key as usize % QUEUES].clone().acquire_owned();
         let is_over = || (thread.is_interrupted() || thread.has_lost_client()).then(ClientError::interrupted);
         let turn = block_on_unless(turn, is_over)?;
         if is_right {
-            return self.seat(member, thread);
+            return self.seat(provider, thread);
         }
-        member.tasks.spawn(async move {
+        provider.tasks.spawn(async move {
             tokio::time::sleep(GUESS_PERIOD).await;
             drop(turn);
         });
@@ -122,11 +127,12 @@ impl Logins {
     }
 
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
-    fn seat(&self, member: &Member, thread: &Thread) -> Result<(), ClientError> {
-        let (users, name, limit) = (&member.config.users, thread.user(), member.config.store.max_connections);
+    fn seat(&self, provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+        let (users, name, limit) =
+            (&provider.config.users, thread.user(), provider.config.store.max_connections);
         // A first number that is yet to be given is from before the numbers started over.
         let bars = |&first: &u64| {
-            first == u64::MAX || (thread.connection() < first && first <= member.server.next_connection())
+            first == u64::MAX || (thread.connection() < first && first <= provider.server.next_connection())
         };
         if bars(&self.all_barred.load(SeqCst)) {
             let why = "this member may have old passwords until a primary has logged its users; try again";
@@ -140,7 +146,7 @@ impl Logins {
         }
         let otherwise = if users.is_empty() { Access::Admin } else { Access::ReadWrite };
         let access = users.iter().find(|user| user.name == name).map_or(otherwise, |user| user.access);
-        let is_replica = member.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);
+        let is_replica = provider.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);
         let mut seats = self.seats.lock();
         let former = seats.leave(thread.connection());
         let has_room = seats.taken.len() < limit
@@ -154,19 +160,19 @@ impl Logins {
         if has_room { Ok(()) } else { Err(ClientError::new(client_error::UNAVAILABLE, why)) }
     }
 
-    pub fn observe(&self, member: &Member, thread: &Thread, event: Event) {
+    pub fn observe(&self, provider: &ProviderState, thread: &Thread, event: Event) {
         match event {
             Event::Failing(code)
                 if DENIALS.contains(&code) && thread.is_logging_in() && thread.is_remote() =>
             {
-                self.deny(member, thread)
+                self.deny(provider, thread)
             }
             // An account with another method of logging in has had its answer already.
             Event::Connected if thread.is_remote() => {
                 let is_seated = self.seats.lock().taken.contains_key(&thread.connection());
-                if !is_seated && self.seat(member, thread).is_err() {
+                if !is_seated && self.seat(provider, thread).is_err() {
                     session::with(thread, |local| local.session.evict());
-                    member.sql_thread.wake();
+                    provider.sql_thread.wake();
                 }
             }
             Event::Disconnected => drop(self.seats.lock().leave(thread.connection())),
@@ -181,15 +187,15 @@ impl Logins {
 
     /// Whether the server has judged a login by every acknowledged account. The name plays no part in that, so it tells a
     /// stranger nothing. Nor does the wait give one a place for longer than a silent client has it.
-    fn had_all_accounts(&self, member: &Member, thread: &Thread) -> bool {
-        let is_primary = member.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
-        !member.schema.roster.is_in_doubt()
-            && (is_primary || reads::confirm_within(member, thread, CROWDED_TIMEOUT).is_ok())
+    fn had_all_accounts(&self, provider: &ProviderState, thread: &Thread) -> bool {
+        let is_primary = provider.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
+        !provider.schema.roster.is_in_doubt()
+            && (is_primary || reads::confirm_within(provider, thread, CROWDED_TIMEOUT).is_ok())
             && thread.login_began().is_none_or(|began| *self.changed.lock() < Some(began))
     }
 
     /// Counts and logs a failed login, and returns when its client may be told.
-    fn deny(&self, member: &Member, thread: &Thread) {
+    fn deny(&self, provider: &ProviderState, thread: &Thread) {
         self.denied.inc();
         let mut recent = self.recent.lock();
         if recent.0.elapsed() >= Duration::from_secs(1) {
@@ -205,7 +211,9 @@ impl Logins {
         }
         drop(recent);
         let began = Instant::now();
-        if thread.wants_strong_reads() && !thread.has_lost_client() && !self.had_all_accounts(member, thread)
+        if thread.wants_strong_reads()
+            && !thread.has_lost_client()
+            && !self.had_all_accounts(provider, thread)
         {
             let why = "this member cannot tell yet whether that name and password are right; try again, or use another member";
             thread.raise(client_error::UNAVAILABLE, why);

@@ -18,10 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::accounts::configured;
 use crate::commit::sequencer::Sequencer;
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::rules::table_rules::look;
 use crate::rules::variables::split_settings;
+use crate::state::ProviderState;
 
 /// Stands in place of the sum on a member that has applied a statement about accounts from below level 3 under later entries, for
 /// all it knows.
@@ -51,40 +51,40 @@ impl Roster {
     }
 
     /// Call this at the start, and whenever a record may have changed that. A failure counts as a doubt until the next reading.
-    pub fn read_doubts(&self, member: &Member) {
+    pub fn read_doubts(&self, provider: &ProviderState) {
         let _reading = self.reading.lock();
-        let logged = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
+        let logged = look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
         let is_in_doubt = logged.is_none_or(|it| it == [IN_DOUBT]);
         if is_in_doubt != self.is_in_doubt() {
-            member.logins.admit_all_from(if is_in_doubt {
+            provider.logins.admit_all_from(if is_in_doubt {
                 u64::MAX
             } else {
-                member.server.next_connection()
+                provider.server.next_connection()
             });
             self.is_in_doubt.store(is_in_doubt, SeqCst);
         }
     }
 
     /// Call this now and then. It logs nothing while a schema change runs.
-    pub fn update(&self, member: &Member) {
+    pub fn update(&self, provider: &ProviderState) {
         if self.is_in_doubt() {
-            self.read_doubts(member);
+            self.read_doubts(provider);
         }
         let Some(sequencer) = self.term.lock().upgrade() else { return };
         let Some(before) = sequencer.last_change() else { return };
-        let Some(logged) = look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+        let Some(logged) = look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
         else {
             return;
         };
         if logged == [IN_DOUBT] {
-            if let Some(reset) = member.schema.doubtful.describe_reset(member) {
+            if let Some(reset) = provider.schema.doubtful.describe_reset(provider) {
                 sequencer.log_users(&reset, before);
             }
             return;
         }
         // Without a row, the log has no statement about accounts, and so a replay leaves the users as their entries say.
         if let Some(logged) = logged.first() {
-            let Some(users) = configured::describe(member, None) else { return };
+            let Some(users) = configured::describe(provider, None) else { return };
             if *logged != sum_of_entries(&users) {
                 if !sequencer.log_users(&users, before) {
                     return;
@@ -101,7 +101,7 @@ impl Roster {
 
 /// Notes that the log has a change from below level 3, which may be about accounts. A blank sum matches no entries.
 /// `replayed` is the time of a statement about accounts that is older than this start.
-pub fn note_old_change(member: &Member, replayed: Option<Timestamp>) {
+pub fn note_old_change(provider: &ProviderState, replayed: Option<Timestamp>) {
     let statement = match replayed {
         None => format!("INSERT IGNORE INTO {LOGGED_USERS} (id, entries) VALUES (1, '')"),
         Some(Timestamp(time)) => format!(
@@ -110,18 +110,18 @@ pub fn note_old_change(member: &Member, replayed: Option<Timestamp>) {
              ON DUPLICATE KEY UPDATE entries = IF(entries = '{IN_DOUBT}', entries, VALUES(entries))"
         ),
     };
-    look(member, move |sql| sql.query(&statement));
+    look(provider, move |sql| sql.query(&statement));
     if replayed.is_some() {
-        member.schema.roster.read_doubts(member);
+        provider.schema.roster.read_doubts(provider);
     }
 }
 
 /// Notes that a reset has ended any doubt. The primary then logs its users, and every member takes those.
-pub fn note_reset(member: &Member) {
-    look(member, |sql| {
+pub fn note_reset(provider: &ProviderState) {
+    look(provider, |sql| {
         sql.query(&format!("REPLACE INTO {LOGGED_USERS} (id, entries) VALUES (1, '{REPLAYED}')"))
     });
-    member.schema.roster.read_doubts(member);
+    provider.schema.roster.read_doubts(provider);
 }
 
 /// Is true of `SET`, which is logged only for passwords and roles.
@@ -133,22 +133,22 @@ pub fn is_about_accounts(statement: &[u8]) -> bool {
 }
 
 /// Whether such a change may have undone here what an entry has done, so that the primary's rows are needed.
-pub fn has_replayed(member: &Member) -> bool {
-    look(member, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+pub fn has_replayed(provider: &ProviderState) -> bool {
+    look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
         .is_some_and(|it| it == [REPLAYED] || it == [IN_DOUBT])
 }
 
 /// Every member notes which entries the log has last had, since it may become the primary. What an old change has noted stays
 /// until the users are logged `by_themselves`, since only that record mends all of them and lists [the others](crate::legacy::doubtful).
-pub fn note(member: &Member, users: &[u8], by_themselves: bool) {
+pub fn note(provider: &ProviderState, users: &[u8], by_themselves: bool) {
     let statement = format!(
         "INSERT INTO {LOGGED_USERS} (id, entries) VALUES (1, '{}') ON DUPLICATE KEY UPDATE \
          entries = IF({by_themselves} OR entries NOT IN ('', '{REPLAYED}', '{IN_DOUBT}'), VALUES(entries), entries)",
         sum_of_entries(users)
     );
-    look(member, move |sql| sql.query(&statement));
-    if member.schema.roster.is_in_doubt() {
-        member.schema.roster.read_doubts(member);
+    look(provider, move |sql| sql.query(&statement));
+    if provider.schema.roster.is_in_doubt() {
+        provider.schema.roster.read_doubts(provider);
     }
 }
 

@@ -4,16 +4,16 @@ use synod_config::Access;
 use wsrep::{Sql, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
 use crate::rules::table_rules::look;
+use crate::state::ProviderState;
 
 /// Checks a statement that the thread is about to log.
-pub fn check(member: &Member, thread: &Thread) -> Result<(), ClientError> {
+pub fn check(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let name = thread.user();
     if matches!(thread.subject(), Some(Subject::ViewOrTrigger | Subject::StoredProgram)) {
-        check_account(member, thread, &name)?;
+        check_account(provider, thread, &name)?;
     }
-    let Some(user) = member.config.users.iter().find(|user| thread.is_remote() && user.name == name) else {
+    let Some(user) = provider.config.users.iter().find(|user| thread.is_remote() && user.name == name) else {
         return Ok(());
     };
     // Only `SET PASSWORD` and `SET DEFAULT ROLE` are logged. Any user may run those for its own account, which the
@@ -35,14 +35,14 @@ pub fn check(member: &Member, thread: &Thread) -> Result<(), ClientError> {
 
 /// A reader of the binlog keeps `TRIGGER` and `EVENT` if it is renamed, and has them on the socket file too. So this goes by
 /// the account's mark and rights. A session also keeps them once its account has gone by yet another name.
-fn check_account(member: &Member, thread: &Thread, name: &str) -> Result<(), ClientError> {
+fn check_account(provider: &ProviderState, thread: &Thread, name: &str) -> Result<(), ClientError> {
     let name: String = name.bytes().map(|byte| format!("{byte:02x}")).collect();
     let accounts = format!(
         "SELECT account.Host, JSON_EXISTS(Priv, '$.synod_configured') AND Create_priv <=> 'N' AND 'Y' IN (Trigger_priv, Event_priv)
          FROM mysql.global_priv AS account LEFT JOIN mysql.db ON (db.Host, db.User, db.Db) = (account.Host, account.User, '%')
          WHERE account.User IN (_utf8mb4 x'{name}', '') LIMIT 1000000"
     );
-    let Some(cells) = look(member, move |sql: &mut Sql| sql.cells(&accounts)) else {
+    let Some(cells) = look(provider, move |sql: &mut Sql| sql.cells(&accounts)) else {
         return Err(ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again"));
     };
     let accounts = cells.as_chunks().0;

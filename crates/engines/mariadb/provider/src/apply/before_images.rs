@@ -10,7 +10,7 @@ use synod_runtime::Fault;
 use synod_types::Position;
 
 use crate::maintenance::inspect;
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// The columns that are not generated, for the tables about which an applier has had to ask. A before image's other
 /// values say nothing of the stored row: InnoDB has no virtual ones, and earlier builds computed stored ones afresh.
@@ -28,11 +28,11 @@ thread_local! {
 
 /// Runs `apply`, which applies the write sets in `events`, and says whether that worked. It does not if a row is not
 /// as its before image says.
-pub fn check(member: &Member, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
+pub fn check(provider: &ProviderState, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
     DIFFERENCE.set(None);
     let mut images = BeforeImages::of(events);
     let mut is_expected = |row: &[u8]| {
-        let difference = compare(member, &mut images, row)
+        let difference = compare(provider, &mut images, row)
             .unwrap_or_else(|Malformed| Some("a row here has other columns than its before image".into()));
         let is_same = difference.is_none();
         if !is_same {
@@ -56,11 +56,15 @@ pub fn difference() -> Option<String> {
 }
 
 /// Describes the first difference between `row` and the next of `images`.
-fn compare(member: &Member, images: &mut BeforeImages<'_>, row: &[u8]) -> Result<Option<String>, Malformed> {
+fn compare(
+    provider: &ProviderState,
+    images: &mut BeforeImages<'_>,
+    row: &[u8],
+) -> Result<Option<String>, Malformed> {
     let image = images.next_image()?.ok_or(Malformed)?;
     for difference in image.differences(row)? {
         let column = difference.column;
-        if is_plain(member, image.table(), column) {
+        if is_plain(provider, image.table(), column) {
             let (row, stored, logged) = (image.row(), difference.stored, difference.logged);
             return Ok(Some(format!("{row} has {column} = {stored} here, and had {logged} on the primary")));
         }
@@ -68,14 +72,14 @@ fn compare(member: &Member, images: &mut BeforeImages<'_>, row: &[u8]) -> Result
     Ok(None)
 }
 
-fn is_plain(member: &Member, table: [&str; 2], column: &str) -> bool {
+fn is_plain(provider: &ProviderState, table: [&str; 2], column: &str) -> bool {
     let read = |table: &[String; 2]| {
-        inspect::plain_columns(member, table.clone()).unwrap_or_else(|error| {
-            member.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
+        inspect::plain_columns(provider, table.clone()).unwrap_or_else(|error| {
+            provider.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
         })
     };
     COLUMNS.with_borrow_mut(|known| {
-        let catalog = member.schema.last_begun();
+        let catalog = provider.schema.last_begun();
         if known.catalog != catalog {
             *known = PlainColumns { catalog, tables: HashMap::new() };
         }

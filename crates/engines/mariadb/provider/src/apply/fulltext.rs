@@ -19,8 +19,8 @@ use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::legacy::inherited::schema_version;
-use crate::member::Member;
 use crate::rules::definitions;
+use crate::state::ProviderState;
 
 /// Each table's number in InnoDB, its name there and in SQL, and which partition it is if any. InnoDB's name for a partition ends
 /// in `#P#name`, and for a subpartition in `#SP#name`. A name like that of a device, such as `con`, has `@@@` after it.
@@ -32,12 +32,12 @@ const TABLES: &str = "SELECT TABLE_ID, NAME,
 
 /// Whether a write set names a table that has such an index, or one whose definition cannot be read. No schema change may
 /// lie between the rows and the write set.
-pub fn are_changed_by(member: &Member, events: &[u8]) -> bool {
+pub fn are_changed_by(provider: &ProviderState, events: &[u8]) -> bool {
     /// The answers by database and table, and the last schema change before they were read.
     type Known = (BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, bool>>, Position);
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
     KNOWN.with_borrow_mut(|(known, catalog)| {
-        if std::mem::replace(catalog, member.schema.last_begun()) != *catalog {
+        if std::mem::replace(catalog, provider.schema.last_begun()) != *catalog {
             known.clear();
         }
         synod_mariadb_record::tables(events).any(|names @ [database, table]| {
@@ -56,14 +56,14 @@ pub fn are_changed_by(member: &Member, events: &[u8]) -> bool {
 /// A commit looks each new document up by its number, and misses it if the row had a higher primary key under the same number.
 /// InnoDB gives a row a new number only if it sees its text change. So a row whose key changes is shown to have had no text.
 pub fn to_hide(
-    member: &Member,
+    provider: &ProviderState,
     thread: &Thread,
     row: &ChangingRow,
 ) -> Result<Vec<Range<usize>>, ClientError> {
     type Known = (BTreeMap<Vec<u8>, Option<Indexes>>, (Position, bool));
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
     KNOWN.with_borrow_mut(|(known, known_version)| {
-        let version @ (_, has_ended) = schema_version(member);
+        let version @ (_, has_ended) = schema_version(provider);
         if std::mem::replace(known_version, version) != version || !has_ended {
             known.clear();
         }
@@ -71,7 +71,7 @@ pub fn to_hide(
             let indexes = definitions::if_all_are_read(|| numbered_by_innodb(row.table));
             if indexes.is_err() && !thread.is_replicated() {
                 // A refusal would say that this member's rows differ from the log's.
-                member
+                provider
                     .restart("it cannot read the definition of a table that it must change; check its disk");
             }
             known.insert(row.table.into(), indexes?);

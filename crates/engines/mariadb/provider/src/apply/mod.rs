@@ -16,9 +16,9 @@ use wsrep::{Applier, Flags, Gtid, Thread};
 
 use crate::apply::queue::{Entry, Job};
 use crate::maintenance::inspect;
-use crate::member::Member;
 use crate::park::block_on;
 use crate::schema::outcome::Ending;
+use crate::state::ProviderState;
 use crate::{client_error, schema};
 
 /// What the thread is about to commit. The server's calls name only the last position.
@@ -69,15 +69,15 @@ pub fn expect_turn(tip: Tip) {
 
 /// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
 /// same. That would hide the gap for ever, so such a thread never gets in, unless it stores nothing and tries again.
-pub fn enter(member: &Member, thread: &Thread, position: Position) {
+pub fn enter(provider: &ProviderState, thread: &Thread, position: Position) {
     TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
         Turn::Session(_) if !thread.is_committing() => {
-            member.restart(&format!("the server rolled back position {position}, which is chosen"))
+            provider.restart(&format!("the server rolled back position {position}, which is chosen"))
         }
         Turn::Session(_) => {
-            member.order.wait_for_turn(position.previous());
-            member.order.claim(position);
-            wait_for_snapshots(member);
+            provider.order.wait_for_turn(position.previous());
+            provider.order.claim(position);
+            wait_for_snapshots(provider);
         }
         Turn::WriteSets { .. } if IS_VICTIM.get() => {
             assert!(!thread.is_committing(), "the victim of a deadlock rolls back");
@@ -86,23 +86,23 @@ pub fn enter(member: &Member, thread: &Thread, position: Position) {
             let _ = std::fs::remove_file(format!("GRA_{}_{position}_v2.log", thread.connection()));
         }
         Turn::WriteSets { previous, .. } => {
-            member.order.wait_for_turn(*previous);
+            provider.order.wait_for_turn(*previous);
             if !thread.is_committing() || before_images::difference().is_some() {
-                cannot_apply(member, *previous, position);
+                cannot_apply(provider, *previous, position);
             }
-            wait_for_snapshots(member);
+            wait_for_snapshots(provider);
         }
         Turn::Alone(_) => {}
     });
 }
 
-fn wait_for_snapshots(member: &Member) {
-    if member.snapshots.before_commit() {
-        member.counters.snapshot_waits.inc();
+fn wait_for_snapshots(provider: &ProviderState) {
+    if provider.snapshots.before_commit() {
+        provider.counters.snapshot_waits.inc();
     }
 }
 
-pub fn leave(member: &Member, position: Position, error: &[u8]) {
+pub fn leave(provider: &ProviderState, position: Position, error: &[u8]) {
     let (previous, tip) = match TURN.take().expect("it has entered the commit order") {
         Turn::Session(tip) => (tip.position.previous(), tip),
         Turn::WriteSets { .. } if IS_VICTIM.get() => return,
@@ -110,63 +110,63 @@ pub fn leave(member: &Member, position: Position, error: &[u8]) {
         Turn::Alone(_) => return TURN.set(Some(Turn::Alone(error.into()))),
     };
     assert_eq!(tip.position, position, "a thread commits what it was given");
-    member.snapshots.after_commit(|| member.order.advance(previous, tip));
+    provider.snapshots.after_commit(|| provider.order.advance(previous, tip));
 }
 
 /// Applies jobs until the queue is closed.
-pub fn run(member: &Member, applier: &Applier) {
+pub fn run(provider: &ProviderState, applier: &Applier) {
     while let Some(Job { entries, ending, overruled, users, ends_epoch, is_apart }) =
-        member.queue.take(&member.order)
+        provider.queue.take(&provider.order)
     {
         if is_apart {
-            block_on(member.order.reached(entries[0].after));
+            block_on(provider.order.reached(entries[0].after));
         }
         let tip = entries[0].tip;
         match entries[0].record() {
             Record::WriteSet { flags, .. } if flags == Flags::NOTHING.0 => {
-                block_on(member.order.reached(tip.position.previous()));
-                schema::skip(member, applier, tip);
+                block_on(provider.order.reached(tip.position.previous()));
+                schema::skip(provider, applier, tip);
             }
-            Record::WriteSet { flags, .. } => apply_write_sets(member, applier, &entries, Flags(flags)),
+            Record::WriteSet { flags, .. } => apply_write_sets(provider, applier, &entries, Flags(flags)),
             Record::SchemaChange { is_provisional, .. }
                 if ending.is_some_and(|it| it.is_void)
                     || (is_provisional && ending.or(overruled).is_none_or(|it| it.is_void)) =>
             {
-                schema::leave_out(member, applier, tip, overruled.is_some(), ends_epoch)
+                schema::leave_out(provider, applier, tip, overruled.is_some(), ends_epoch)
             }
             Record::SchemaChange { events, is_provisional, .. } => {
                 // A restore has the entries of its backup, which are no later than the statement's.
                 let is_replayed = !is_provisional
-                    && !member.is_replaying
-                    && schema::is_old(member, tip)
+                    && !provider.is_replaying
+                    && schema::is_old(provider, tip)
                     && crate::accounts::roster::is_about_accounts(&schema::statement_of(events));
                 if !is_provisional {
-                    crate::accounts::roster::note_old_change(member, is_replayed.then_some(tip.time));
+                    crate::accounts::roster::note_old_change(provider, is_replayed.then_some(tip.time));
                 }
-                schema::apply_change(member, applier, tip, events, ending, &users)
+                schema::apply_change(provider, applier, tip, events, ending, &users)
             }
             Record::SchemaResult { change, error, is_void, digest, users, .. } => {
-                schema::apply_result(member, applier, tip, change, Ending { error, is_void, digest }, users)
+                schema::apply_result(provider, applier, tip, change, Ending { error, is_void, digest }, users)
             }
         }
     }
 }
 
-fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags: Flags) {
+fn apply_write_sets(provider: &ProviderState, applier: &Applier, entries: &[Entry], flags: Flags) {
     // A transaction names only the last one that it conflicts with. If that is in this job, it may also
     // conflict with any before the job.
     let needed = entries.iter().map(|entry| write_set(entry).0).fold(Position(0), Position::max);
-    block_on(member.order.reached(needed.min(entries[0].after)));
+    block_on(provider.order.reached(needed.min(entries[0].after)));
     let mut rest = entries;
     while !rest.is_empty() {
-        let first = rest.iter().position(|entry| fulltext::are_changed_by(member, write_set(entry).1));
+        let first = rest.iter().position(|entry| fulltext::are_changed_by(provider, write_set(entry).1));
         // InnoDB indexes a row's words only at the commit, and loses them if the row has got a lower key by then.
         let merged = rest.split_off(..=first.unwrap_or(rest.len() - 1)).expect("it is that long");
         if first.is_some() {
             // It must also number documents in the order of their commits. A write set with a cascade has waited like this already.
-            block_on(member.order.reached(merged[0].after));
+            block_on(provider.order.reached(merged[0].after));
         }
-        apply_as_one(member, applier, merged, flags);
+        apply_as_one(provider, applier, merged, flags);
     }
 }
 
@@ -178,31 +178,31 @@ fn write_set(entry: &Entry) -> (Position, &[u8]) {
     (depends_on, events)
 }
 
-fn apply_as_one(member: &Member, applier: &Applier, entries: &[Entry], flags: Flags) {
+fn apply_as_one(provider: &ProviderState, applier: &Applier, entries: &[Entry], flags: Flags) {
     let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
     let mut merged = Cow::Borrowed(write_set(&entries[0]).1);
     for entry in &entries[1..] {
         merged.to_mut().extend_from_slice(write_set(entry).1);
     }
-    crate::legacy::children::prepare_to_apply(member, &merged);
+    crate::legacy::children::prepare_to_apply(provider, &merged);
     loop {
         TURN.set(Some(Turn::WriteSets { previous, tip }));
         IS_VICTIM.set(false);
         HAS_MET_DAMAGE.set(false);
         wsrep::take_lack_of_room();
         let attempt = || applier.apply(gtid(tip), flags, &merged) && !IS_VICTIM.get();
-        let has_worked = before_images::check(member, &merged, attempt);
+        let has_worked = before_images::check(provider, &merged, attempt);
         let has_left_order = TURN.take().is_none();
         if has_worked && has_left_order {
             break;
         }
         // A reader's `LOCK TABLES` can deadlock with an applier, and always wins. That says nothing against the rows.
         if !IS_VICTIM.get() || !has_left_order {
-            cannot_apply(member, previous, tip.position);
+            cannot_apply(provider, previous, tip.position);
         }
         tracing::info!("position {} lost a deadlock, and is applied again", previous.next());
     }
-    member.counters.merged.observe(entries.len() as u64);
+    provider.counters.merged.observe(entries.len() as u64);
 }
 
 /// Applies something while nothing else commits, and leaves it to the caller to advance the order. A failure gives the
@@ -231,17 +231,17 @@ fn error_numbers(description: &[u8]) -> Vec<u32> {
     Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty()).unwrap_or(vec![UNKNOWN_ERROR])
 }
 
-fn cannot_apply(member: &Member, previous: Position, last: Position) -> ! {
+fn cannot_apply(provider: &ProviderState, previous: Position, last: Position) -> ! {
     let position = previous.next();
     // That says nothing against these rows.
-    if wsrep::take_lack_of_room() && !member.is_replaying {
-        member.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
+    if wsrep::take_lack_of_room() && !provider.is_replaying {
+        provider.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
     }
     if HAS_MET_DAMAGE.get() {
-        inspect::scrub_now(Member::get());
+        inspect::scrub_now(ProviderState::get());
     }
     let why = before_images::difference().unwrap_or_else(|| {
         format!("the server could not apply positions {position} to {last}; its messages say why")
     });
-    member.fail(Fault::Mismatch { position, why, is_of_void_change: false })
+    provider.fail(Fault::Mismatch { position, why, is_of_void_change: false })
 }

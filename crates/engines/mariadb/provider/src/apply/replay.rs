@@ -17,8 +17,8 @@ use wsrep::Flags;
 
 use crate::apply::queue::Entry;
 use crate::maintenance::inspect;
-use crate::member::Member;
 use crate::park::block_on;
+use crate::state::ProviderState;
 
 /// The most write sets that are summed up at a time, in bytes. It is about a second of payments at peak.
 const WINDOW_BYTES: usize = 32 << 20;
@@ -32,17 +32,17 @@ const SHARE_BYTES: usize = 256 << 10;
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Reads every page of the rows, applies all that comes from `feed`, makes it durable, and answers with the rows' tip.
-pub async fn run(member: &'static Member, feed: Feed) -> Result<()> {
-    let replay = Replay { member, independent: None, summed: Position(0) };
+pub async fn run(provider: &'static ProviderState, feed: Feed) -> Result<()> {
+    let replay = Replay { provider, independent: None, summed: Position(0) };
     tokio::select! {
         biased;
-        fault = member.fault.wait() => Err(fault.clone().into()),
+        fault = provider.fault.wait() => Err(fault.clone().into()),
         done = spawn_blocking(move || replay.run(feed)) => done?,
     }
 }
 
 struct Replay {
-    member: &'static Member,
+    provider: &'static ProviderState,
     /// The tables whose changes can be summed up, if they have been read since the last schema change.
     independent: Option<Vec<[String; 2]>>,
     /// Where the last sum ends. Any of its shares may hold a row, so all that follows waits for all of them.
@@ -52,14 +52,14 @@ struct Replay {
 impl Replay {
     fn run(mut self, mut feed: Feed) -> Result<()> {
         if feed.is_for_adoption() {
-            let trying = inspect::in_session(self.member, "synod-trial", try_adopted_tables)?;
+            let trying = inspect::in_session(self.provider, "synod-trial", try_adopted_tables)?;
             let problems = trying.join().expect("a panic ends the process")?;
             if !problems.is_empty() {
                 return Err(problems.join("; ").into());
             }
         }
-        read_all_pages(self.member)?;
-        let (member, mut tip) = (self.member, self.member.order.tip());
+        read_all_pages(self.provider)?;
+        let (provider, mut tip) = (self.provider, self.provider.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);
         self.sum_rows(Moment::Start);
         let voids: BTreeSet<Position> = feed.receive()?.unwrap_or_default();
@@ -80,16 +80,18 @@ impl Replay {
             }
         }
         self.apply(&window)?;
-        block_on(member.order.reached(tip.position));
-        member.sql_thread.flush_now(member, tip.position)?;
+        block_on(provider.order.reached(tip.position));
+        provider.sql_thread.flush_now(provider, tip.position)?;
         self.sum_rows(Moment::End);
-        member.schema.doubtful.lock_out(member);
-        Ok(feed.send(&member.order.tip())?)
+        provider.schema.doubtful.lock_out(provider);
+        Ok(feed.send(&provider.order.tip())?)
     }
 
     fn sum_rows(&self, moment: Moment) {
-        let member = self.member;
-        block_on(moment.answer(&member.config, || inspect::snapshot_at(member, member.order.position())));
+        let provider = self.provider;
+        block_on(
+            moment.answer(&provider.config, || inspect::snapshot_at(provider, provider.order.position())),
+        );
     }
 
     /// Queues consecutive write sets, with each long run that can be summed up as its sum.
@@ -104,8 +106,9 @@ impl Replay {
                 // A schema change runs only once something follows it in the queue.
                 let first = window.split_off_first().expect("the window is long");
                 self.queue([first.clone()]);
-                block_on(self.member.order.reached(first.tip.position));
-                let reading = inspect::in_session(self.member, "synod-catalog", tables_of_independent_rows)?;
+                block_on(self.provider.order.reached(first.tip.position));
+                let reading =
+                    inspect::in_session(self.provider, "synod-catalog", tables_of_independent_rows)?;
                 reading.join().expect("a panic ends the process")?
             }
         };
@@ -134,7 +137,7 @@ impl Replay {
             let payload = draft.write_set(Position(0), Flags::PLAIN.0).to_vec().into();
             Entry { tip: if index == last { end } else { run[index].tip }, payload, ..run[index] }
         }));
-        block_on(self.member.order.reached(run[0].after));
+        block_on(self.provider.order.reached(run[0].after));
         self.queue(entries);
         self.summed = end.position;
     }
@@ -142,21 +145,22 @@ impl Replay {
     fn queue(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut entries = entries.into_iter().peekable();
         if entries.peek().is_some() {
-            block_on(self.member.order.reached(self.summed));
-            block_on(self.member.queue.wait_for_room());
-            self.member.queue.push(entries);
+            block_on(self.provider.order.reached(self.summed));
+            block_on(self.provider.queue.wait_for_room());
+            self.provider.queue.push(entries);
         }
     }
 }
 
 /// The archive's checksums cannot show damage that the copy had before it was archived. The scrub is the one that a
 /// member runs, and that would make the restored cluster set its rows aside.
-fn read_all_pages(member: &'static Member) -> Result<()> {
-    inspect::scrub(member, &mut |_| true)?;
-    if let Some(fault) = member.fault.get() {
+fn read_all_pages(provider: &'static ProviderState) -> Result<()> {
+    inspect::scrub(provider, &mut |_| true)?;
+    if let Some(fault) = provider.fault.get() {
         return Err(fault.clone().into());
     }
-    let reading = inspect::in_session(member, "synod-scrub", |sql| find_unreadable_table(sql, ".".as_ref()))?;
+    let reading =
+        inspect::in_session(provider, "synod-scrub", |sql| find_unreadable_table(sql, ".".as_ref()))?;
     match reading.join().expect("a panic ends the process")? {
         Some(table) => Err(format!("table {table} is damaged").into()),
         None => Ok(()),

@@ -14,7 +14,7 @@ use synod_mariadb_record::{Draft, sequence_step};
 use wsrep::{Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::{Member, WAIT, wait_up_to};
+use crate::state::{ProviderState, WAIT, wait_up_to};
 
 /// How soon a sequence that is locked is tried again.
 const RETRY: Duration = Duration::from_millis(10);
@@ -33,14 +33,14 @@ pub struct Caches {
 
 impl Caches {
     /// Has the server drop the caches of those sequences.
-    pub fn begin_term(&'static self, member: &'static Member) {
+    pub fn begin_term(&'static self, provider: &'static ProviderState) {
         let mut left = std::mem::take(&mut *self.stepped.lock());
         if left.is_empty() {
             return;
         }
         self.closers.fetch_add(1, SeqCst);
         let close = move |sql: &mut Sql| {
-            while !left.is_empty() && !member.closed.initialized() {
+            while !left.is_empty() && !provider.closed.initialized() {
                 if sql.query("SET NAMES utf8mb4, lock_wait_timeout = 0").is_ok() {
                     left.retain(|table| drop_cache(sql, &quoted(table)).is_err());
                 }
@@ -51,15 +51,15 @@ impl Caches {
             }
             self.closers.fetch_sub(1, SeqCst);
         };
-        if let Err(error) = Sql::spawn(&member.server, "synod-sequences", close) {
-            member.restart(&format!("the sequences' caches cannot be dropped: {error}"));
+        if let Err(error) = Sql::spawn(&provider.server, "synod-sequences", close) {
+            provider.restart(&format!("the sequences' caches cannot be dropped: {error}"));
         }
     }
 
     /// Keeps a request of the new term from opening any table before that is done.
-    pub fn before_request(&self, member: &Member, thread: &Thread) -> Result<(), ClientError> {
+    pub fn before_request(&self, provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
         let is_done = || self.closers.load(SeqCst) == 0;
-        if is_done() || member.sequencer_for(thread).is_err() {
+        if is_done() || provider.sequencer_for(thread).is_err() {
             return Ok(());
         }
         wait_up_to(WAIT, is_done);
@@ -89,7 +89,7 @@ fn quoted(table: &[u8]) -> String {
 
 /// Calls `write` once the log has chosen `image` as the row of the sequence `table`.
 pub fn log_step(
-    member: &Member,
+    provider: &ProviderState,
     thread: &Thread,
     table: &[u8],
     image: &[u8],
@@ -104,7 +104,7 @@ pub fn log_step(
     };
     let mut draft = Draft::default();
     draft.append(&events);
-    let sequencer = member.sequencer_for(thread)?;
-    member.sequences.stepped.lock().insert(table.into());
+    let sequencer = provider.sequencer_for(thread)?;
+    provider.sequences.stepped.lock().insert(table.into());
     sequencer.log_step(thread, &mut draft, write)
 }

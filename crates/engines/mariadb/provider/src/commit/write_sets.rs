@@ -8,7 +8,7 @@ use synod_types::MAX_TXN_BYTES;
 use wsrep::{Effort, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
 const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Duration::MAX };
@@ -17,12 +17,12 @@ const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Dur
 const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, time: Duration::from_secs(6) };
 
 /// Holds the thread's write set against its changes in InnoDB.
-pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
+pub fn check(provider: &ProviderState, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
     if draft.bytes() > MAX_TXN_BYTES {
         return Err(ClientError::too_large());
     }
     let Some(changed) = thread.changed_rows() else {
-        return Err(refusal(member, thread, "InnoDB has undone some of its statements by itself"));
+        return Err(refusal(provider, thread, "InnoDB has undone some of its statements by itself"));
     };
     let effort = thread.effort();
     let is_within = |limit: Effort| {
@@ -33,24 +33,24 @@ pub fn check(member: &Member, thread: &Thread, draft: &mut Draft) -> Result<Summ
     }
     let Some(summary) = draft.summarize() else {
         return Err(refusal(
-            member,
+            provider,
             thread,
             "the server's record of its changes is malformed, or lacks columns",
         ));
     };
     if summary.digest != changed {
         let why = format!("the server has recorded {}, and InnoDB has {changed}", summary.digest);
-        return Err(refusal(member, thread, &why));
+        return Err(refusal(provider, thread, &why));
     }
     Ok(summary)
 }
 
 /// Tells the operator that the thread's transaction must not commit, and returns what to tell the client.
-pub fn refusal(member: &Member, thread: &Thread, why: &str) -> ClientError {
+pub fn refusal(provider: &ProviderState, thread: &Thread, why: &str) -> ClientError {
     let cause =
         "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
     let why = format!("{why}{}", if crate::rules::examined::has_met_overlap(thread) { cause } else { "" });
-    member.counters.refused_write_sets.inc();
+    provider.counters.refused_write_sets.inc();
     tracing::warn!("refused the write set of session {} of {}: {why}", thread.connection(), thread.user());
     ClientError::new(client_error::ABORTED, format!("the transaction was rolled back, since {why}"))
 }

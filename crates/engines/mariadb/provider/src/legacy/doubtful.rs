@@ -12,10 +12,10 @@ use synod_mariadb_server::{DOUBTFUL_USERS, tokens};
 use wsrep::{Sql, SqlError};
 
 use crate::accounts::configured::{self, entries, hex, run, unhex};
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::rules::table_rules::look;
 use crate::rules::variables::split_settings;
+use crate::state::ProviderState;
 
 /// Begins the line that lists a primary's accounts, after its configured users' rows.
 const LIST: &str = "accounts";
@@ -32,23 +32,23 @@ type Names = BTreeSet<String>;
 pub struct Doubtful(Mutex<Option<Names>>);
 
 impl Doubtful {
-    fn get(&self, member: &Member) -> Names {
-        let load = || match member.is_replaying {
+    fn get(&self, provider: &ProviderState) -> Names {
+        let load = || match provider.is_replaying {
             true => Vec::new(),
-            false => run(member, |sql| sql.cells(&format!("SELECT name FROM {DOUBTFUL_USERS}"))),
+            false => run(provider, |sql| sql.cells(&format!("SELECT name FROM {DOUBTFUL_USERS}"))),
         };
         self.0.lock().get_or_insert_with(|| Names::from_iter(load())).clone()
     }
 
-    fn set(&self, member: &Member, names: Names) {
-        let before = self.get(member);
+    fn set(&self, provider: &ProviderState, names: Names) {
+        let before = self.get(provider);
         let (gone, new) = (&before - &names, &names - &before);
         let statements = Vec::from_iter(
             (gone.iter().map(|name| format!("DELETE FROM {DOUBTFUL_USERS} WHERE name = '{name}'")))
                 .chain(new.iter().map(|name| format!("INSERT INTO {DOUBTFUL_USERS} VALUES ('{name}')"))),
         );
-        if !member.is_replaying && !statements.is_empty() {
-            run(member, move |sql| statements.iter().try_for_each(|it| sql.query(it).map(drop)));
+        if !provider.is_replaying && !statements.is_empty() {
+            run(provider, move |sql| statements.iter().try_for_each(|it| sql.query(it).map(drop)));
         }
         *self.0.lock() = Some(names);
     }
@@ -56,7 +56,7 @@ impl Doubtful {
     /// Has `apply` run `statement`, and notes the accounts that it makes.
     pub fn watch<T>(
         &self,
-        member: &Member,
+        provider: &ProviderState,
         statement: &[u8],
         has_users: bool,
         has_succeeded: bool,
@@ -64,31 +64,31 @@ impl Doubtful {
     ) -> T {
         let Some(needs_absence) = making_of(statement) else { return apply() };
         let is_sure = has_users || (needs_absence && has_succeeded);
-        let names = self.get(member);
+        let names = self.get(provider);
         if is_sure && names.is_empty() {
             return apply();
         }
-        let before = run(member, unconfigured);
+        let before = run(provider, unconfigured);
         let outcome = apply();
-        let made = &run(member, unconfigured) - &before;
-        self.set(member, if is_sure { &names - &made } else { &names | &made });
+        let made = &run(provider, unconfigured) - &before;
+        self.set(provider, if is_sure { &names - &made } else { &names | &made });
         outcome
     }
 
     /// Drops those that a primary's list lacks, and ends the doubt about the rest.
-    pub fn settle(&self, member: &Member, logged: &[u8]) {
+    pub fn settle(&self, provider: &ProviderState, logged: &[u8]) {
         let Some(theirs) = listed(logged, LIST) else { return };
-        let names = &self.get(member) - &theirs;
-        for account in for_each(member, names, |account| format!("DROP USER {account}")) {
+        let names = &self.get(provider) - &theirs;
+        for account in for_each(provider, names, |account| format!("DROP USER {account}")) {
             tracing::info!("dropping {account}, which was a configured user when a statement named it");
         }
-        self.set(member, Names::new());
+        self.set(provider, Names::new());
     }
 
     /// The record of a primary that is in doubt, when no member knows better. It has the rows of the doubtful accounts.
-    pub fn describe_reset(&self, member: &Member) -> Option<Vec<u8>> {
-        let names = self.get(member);
-        look(member, move |sql| {
+    pub fn describe_reset(&self, provider: &ProviderState) -> Option<Vec<u8>> {
+        let names = self.get(provider);
+        look(provider, move |sql| {
             sql.query(configured::SESSION)?;
             let names = &names & &unconfigured(sql)?;
             Ok((configured::lines_of(sql, &Vec::from_iter(names.clone()))? + &line(RESET, names))
@@ -97,28 +97,28 @@ impl Doubtful {
     }
 
     /// Ends a replay.
-    pub fn lock_out(&self, member: &Member) {
-        lock(member, self.get(member));
+    pub fn lock_out(&self, provider: &ProviderState) {
+        lock(provider, self.get(provider));
     }
 }
 
 /// Applies `logged` if it is a reset, and says whether it is. The configured users become what their entries say, and the
 /// doubtful accounts are locked.
-pub fn apply_reset(member: &Member, logged: &[u8]) -> bool {
+pub fn apply_reset(provider: &ProviderState, logged: &[u8]) -> bool {
     let Some(names) = listed(logged, RESET) else { return false };
     tracing::warn!(
         "no member could tell which old statements about accounts still hold, so the configured users have only the passwords \
          and rights of their entries; grant them anything else again"
     );
-    configured::reset(member, logged, names.clone());
-    lock(member, names);
-    configured::end_bars(member);
-    crate::accounts::roster::note_reset(member);
+    configured::reset(provider, logged, names.clone());
+    lock(provider, names);
+    configured::end_bars(provider);
+    crate::accounts::roster::note_reset(provider);
     true
 }
 
-fn lock(member: &Member, names: Names) {
-    for account in for_each(member, names, |account| format!("ALTER USER {account} ACCOUNT LOCK")) {
+fn lock(provider: &ProviderState, names: Names) {
+    for account in for_each(provider, names, |account| format!("ALTER USER {account} ACCOUNT LOCK")) {
         tracing::warn!(
             "{account} is locked in these rows: the log does not tell whether it was a configured user that has been \
              removed. If it was not, run ALTER USER {account} ACCOUNT UNLOCK"
@@ -143,11 +143,11 @@ pub fn list(sql: &mut Sql) -> Result<String, SqlError> {
 }
 
 /// Runs a statement for each of `names` that is still an account and no configured user. Returns those accounts.
-fn for_each(member: &Member, names: Names, statement: fn(&str) -> String) -> Vec<String> {
+fn for_each(provider: &ProviderState, names: Names, statement: fn(&str) -> String) -> Vec<String> {
     if names.is_empty() {
         return Vec::new();
     }
-    run(member, move |sql| {
+    run(provider, move |sql| {
         let quoted = |name: &String| format!("`{}`@`%`", unhex(name).replace('`', "``"));
         let accounts = Vec::from_iter(names.intersection(&unconfigured(sql)?).map(quoted));
         accounts.iter().try_for_each(|account| sql.query(&statement(account)).map(drop))?;

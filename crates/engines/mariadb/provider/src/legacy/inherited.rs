@@ -16,10 +16,10 @@ use wsrep::{ChangingRow, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::fulltext_turns;
-use crate::member::Member;
 use crate::rules::definitions;
 use crate::rules::foreign_keys::{self, Key, is_listed_as, stored};
 use crate::rules::table_rules::may_vary_by_default;
+use crate::state::ProviderState;
 
 // The server's errors for a row that has children, and for one that has no parent.
 const HAS_CHILDREN: u32 = 1451;
@@ -145,22 +145,22 @@ struct Known {
 static KNOWN: RwLock<Option<Known>> = RwLock::new(None);
 
 /// Differs after a schema change has begun, and again after it has ended.
-pub fn schema_version(member: &Member) -> (Position, bool) {
-    let change = member.schema.last_begun();
-    (change, member.order.position() >= change)
+pub fn schema_version(provider: &ProviderState) -> (Position, bool) {
+    let change = provider.schema.last_begun();
+    (change, provider.order.position() >= change)
 }
 
 /// A session is about to have InnoDB change `row`.
 ///
 /// A schema change alters InnoDB's list and the definitions one after the other, and a sound key can look unfit in between.
 /// So a refusal counts only if no change was under way.
-pub fn check(member: &Member, thread: &Thread, row: &ChangingRow) -> Result<(), ClientError> {
+pub fn check(provider: &ProviderState, thread: &Thread, row: &ChangingRow) -> Result<(), ClientError> {
     let mut deadline = None;
     loop {
-        let version @ (_, has_ended) = schema_version(member);
-        let verdict = check_as_known(member, row, !has_ended && is_new_use(thread, row));
-        if verdict.is_ok() || (has_ended && version == schema_version(member)) {
-            return if verdict? { fulltext_turns::take(member, thread) } else { Ok(()) };
+        let version @ (_, has_ended) = schema_version(provider);
+        let verdict = check_as_known(provider, row, !has_ended && is_new_use(thread, row));
+        if verdict.is_ok() || (has_ended && version == schema_version(provider)) {
+            return if verdict? { fulltext_turns::take(provider, thread) } else { Ok(()) };
         }
         if thread.is_interrupted()
             || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + SCHEMA_CHANGE_WAIT)
@@ -183,8 +183,12 @@ fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
 }
 
 /// Nothing is kept that rests on a failed read, and no row passes meanwhile.
-fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
-    let is_current = |it: &Known| it.version == schema_version(member);
+fn check_as_known(
+    provider: &ProviderState,
+    row: &ChangingRow,
+    reads_table_again: bool,
+) -> Result<bool, ClientError> {
+    let is_current = |it: &Known| it.version == schema_version(provider);
     if !reads_table_again
         && let Some(rules) =
             KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.tables.get(row.table))
@@ -192,16 +196,16 @@ fn check_as_known(member: &Member, row: &ChangingRow, reads_table_again: bool) -
         return rules.judge(row);
     }
     let mut kept = KNOWN.write();
-    let known = kept.take().filter(is_current).map_or_else(|| Known::read(member), Ok)?;
+    let known = kept.take().filter(is_current).map_or_else(|| Known::read(provider), Ok)?;
     let known = kept.insert(known);
     let rules = definitions::if_all_are_read(|| known.rules_for(row.table))?;
     known.tables.entry(row.table.into()).insert_entry(rules).get().judge(row)
 }
 
 impl Known {
-    fn read(member: &Member) -> Result<Self, ClientError> {
-        let version = schema_version(member);
-        let keys = foreign_keys::read(member, "TRUE".into())?;
+    fn read(provider: &ProviderState) -> Result<Self, ClientError> {
+        let version = schema_version(provider);
+        let keys = foreign_keys::read(provider, "TRUE".into())?;
         let dangers = definitions::if_all_are_read(|| dangers(&keys))?;
         Ok(Self { version, dangers, keys, tables: BTreeMap::new() })
     }

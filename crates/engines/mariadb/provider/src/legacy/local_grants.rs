@@ -7,7 +7,7 @@
 use wsrep::{Sql, SqlError};
 
 use crate::accounts::configured::{run, values_of, write_row};
-use crate::member::Member;
+use crate::state::ProviderState;
 
 const LABEL: &str = "local";
 const TABLES: [&str; 5] = ["db", "tables_priv", "columns_priv", "procs_priv", "roles_mapping"];
@@ -23,9 +23,9 @@ pub fn describe(sql: &mut Sql) -> Result<String, SqlError> {
 }
 
 /// Puts the `logged` rows in place. A record of 0f3f3aec has none.
-pub fn take(member: &Member, logged: &[u8]) {
+pub fn take(provider: &ProviderState, logged: &[u8]) {
     let logged = String::from_utf8_lossy(logged).into_owned();
-    run(member, move |sql| {
+    run(provider, move |sql| {
         let rows = Vec::from_iter(
             crate::accounts::configured::split(&logged).into_iter().filter(|row| row[0] == LABEL),
         );

@@ -10,8 +10,8 @@ use synod_mariadb_server::tokens;
 use synod_runtime::Fault;
 
 use crate::maintenance::inspect;
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
+use crate::state::ProviderState;
 
 /// The errors that say only that an account, a role or a grant does or does not exist.
 const ABOUT_ACCOUNTS: [u32; 10] = [1133, 1141, 1147, 1269, 1396, 1403, 1410, 1959, 1961, 1962];
@@ -72,22 +72,26 @@ fn for_each_account(text: &[u8]) -> Vec<Vec<u8>> {
 /// its definer's rights, and fails before it has changed anything without them. The definer had them on the primary, so
 /// the statement is run again while every definer has an account with all rights. A member has clients meanwhile, so it only
 /// lets those read and call that its own entries leave out, or make read-only. The primary's may differ at any time.
-pub fn run_with_definers(member: &'static Member, expected: u32, run: impl Fn() -> Vec<u32>) -> Vec<u32> {
+pub fn run_with_definers(
+    provider: &'static ProviderState,
+    expected: u32,
+    run: impl Fn() -> Vec<u32>,
+) -> Vec<u32> {
     let errors = run();
     if errors.contains(&expected) || !errors.iter().any(|error| ABOUT_DEFINERS.contains(error)) {
         return errors;
     }
-    let mut definers: Vec<Definer> = query(member, DEFINERS.into()).iter().map(Definer::from_row).collect();
-    definers.retain(|definer| member.is_replaying || definer.entry.is_none() || definer.is_reader);
-    member.logins.bar(definers.iter().map(|definer| definer.name.clone()));
+    let mut definers: Vec<Definer> = query(provider, DEFINERS.into()).iter().map(Definer::from_row).collect();
+    definers.retain(|definer| provider.is_replaying || definer.entry.is_none() || definer.is_reader);
+    provider.logins.bar(definers.iter().map(|definer| definer.name.clone()));
     for definer in &definers {
-        definer.lend_rights(member);
+        definer.lend_rights(provider);
     }
     let errors = run();
     for definer in &definers {
-        definer.take_rights_back(member);
+        definer.take_rights_back(provider);
     }
-    crate::accounts::configured::end_bars(member);
+    crate::accounts::configured::end_bars(provider);
     errors
 }
 
@@ -110,38 +114,38 @@ impl Definer {
         format!("`{}`@`%`", self.name.replace('`', "``"))
     }
 
-    fn lend_rights(&self, member: &'static Member) {
-        query(member, format!("CREATE USER IF NOT EXISTS {} ACCOUNT LOCK", self.account()));
-        let rights: &[&str] = match member.is_replaying {
+    fn lend_rights(&self, provider: &'static ProviderState) {
+        query(provider, format!("CREATE USER IF NOT EXISTS {} ACCOUNT LOCK", self.account()));
+        let rights: &[&str] = match provider.is_replaying {
             true => &["ALL ON *.*"],
             // A session that is open gets no global right.
             false if self.is_reader => &["EXECUTE ON *.*"],
             false => &["SHOW VIEW ON mysql.*", "SELECT, SHOW VIEW, EXECUTE ON `%`.*"],
         };
         for right in rights {
-            query(member, format!("GRANT {right} TO {}", self.account()));
+            query(provider, format!("GRANT {right} TO {}", self.account()));
         }
         // The server has the rights in its memory now, and a crash must not leave them behind.
         if let Some(entry) = &self.entry {
             let name: String = self.name.bytes().map(|byte| format!("{byte:02x}")).collect();
             let is_this = format!("Host = '%' AND BINARY User = x'{name}'");
-            query(member, format!("UPDATE mysql.global_priv SET Priv = x'{entry}' WHERE {is_this}"));
+            query(provider, format!("UPDATE mysql.global_priv SET Priv = x'{entry}' WHERE {is_this}"));
         }
     }
 
-    fn take_rights_back(&self, member: &'static Member) {
+    fn take_rights_back(&self, provider: &'static ProviderState) {
         match self.entry {
-            Some(_) => query(member, "FLUSH PRIVILEGES".into()),
-            None => query(member, format!("DROP USER {}", self.account())),
+            Some(_) => query(provider, "FLUSH PRIVILEGES".into()),
+            None => query(provider, format!("DROP USER {}", self.account())),
         };
     }
 }
 
-fn query(member: &'static Member, statement: String) -> Vec<Row> {
-    let session = inspect::in_session(member, "synod-accounts", move |sql| sql.query(&statement));
+fn query(provider: &'static ProviderState, statement: String) -> Vec<Row> {
+    let session = inspect::in_session(provider, "synod-accounts", move |sql| sql.query(&statement));
     match session.and_then(|session| Ok(session.join().expect("a panic ends the process")?)) {
         Ok(rows) => rows,
-        Err(error) => member.fail(Fault::Diverged(format!("cannot stand in for a definer: {error}"))),
+        Err(error) => provider.fail(Fault::Diverged(format!("cannot stand in for a definer: {error}"))),
     }
 }
 

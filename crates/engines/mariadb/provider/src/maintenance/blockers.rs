@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
-use crate::member::Member;
 use crate::session::Session;
+use crate::state::ProviderState;
 
 /// After this long, the sessions that are in the way are closed.
 const EVICT_AFTER: Duration = Duration::from_secs(1);
@@ -70,21 +70,21 @@ pub struct Blockers {
 
 impl Blockers {
     /// Looks whether the log is held up, and acts if it has been for long enough.
-    pub fn look(&mut self, member: &Member, sql: &mut Sql) -> Result<(), SqlError> {
-        let position = member.order.position();
+    pub fn look(&mut self, provider: &ProviderState, sql: &mut Sql) -> Result<(), SqlError> {
+        let position = provider.order.position();
         let last = self.last.replace((Instant::now(), position));
         let step = last.map_or(Duration::ZERO, |(then, _)| then.elapsed().min(MAX_STEP));
         let has_moved = last.is_none_or(|(_, before)| before != position);
-        if has_moved || member.order.is_quiet() {
+        if has_moved || provider.order.is_quiet() {
             (self.shown, self.written, self.has_timed_out) = (None, Duration::ZERO, false);
             self.held.clear();
         }
-        if member.order.is_quiet() {
+        if provider.order.is_quiet() {
             self.waited = None;
-            member.schema.set_needs_tables(None);
+            provider.schema.set_needs_tables(None);
             return Ok(());
         }
-        let is_changing_schema = member.schema.last_begun() > position;
+        let is_changing_schema = provider.schema.last_begun() > position;
         if is_changing_schema {
             self.close_unused_tables(position.next(), sql);
         }
@@ -92,25 +92,25 @@ impl Blockers {
         let waiters = Vec::from_iter(waits.iter().map(|(waiter, _)| *waiter));
         let mut holders = Vec::from_iter(waits.into_iter().flat_map(|(_, it)| it).map(|it| (it, "table")));
         // This takes all of InnoDB's locks for a moment, which a primary that commits is spared.
-        if !has_moved || !member.is_primary() {
+        if !has_moved || !provider.is_primary() {
             let rows = self.row_waits(sql)?.iter().filter(|[waiter, _]| waiters.contains(waiter));
             holders.extend(rows.map(|&[_, holder]| (holder, "row")));
         }
         holders.retain(|(holder, _)| !waiters.contains(holder));
-        self.free(member, &holders, step);
-        self.read_states(member, sql, is_changing_schema.then(|| position.next()), step)
+        self.free(provider, &holders, step);
+        self.read_states(provider, sql, is_changing_schema.then(|| position.next()), step)
     }
 
     /// Closes a read-only user's session whose row locks have been in anybody's way for a round. No statement is known that
     /// gets it any, but InnoDB takes locks for many reasons.
-    pub fn look_at_readers(&mut self, member: &Member, sql: &mut Sql) -> Result<(), SqlError> {
-        let mut readers = member.sessions.matching(Session::is_reader);
+    pub fn look_at_readers(&mut self, provider: &ProviderState, sql: &mut Sql) -> Result<(), SqlError> {
+        let mut readers = provider.sessions.matching(Session::is_reader);
         if !readers.is_empty() {
             let waits = self.row_waits(sql)?;
             readers.retain(|reader| waits.iter().any(|&[_, holder]| holder == reader.connection));
         }
         for reader in readers.iter().filter(|it| self.readers.contains(&it.connection)) {
-            evict(member, reader, "a read-only user's row lock holds up a writer");
+            evict(provider, reader, "a read-only user's row lock holds up a writer");
         }
         self.readers = readers.iter().map(|it| it.connection).collect();
         Ok(())
@@ -130,22 +130,23 @@ impl Blockers {
     }
 
     /// Takes the three steps for these connections, each of which comes with its kind of lock.
-    fn free(&mut self, member: &Member, holders: &[(u64, &str)], step: Duration) {
+    fn free(&mut self, provider: &ProviderState, holders: &[(u64, &str)], step: Duration) {
         let longer = |before: Option<Duration>| before.map_or(Duration::ZERO, |it| it + step);
         self.held = holders.iter().map(|(it, _)| (*it, longer(self.held.get(it).copied()))).collect();
         self.waited =
             (!holders.is_empty()).then(|| if self.has_timed_out { LIMIT } else { longer(self.waited) });
         let Some(waited) = self.waited.filter(|&it| it >= EVICT_AFTER) else { return };
-        let sessions = member.sessions.matching(|it| self.held.contains_key(&it.connection));
-        let changer = member.schema.connection();
+        let sessions = provider.sessions.matching(|it| self.held.contains_key(&it.connection));
+        let changer = provider.schema.connection();
         // A server that shuts down ends no session before the log has stopped waiting.
-        for session in sessions.iter().filter(|it| it.is_remote || member.server.is_shutting_down()) {
+        for session in sessions.iter().filter(|it| it.is_remote || provider.server.is_shutting_down()) {
             let kind = holders.iter().find(|(it, _)| *it == session.connection).map_or("", |(_, kind)| kind);
-            evict(member, session, &format!("a {kind} lock holds up the log"));
+            evict(provider, session, &format!("a {kind} lock holds up the log"));
             let limit = if changer.is_none() { Some(LIMIT) } else { (kind == "row").then_some(LAST_LIMIT) };
             if limit.is_some_and(|limit| self.held[&session.connection] >= limit) {
                 let (connection, user) = (session.connection, &session.user);
-                member.restart(&format!("session {connection} of {user} holds up the log, and does not end"));
+                provider
+                    .restart(&format!("session {connection} of {user} holds up the log, and does not end"));
             }
         }
         // A backup is waited for, and so are the machine's owner and our own sessions, which have no number.
@@ -160,22 +161,22 @@ impl Blockers {
     /// Deals with the waits that only a thread's state shows, if the schema `change` at this position runs.
     fn read_states(
         &mut self,
-        member: &Member,
+        provider: &ProviderState,
         sql: &mut Sql,
         change: Option<Position>,
         step: Duration,
     ) -> Result<(), SqlError> {
-        let changer = member.schema.connection();
+        let changer = provider.schema.connection();
         let states = if change.is_some() { waiting_states(changer, sql)? } else { Vec::new() };
         let shows = |wanted: &str| states.iter().any(|state| state == wanted);
         // Other states of waiting stay on show after the wait is over.
         let surely_waits = states.iter().any(|state| state.ends_with(" lock")) || shows(WAITING_FOR_FLUSH);
         // `OPTIMIZE` leaves a table to be closed, and a session that waits to commit keeps its statement's tables open.
-        member.schema.set_needs_tables(change.filter(|_| self.shown.is_some() && shows(WAITING_FOR_FLUSH)));
+        provider.schema.set_needs_tables(change.filter(|_| self.shown.is_some() && shows(WAITING_FOR_FLUSH)));
         self.shown = surely_waits.then(|| self.shown.map_or(Duration::ZERO, |it| it + step));
         if self.shown >= Some(EVICT_ALL_AFTER) {
-            for session in member.sessions.matching(|it| it.is_remote && Some(it.connection) != changer) {
-                evict(member, &session, "a table lock holds up the log");
+            for session in provider.sessions.matching(|it| it.is_remote && Some(it.connection) != changer) {
+                evict(provider, &session, "a table lock holds up the log");
             }
         }
         // `ANALYZE` and its like send their rows while all writes wait.
@@ -202,11 +203,11 @@ impl Blockers {
     }
 }
 
-fn evict(member: &Member, session: &Session, why: &str) {
+fn evict(provider: &ProviderState, session: &Session, why: &str) {
     if !session.is_evicted() {
         tracing::warn!("closing session {} of {}: {why}", session.connection, session.user);
         session.evict();
-        member.counters.evicted.inc();
+        provider.counters.evicted.inc();
     }
 }
 

@@ -7,7 +7,7 @@ use synod_runtime::{Holdup, HoldupCause, Role};
 use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// Looks are a second apart, so a cause that is this old has been seen twice, and has begun less than 3 s ago.
 const REPORT_AFTER: Duration = Duration::from_millis(1500);
@@ -47,10 +47,10 @@ impl Holdups {
         Holdup::after(seen.since.elapsed(), seen.cause)
     }
 
-    pub fn look(&self, member: &Member, sql: &mut Sql) -> Result<(), SqlError> {
-        let position = member.order.position();
-        let is_primary = member.runtime().is_some_and(|runtime| runtime.role() == Role::Primary);
-        let cause = if is_primary { find_cause(member, sql)? } else { None };
+    pub fn look(&self, provider: &ProviderState, sql: &mut Sql) -> Result<(), SqlError> {
+        let position = provider.order.position();
+        let is_primary = provider.runtime().is_some_and(|runtime| runtime.role() == Role::Primary);
+        let cause = if is_primary { find_cause(provider, sql)? } else { None };
         let mut seen = self.0.lock();
         let earlier = seen.filter(|seen| Some(seen.cause) == cause && seen.lasts_at(position));
         *seen = earlier.or(cause.map(|cause| Seen { cause, position, since: Instant::now() }));
@@ -58,17 +58,18 @@ impl Holdups {
     }
 }
 
-fn find_cause(member: &Member, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
+fn find_cause(provider: &ProviderState, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
     let settings = sql.cells(SETTINGS)?;
-    let limit = settings[1].parse().unwrap_or(usize::MAX).min(member.config.store.max_connections);
+    let limit = settings[1].parse().unwrap_or(usize::MAX).min(provider.config.store.max_connections);
     // That query needs a temporary file. A full disk must not end the keeper's round, and with it the primary's term.
     let mut has_waiter = || sql.query(WAITING).is_ok_and(|rows| !rows.is_empty());
     Ok(if settings[0] == "1" {
         Some(HoldupCause::Setting)
-    } else if !member.sessions.matching(|it| it.is_busy()).is_empty() && has_waiter() {
+    } else if !provider.sessions.matching(|it| it.is_busy()).is_empty() && has_waiter() {
         Some(HoldupCause::Lock)
     } else {
         // The last hundredth may be kept for administrators.
-        (member.sessions.count() >= (limit - limit.div_ceil(100)).max(1)).then_some(HoldupCause::Connections)
+        (provider.sessions.count() >= (limit - limit.div_ceil(100)).max(1))
+            .then_some(HoldupCause::Connections)
     })
 }

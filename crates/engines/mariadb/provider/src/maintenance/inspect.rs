@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot};
 use wsrep::{Sql, SqlError, Uncached};
 
 use crate::commit::conflicts::Tables;
-use crate::member::{Member, WAIT};
 use crate::park::block_on_unless;
+use crate::state::{ProviderState, WAIT};
 
 /// The errors that a statement gets for a damaged or missing file.
 const SIGNS_OF_DAMAGE: [u32; 8] = [1030, 1033, 1034, 1696, 1712, 1812, 1877, 1932];
@@ -117,57 +117,61 @@ impl Session for Local<'_> {
 }
 
 pub fn in_session<T: Send + 'static>(
-    member: &'static Member,
+    provider: &'static ProviderState,
     name: &str,
     work: impl FnOnce(&mut dyn Session) -> T + Send + 'static,
 ) -> io::Result<std::thread::JoinHandle<T>> {
-    std::thread::Builder::new().name(name.into()).spawn(session_task(member, work)?)
+    std::thread::Builder::new().name(name.into()).spawn(session_task(provider, work)?)
 }
 
 fn session_task<T>(
-    member: &'static Member,
+    provider: &'static ProviderState,
     work: impl FnOnce(&mut dyn Session) -> T,
 ) -> io::Result<impl FnOnce() -> T> {
-    if member.closed.initialized() {
+    if provider.closed.initialized() {
         return Err(io::Error::other(synod_runtime::Closed));
     }
-    Ok(Sql::task(&member.server, move |sql| {
-        let _open = member.inspections.sessions.read();
+    Ok(Sql::task(&provider.server, move |sql| {
+        let _open = provider.inspections.sessions.read();
         work(&mut Local(sql))
     }))
 }
 
 /// Reads the plain columns of a table for an applier, which goes on after the engine has been closed.
-pub fn plain_columns(member: &Member, [database, table]: [String; 2]) -> io::Result<HashSet<String>> {
+pub fn plain_columns(
+    provider: &ProviderState,
+    [database, table]: [String; 2],
+) -> io::Result<HashSet<String>> {
     let read = move |sql: &mut Sql| audit::plain_columns(&mut Local(sql), &database, &table);
-    Sql::spawn(&member.server, "synod-columns", read)?.join().expect("a panic ends the process")
+    Sql::spawn(&provider.server, "synod-columns", read)?.join().expect("a panic ends the process")
 }
 
 /// Holds the commit order at `position` just long enough to begin a transaction. A thread of its own does that,
 /// so commits never wait for a caller that is slow to look at the result.
 pub fn snapshot_at(
-    member: &'static Member,
+    provider: &'static ProviderState,
     position: Position,
 ) -> impl Future<Output = io::Result<Option<Rows>>> + use<> {
     let (deliver, delivered) = oneshot::channel();
-    let started = member.order.hold(Some(position)).map(|hold| {
-        let serve = session_task(member, move |sql| {
-            let is_unwanted = || (deliver.is_closed() || member.closed.initialized()).then_some(());
+    let started = provider.order.hold(Some(position)).map(|hold| {
+        let serve = session_task(provider, move |sql| {
+            let is_unwanted = || (deliver.is_closed() || provider.closed.initialized()).then_some(());
             if let Err(error) = audit::prepare_session(sql) {
                 return drop(deliver.send(Err(error)));
             }
-            if block_on_unless(member.order.reached(position), is_unwanted).is_err() {
+            if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {
                 return;
             }
             let begun = audit::begin_snapshot(sql);
             drop(hold);
-            let is_undisturbed = || member.schema.last_begun() <= position && !member.closed.initialized();
+            let is_undisturbed =
+                || provider.schema.last_begun() <= position && !provider.closed.initialized();
             match begun {
                 Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(Ok(rows)))),
                 Err(error) => drop(deliver.send(Err(error))),
             }
         });
-        serve.map(|serve| member.inspections.snapshot_threads.spawn_blocking(serve))
+        serve.map(|serve| provider.inspections.snapshot_threads.spawn_blocking(serve))
     });
     async move {
         let Some(_task) = started.transpose()? else { return Ok(None) };
@@ -176,97 +180,98 @@ pub fn snapshot_at(
 }
 
 /// Looks for a missing file and then for a damaged page, and reports the first as the member's fault.
-pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+pub fn scrub(provider: &'static ProviderState, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
     // The server's working directory is its data directory, even after the runtime has set that aside.
     let datadir = Path::new(".");
-    check_definitions(member);
+    check_definitions(provider);
     let look = move |sql: &mut dyn Session| {
-        let position = member.order.position();
+        let position = provider.order.position();
         let missing = audit::find_missing_file(sql, datadir);
         // Files come and go during a schema change. The next scrub will look again.
-        if member.schema.last_begun() <= position { missing } else { Ok(None) }
+        if provider.schema.last_begun() <= position { missing } else { Ok(None) }
     };
     let mut flush = || {
-        let _held = member.inspections.writing.lock();
-        let writing =
-            in_session(member, "synod-scrub", |sql| audit::write_pages(sql, &|| member.closed.initialized()));
+        let _held = provider.inspections.writing.lock();
+        let writing = in_session(provider, "synod-scrub", |sql| {
+            audit::write_pages(sql, &|| provider.closed.initialized())
+        });
         writing?.join().expect("a panic ends the process")
     };
-    let damage = match in_session(member, "synod-scrub", look)?.join().expect("a panic ends the process")? {
+    let damage = match in_session(provider, "synod-scrub", look)?.join().expect("a panic ends the process")? {
         Some(file) => Some(format!("{file} is missing")),
         None => audit::find_damaged_page(datadir, pace, &mut flush)?
             .map(|page| format!("{page} has a wrong checksum")),
     };
     if let Some(why) = damage {
-        let _ = member.fault.set(Fault::Corrupt(why));
+        let _ = provider.fault.set(Fault::Corrupt(why));
     }
     Ok(())
 }
 
 /// Also notes the checksums of new definitions. It fails if a file goes meanwhile, and is then repeated anyway.
-fn check_definitions(member: &Member) {
+fn check_definitions(provider: &ProviderState) {
     if let Ok(Some(why)) = find_damaged_definition(".".as_ref(), true) {
-        let _ = member.fault.set(Fault::Corrupt(why));
+        let _ = provider.fault.set(Fault::Corrupt(why));
     }
 }
 
 /// Checks the definitions soon after each schema change, so that later damage to a new one shows.
-pub async fn follow_definitions(member: &'static Member) {
+pub async fn follow_definitions(provider: &'static ProviderState) {
     let mut checked = None;
-    while !member.closed.initialized() {
-        let change = member.schema.last_begun();
-        if change <= member.order.position() && checked.replace(change) != Some(change) {
-            let _ = tokio::task::spawn_blocking(|| check_definitions(member)).await;
+    while !provider.closed.initialized() {
+        let change = provider.schema.last_begun();
+        if change <= provider.order.position() && checked.replace(change) != Some(change) {
+            let _ = tokio::task::spawn_blocking(|| check_definitions(provider)).await;
         }
         tokio::time::sleep(CATALOG_REST).await;
     }
 }
 
 /// Scrubs whenever there is reason to. An error alone proves nothing, so it never sets the rows aside.
-pub async fn scrub_on_suspicion(member: &'static Member) {
+pub async fn scrub_on_suspicion(provider: &'static ProviderState) {
     loop {
-        member.inspections.suspicion.notified().await;
-        let _ = tokio::task::spawn_blocking(move || scrub_now(member)).await;
+        provider.inspections.suspicion.notified().await;
+        let _ = tokio::task::spawn_blocking(move || scrub_now(provider)).await;
         tokio::time::sleep(SUSPICION_REST).await;
     }
 }
 
 /// Only a member's first fault counts. So an applier that has met a sign of damage calls this before it blames the record.
-pub fn scrub_now(member: &'static Member) {
+pub fn scrub_now(provider: &'static ProviderState) {
     let mut pace = |_| {
         std::thread::sleep(URGENT_PAUSE);
-        !member.closed.initialized()
+        !provider.closed.initialized()
     };
-    if let Err(error) = scrub(member, &mut pace) {
+    if let Err(error) = scrub(provider, &mut pace) {
         tracing::warn!("the scrub stopped early: {error}");
     }
 }
 
 /// Tries every table at the start, whenever a statement's error points to an unreadable one, and for as long as there is one.
-pub async fn follow_unreadable_tables(member: &'static Member) {
+pub async fn follow_unreadable_tables(provider: &'static ProviderState) {
     let try_tables = move || {
-        in_session(member, "synod-tables", audit::try_each_table)?.join().expect("a panic ends the process")
+        in_session(provider, "synod-tables", audit::try_each_table)?.join().expect("a panic ends the process")
     };
-    while !member.closed.initialized() {
-        let (began, position) = (Instant::now(), member.order.position());
+    while !provider.closed.initialized() {
+        let (began, position) = (Instant::now(), provider.order.position());
         let tried = tokio::task::spawn_blocking(try_tables).await.expect("a panic ends the process");
         // Tables come and go during a schema change.
-        let found = tried.ok().filter(|_| member.schema.last_begun() <= position);
+        let found = tried.ok().filter(|_| provider.schema.last_begun() <= position);
         let is_all_well = found.as_ref().is_some_and(BTreeMap::is_empty);
         if let Some(found) = found {
-            *member.inspections.unreadable.lock() = found;
+            *provider.inspections.unreadable.lock() = found;
         }
         tokio::time::sleep(TRYING_REST + began.elapsed() * TRYING_REST_FACTOR).await;
         if is_all_well {
-            member.inspections.failed_read.notified().await;
+            provider.inspections.failed_read.notified().await;
         }
     }
 }
 
 /// Keeps a primary's conflict table informed of the tables' keys. Until it is, replicas apply more slowly, and more cascades are refused.
-pub async fn follow_catalog(member: &'static Member) {
+pub async fn follow_catalog(provider: &'static ProviderState) {
     let read = move || {
-        in_session(member, "synod-catalog", |sql| {
+        in_session(provider, "synod-catalog", |sql| {
             let exact = audit::tables_with_exact_keys(sql)?;
             let tables = Tables::new(&exact, &audit::parents_of_silent_children(sql)?);
             let tables = tables.with_children(&audit::referenced_columns(sql)?);
@@ -276,8 +281,8 @@ pub async fn follow_catalog(member: &'static Member) {
         .join()
         .expect("a panic ends the process")
     };
-    while !member.closed.initialized() {
-        let sequencer = member.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());
+    while !provider.closed.initialized() {
+        let sequencer = provider.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());
         if let Some(sequencer) = sequencer
             && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sequencer.read_catalog(read)).await
         {

@@ -17,7 +17,7 @@ use wsrep::{Sql, SqlError};
 
 use crate::maintenance::blockers::Blockers;
 use crate::maintenance::holdups::Holdups;
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// InnoDB flushes its redo log once a second, so looking more often would show nothing new.
 const ROUND: Duration = Duration::from_secs(1);
@@ -63,16 +63,16 @@ impl SqlThread {
         self.thread.get().into_iter().for_each(thread::Thread::unpark);
     }
 
-    pub fn start(&self, member: &'static Member) -> std::io::Result<()> {
+    pub fn start(&self, provider: &'static ProviderState) -> std::io::Result<()> {
         let mut running = self.running.lock();
         let rounds = Rounds {
-            member,
+            provider,
             sample: None,
             blockers: Blockers::default(),
             closing: HashMap::new(),
-            certificate: certificate_time(member),
+            certificate: certificate_time(provider),
         };
-        let handle = Sql::spawn(&member.server, "synod-keeper", |sql| rounds.run(sql))?;
+        let handle = Sql::spawn(&provider.server, "synod-keeper", |sql| rounds.run(sql))?;
         let _ = self.thread.set(handle.thread().clone());
         *running = Some(handle);
         Ok(())
@@ -87,7 +87,7 @@ impl SqlThread {
     }
 
     /// Makes all that is committed durable now. `position` must be the last of that, with nothing else committing.
-    pub fn flush_now(&self, member: &Member, position: Position) -> Result<(), String> {
+    pub fn flush_now(&self, provider: &ProviderState, position: Position) -> Result<(), String> {
         let flush = |sql: &mut Sql| {
             let (target, _) = log_sequence(sql)?;
             // `FLUSH` does nothing unless commits are set to flush too.
@@ -101,7 +101,8 @@ impl SqlThread {
             }
             Ok::<_, SqlError>(())
         };
-        let flushing = Sql::spawn(&member.server, "synod-flush", flush).map_err(|error| error.to_string())?;
+        let flushing =
+            Sql::spawn(&provider.server, "synod-flush", flush).map_err(|error| error.to_string())?;
         flushing.join().expect("a panic ends the process").map_err(|error| error.to_string())?;
         self.flushed.fetch_max(position.0, SeqCst);
         Ok(())
@@ -109,7 +110,7 @@ impl SqlThread {
 }
 
 struct Rounds {
-    member: &'static Member,
+    provider: &'static ProviderState,
     /// A committed position, and a place in InnoDB's redo log that is beyond it.
     sample: Option<(Position, u64)>,
     blockers: Blockers,
@@ -121,18 +122,18 @@ struct Rounds {
 impl Rounds {
     fn run(mut self, sql: &mut Sql) {
         let mut due = Instant::now();
-        while !self.member.is_stopped() {
-            let is_changing_schema = self.member.schema.running().is_some();
+        while !self.provider.is_stopped() {
+            let is_changing_schema = self.provider.schema.running().is_some();
             if Instant::now() >= due {
                 match self.round(sql) {
-                    Ok(()) => *self.member.sql_thread.last_round.lock() = Instant::now(),
+                    Ok(()) => *self.provider.sql_thread.last_round.lock() = Instant::now(),
                     Err(error) => tracing::warn!("cannot check on the server: {error}"),
                 }
                 sql.reopen();
                 due = Instant::now() + ROUND;
             } else if is_changing_schema || self.blockers.is_waiting() {
                 // The next round reports an error that lasts.
-                let _ = self.blockers.look(self.member, sql);
+                let _ = self.blockers.look(self.provider, sql);
             }
             self.close_sessions(sql);
             let mut rest = due.saturating_duration_since(Instant::now());
@@ -146,18 +147,20 @@ impl Rounds {
     fn round(&mut self, sql: &mut Sql) -> Result<(), Box<dyn std::error::Error>> {
         crate::accounts::logins::end_slow_ones();
         self.restore_settings(sql)?;
-        self.member.sql_thread.holdups.look(self.member, sql)?;
-        self.member.server.show_majority(self.member.runtime().is_some_and(|runtime| runtime.is_current()));
+        self.provider.sql_thread.holdups.look(self.provider, sql)?;
+        self.provider
+            .server
+            .show_majority(self.provider.runtime().is_some_and(|runtime| runtime.is_current()));
         self.reload_certificate(sql);
-        self.member.schema.roster.update(self.member);
+        self.provider.schema.roster.update(self.provider);
         self.measure_flushed(sql)?;
-        self.blockers.look(self.member, sql)?;
-        self.blockers.look_at_readers(self.member, sql)?;
+        self.blockers.look(self.provider, sql)?;
+        self.blockers.look_at_readers(self.provider, sql)?;
         // This goes through InnoDB, and so stands still if that does.
         sql.query("SELECT COUNT(*) FROM mysql.wsrep_cluster")?;
-        if self.member.schema.running().is_some() {
+        if self.provider.schema.running().is_some() {
             // No commits show meanwhile that the disk works.
-            let probe = self.member.config.store.dir.join("tmp/probe");
+            let probe = self.provider.config.store.dir.join("tmp/probe");
             fs::write(&probe, "probe")?;
             fs::File::open(&probe)?.sync_data()?;
         }
@@ -165,7 +168,7 @@ impl Rounds {
     }
 
     fn measure_flushed(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
-        let (keeper, position) = (&self.member.sql_thread, self.member.order.position());
+        let (keeper, position) = (&self.provider.sql_thread, self.provider.order.position());
         if position > keeper.flushed() {
             let (written, flushed) = log_sequence(sql)?;
             let durable = self.sample.take_if(|(_, needed)| *needed <= flushed).map(|(position, _)| position);
@@ -178,7 +181,7 @@ impl Rounds {
 
     fn close_sessions(&mut self, sql: &mut Sql) {
         let known = std::mem::take(&mut self.closing);
-        for session in self.member.sessions.matching(|session| session.is_over()) {
+        for session in self.provider.sessions.matching(|session| session.is_over()) {
             let since = known.get(&session.connection).copied().unwrap_or_else(Instant::now);
             // A request that has committed may go on to hold locks for ever. A lost connection tells its client nothing false.
             let is_spared = session.is_owed_answer() && !session.is_evicted();
@@ -187,7 +190,7 @@ impl Rounds {
             } else if sql.query(&format!("KILL CONNECTION {}", session.connection)).is_err() {
                 // It has just closed by itself. Any other is killed again in each round until it is gone, since the server
                 // can say OK to a `KILL` and then drop it along with an earlier one.
-                self.member.sessions.forget(session.connection);
+                self.provider.sessions.forget(session.connection);
             }
         }
     }
@@ -200,7 +203,7 @@ impl Rounds {
         {
             let (name, value, why) = (setting.name, setting.value, setting.why);
             tracing::error!("`{name}` was set to {found}, and is put back to {value} because {why}");
-            self.member.counters.restored_settings.inc();
+            self.provider.counters.restored_settings.inc();
             let quote = if value.parse::<u64>().is_ok() { "" } else { "'" };
             sql.query(&format!("SET GLOBAL {name} = {quote}{value}{quote}"))?;
         }
@@ -209,9 +212,10 @@ impl Rounds {
 
     /// The server takes SIGHUP for itself, so the file is watched instead.
     fn reload_certificate(&mut self, sql: &mut Sql) {
-        let (time, Some(credentials)) =
-            (certificate_time(self.member), self.member.runtime().and_then(|runtime| runtime.credentials()))
-        else {
+        let (time, Some(credentials)) = (
+            certificate_time(self.provider),
+            self.provider.runtime().and_then(|runtime| runtime.credentials()),
+        ) else {
             return;
         };
         if time == self.certificate {
@@ -230,8 +234,8 @@ impl Rounds {
 }
 
 /// When the last of the member's TLS files was changed.
-fn certificate_time(member: &Member) -> Option<SystemTime> {
-    let tls = member.config.tls.as_ref()?;
+fn certificate_time(provider: &ProviderState) -> Option<SystemTime> {
+    let tls = provider.config.tls.as_ref()?;
     [&tls.ca, &tls.cert, &tls.key]
         .into_iter()
         .filter_map(|file| fs::metadata(file).ok()?.modified().ok())

@@ -13,8 +13,8 @@ use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
+use crate::state::ProviderState;
 use crate::{reads, session};
 
 const NO_SUCH_TABLE: u32 = 1146;
@@ -48,10 +48,10 @@ impl Freshness {
 }
 
 /// A request is about to run.
-pub fn before_request(member: &Member, thread: &Thread) -> Result<(), ClientError> {
+pub fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let is_unasked =
         !thread.has_begun() && thread.with_query(|it| names_objects_unasked(it) && !reads::reads_no_rows(it));
-    if is_unasked { catch_up(member, thread) } else { Ok(()) }
+    if is_unasked { catch_up(provider, thread) } else { Ok(()) }
 }
 
 /// Whether the server may look up a table or a routine for `request` before it asks for a strong read. A replica could
@@ -90,12 +90,16 @@ fn may_call_routine(words: &[&[u8]]) -> bool {
 
 /// The server has looked for a client's default database without waiting, and found none. It is too late to look again, so
 /// unless the database is really missing, the client is told to try again.
-pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) -> Result<(), ClientError> {
+pub fn before_denying_database(
+    provider: &ProviderState,
+    thread: &Thread,
+    name: &[u8],
+) -> Result<(), ClientError> {
     if !thread.is_remote() || !thread.wants_strong_reads() {
         return Ok(());
     }
-    let why = match reads::confirm(member, thread) {
-        Ok(_) if !member.server.has_database(name) => return Ok(()),
+    let why = match reads::confirm(provider, thread) {
+        Ok(_) if !provider.server.has_database(name) => return Ok(()),
         Ok(_) => "this member has only just made that database; try again",
         Err(_) => {
             "this member cannot tell yet whether that database exists; try again, or use another member"
@@ -106,19 +110,19 @@ pub fn before_denying_database(member: &Member, thread: &Thread, name: &[u8]) ->
 
 /// The thread is raising the error `code`. Returns the true one, if that denies a table to `COM_FIELD_LIST`, for which the
 /// server does not wait either. The thread has a lock on the name, so a change that makes the table interrupts this wait.
-pub fn before_denying_table(member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
+pub fn before_denying_table(provider: &ProviderState, thread: &Thread, code: u32) -> Option<ClientError> {
     let is_unasked = code == NO_SUCH_TABLE
         && thread.is_listing_fields()
         && thread.wants_strong_reads()
         && !session::with(thread, |local| local.freshness.is_fresh(thread));
     let why = "this member cannot tell yet whether that table exists; try again, or use another member";
-    (is_unasked && reads::confirm(member, thread).is_err())
+    (is_unasked && reads::confirm(provider, thread).is_err())
         .then(|| ClientError::new(client_error::UNAVAILABLE, why))
 }
 
 /// Whether the thread may send its answer, or a part. A `COM_FIELD_LIST` that succeeds is first seen here, so it can only wait
 /// afterwards. Its list is right if no change has been applied since it began. Otherwise the client is told to try again.
-pub fn may_send_fields(member: &Member, thread: &Thread, is_last: bool) -> bool {
+pub fn may_send_fields(provider: &ProviderState, thread: &Thread, is_last: bool) -> bool {
     let is_unchecked = |local: &mut session::Local| {
         let is_first_part =
             local.freshness.checked_list.replace(thread.statement()) != Some(thread.statement());
@@ -129,35 +133,35 @@ pub fn may_send_fields(member: &Member, thread: &Thread, is_last: bool) -> bool 
         && thread.wants_strong_reads()
         && session::with(thread, is_unchecked);
     let is_right = || {
-        reads::confirm(member, thread).is_ok()
-            && thread.statement() >= member.schema.first_statement_after.load(SeqCst)
+        reads::confirm(provider, thread).is_ok()
+            && thread.statement() >= provider.schema.first_statement_after.load(SeqCst)
     };
     let why = "this member cannot tell yet which columns that table has; try again, or use another member";
     !must_check || is_right() || (is_last && thread.answer_with_error(client_error::UNAVAILABLE, why))
 }
 
 /// A statement is about to use a table.
-pub fn before_table(member: &Member, thread: &Thread) {
+pub fn before_table(provider: &ProviderState, thread: &Thread) {
     // A one-shot request is confirmed by its commit, or else before it is answered.
     if !session::with(thread, |local| local.is_confirmed_later())
-        && let Err(failure) = catch_up(member, thread)
+        && let Err(failure) = catch_up(provider, thread)
     {
         session::refuse(thread, failure);
         thread.interrupt();
     }
 }
 
-fn catch_up(member: &Member, thread: &Thread) -> Result<(), ClientError> {
+fn catch_up(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let may_be_stale =
         session::with(thread, |local| local.session.is_remote && !local.freshness.is_fresh(thread));
     if !may_be_stale || thread.is_changing_schema() {
         return Ok(());
     }
     if thread.wants_strong_reads() {
-        reads::wait_for_latest(member, thread)?;
+        reads::wait_for_latest(provider, thread)?;
     } else {
         // Not even a local read is answered from rows that the member has yet to serve.
-        session::with(thread, |local| local.session.admission(member))?;
+        session::with(thread, |local| local.session.admission(provider))?;
     }
     Ok(())
 }

@@ -16,9 +16,9 @@ use wsrep::Thread;
 
 use crate::client_error::{self, ClientError};
 use crate::engine::MariaDb;
-use crate::member::{Member, WAIT};
 use crate::park::{Ticket, block_on_unless};
 use crate::session;
+use crate::state::{ProviderState, WAIT};
 
 #[derive(Default)]
 pub struct Reads {
@@ -28,34 +28,38 @@ pub struct Reads {
 }
 
 /// Runs one round after another, while there is anybody to wait for them.
-pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
+pub async fn confirm_rounds(provider: &ProviderState, runtime: &Runtime<MariaDb>) {
     loop {
-        member.reads.has_waiters.notified().await;
-        let tickets = std::mem::take(&mut *member.reads.waiting.lock());
+        provider.reads.has_waiters.notified().await;
+        let tickets = std::mem::take(&mut *provider.reads.waiting.lock());
         if !tickets.is_empty() {
             let (confirmed, epoch) = runtime.confirm_in_epoch().await;
-            let position = member.schema.needed_for_reads(confirmed, epoch);
-            member.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
+            let position = provider.schema.needed_for_reads(confirmed, epoch);
+            provider.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
         }
     }
 }
 
 /// Waits until this member shows every commit that was acknowledged before the call.
-pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, ClientError> {
-    let position = confirm(member, thread)?;
+pub fn wait_for_latest(provider: &ProviderState, thread: &Thread) -> Result<Position, ClientError> {
+    let position = confirm(provider, thread)?;
     session::with(thread, |local| local.freshness.note_wait());
     Ok(position)
 }
 
 /// The same, where that does not count for the session's current request.
-pub fn confirm(member: &Member, thread: &Thread) -> Result<Position, ClientError> {
-    confirm_within(member, thread, WAIT)
+pub fn confirm(provider: &ProviderState, thread: &Thread) -> Result<Position, ClientError> {
+    confirm_within(provider, thread, WAIT)
 }
 
-pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Result<Position, ClientError> {
-    let admission = session::with(thread, |local| local.session.admission(member))?;
+pub fn confirm_within(
+    provider: &ProviderState,
+    thread: &Thread,
+    limit: Duration,
+) -> Result<Position, ClientError> {
+    let admission = session::with(thread, |local| local.session.admission(provider))?;
     let (ticket, began) = (Ticket::new(), Instant::now());
-    let mut waiting = member.reads.waiting.lock();
+    let mut waiting = provider.reads.waiting.lock();
     if waiting.len() == waiting.capacity() {
         // A round lasts as long as there is no majority, and sessions give up and come back meanwhile.
         waiting.retain(|ticket| Arc::strong_count(ticket) > 1);
@@ -64,15 +68,18 @@ pub fn confirm_within(member: &Member, thread: &Thread, limit: Duration) -> Resu
     let is_first = waiting.len() == 1;
     drop(waiting);
     if is_first {
-        member.reads.has_waiters.notify_one();
+        provider.reads.has_waiters.notify_one();
     }
-    let role_changed = || admission.is_over().then(|| member.role_changed(&admission));
-    let position = block_on_unless(ticket.answered(|position| member.order.position() >= position), || {
-        let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
-        role_changed()
-            .or_else(|| ClientError::of_interruption(thread))
-            .or_else(|| (began.elapsed() > limit).then(|| ClientError::new(client_error::TIMED_OUT, why)))
-    })?;
+    let role_changed = || admission.is_over().then(|| provider.role_changed(&admission));
+    let position = block_on_unless(
+        ticket.answered(|position| provider.order.position() >= position),
+        || {
+            let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
+            role_changed()
+                .or_else(|| ClientError::of_interruption(thread))
+                .or_else(|| (began.elapsed() > limit).then(|| ClientError::new(client_error::TIMED_OUT, why)))
+        },
+    )?;
     role_changed().map_or(Ok(position), Err)
 }
 

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
+use crate::state::ProviderState;
 
 /// How long a change waits for the others. One that alters a temporary table never arrives, nor does one whose implicit
 /// commit waits for this very change.
@@ -47,11 +47,11 @@ thread_local! {
 }
 
 /// The thread is about to run a statement. If the wait is cut short, the statement meets the reason for itself.
-pub fn begin(member: &Member, thread: &Thread) {
+pub fn begin(provider: &ProviderState, thread: &Thread) {
     end();
     if thread.with_query(may_list_foreign_keys)
         && thread.is_replicated()
-        && let Ok(sequencer) = member.sequencer_for(thread)
+        && let Ok(sequencer) = provider.sequencer_for(thread)
     {
         APPROACH.set(sequencer.between_schema_changes(thread, Approach::new).ok());
     }

@@ -47,7 +47,6 @@ use crate::commit::sequencer::{Offer, Sequencer};
 use crate::legacy::doubtful::Doubtful;
 use crate::legacy::replay_accounts;
 use crate::maintenance::inspect;
-use crate::member::Member;
 use crate::park::block_on;
 use crate::rules::{foreign_keys, replacements, statement_text, table_rules, variables};
 use crate::schema::orphaned::Orphans;
@@ -57,6 +56,7 @@ use crate::schema::outcome::{
 use crate::schema::pacing::{Pacing, keep_copies_off};
 use crate::schema::reply_gate::ReplyGate;
 use crate::schema::shortage::Shortage;
+use crate::state::ProviderState;
 use crate::{apply, session};
 
 pub struct Schema {
@@ -259,7 +259,7 @@ impl Schema {
 
 /// Steps 1 and 2, up to the statement itself.
 pub fn begin(
-    member: &Member,
+    provider: &ProviderState,
     thread: &Thread,
     sequencer: Arc<Sequencer>,
     events: &[u8],
@@ -270,89 +270,98 @@ pub fn begin(
     crate::accounts::senders::check(thread, events)?;
     crate::rules::depth::check(events)?;
     // A rehearsal would wait for a copy without a limit.
-    drop(keep_copies_off(member, thread)?);
+    drop(keep_copies_off(provider, thread)?);
     thread.with_query(rehearsal::check_names)?;
     let creates = thread.is_creating_table() || thread.is_creating_sequence();
-    let replaces = creates && rehearsal::check(member, thread, events)?;
+    let replaces = creates && rehearsal::check(provider, thread, events)?;
     if replaces {
         replacements::check(names)?;
     }
-    let _turn = member.schema.pacing.wait_for_turn(
-        member,
+    let _turn = provider.schema.pacing.wait_for_turn(
+        provider,
         thread,
-        || is_atomic(member, events),
-        || alters_beside_foreign_keys(member, events),
+        || is_atomic(provider, events),
+        || alters_beside_foreign_keys(provider, events),
     )?;
     if !thread.reopen_locked_tables() {
         return Err(ClientError::new(thread.error(), "the locked tables could not be opened again"));
     }
-    let no_copy = keep_copies_off(member, thread)?;
+    let no_copy = keep_copies_off(provider, thread)?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
     let mut draft = Draft::default();
     draft.append(&exact.expect("the server's own events are well formed"));
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
-    block_on(member.order.reached(tip.position.previous()));
+    block_on(provider.order.reached(tip.position.previous()));
     // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would
     // delete a part of the trigger and succeed, and replicas would delete all of it or fail.
     let moves_before = session::with(thread, |local| local.trigger_moves);
-    if thread.is_dropping_trigger() && member.schema.trigger_moves() != moves_before {
+    if thread.is_dropping_trigger() && provider.schema.trigger_moves() != moves_before {
         let why = "another schema change may have moved the trigger meanwhile; try it again";
-        return Err(call_off(member, thread, &sequencer, tip, ClientError::new(client_error::ABORTED, why)));
+        return Err(call_off(
+            provider,
+            thread,
+            &sequencer,
+            tip,
+            ClientError::new(client_error::ABORTED, why),
+        ));
     }
     // Another change may have made a table of that name meanwhile.
     if replaces && let Err(failure) = replacements::check(names) {
-        return Err(call_off(member, thread, &sequencer, tip, failure));
+        return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
     if let Err(failure) = crate::schema::collations::check(thread) {
-        return Err(call_off(member, thread, &sequencer, tip, failure));
+        return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
     if thread.subject() == Some(Subject::Accounts) {
-        let Some(users) = configured::describe(member, Some(statement_of(events))) else {
+        let Some(users) = configured::describe(provider, Some(statement_of(events))) else {
             let why = ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again");
-            return Err(call_off(member, thread, &sequencer, tip, why));
+            return Err(call_off(provider, thread, &sequencer, tip, why));
         };
-        *member.schema.users_before.lock() = Some((tip.position, users));
+        *provider.schema.users_before.lock() = Some((tip.position, users));
     }
-    member.order.claim(tip.position);
+    provider.order.claim(tip.position);
     drop(no_copy);
-    start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
+    start(provider, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     entry_gate::wait_for_others();
-    member.schema.has_met_error.store(false, SeqCst);
-    member.schema.connection.store(thread.connection(), SeqCst);
-    member.schema.is_of_view.store(thread.subject() == Some(Subject::ViewOrTrigger), SeqCst);
+    provider.schema.has_met_error.store(false, SeqCst);
+    provider.schema.connection.store(thread.connection(), SeqCst);
+    provider.schema.is_of_view.store(thread.subject() == Some(Subject::ViewOrTrigger), SeqCst);
     let is_shown = !matches!(thread.subject(), None | Some(Subject::Accounts | Subject::Extension));
-    member.schema.shows_in_definitions.store(is_shown && shows_in_definitions(&statement_of(events)), SeqCst);
-    *member.schema.running.lock() = Some((tip, sequencer));
-    member.schema.reply_gate.begin(thread, tip.position);
-    member.sql_thread.wake();
+    provider
+        .schema
+        .shows_in_definitions
+        .store(is_shown && shows_in_definitions(&statement_of(events)), SeqCst);
+    *provider.schema.running.lock() = Some((tip, sequencer));
+    provider.schema.reply_gate.begin(thread, tip.position);
+    provider.sql_thread.wake();
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
     thread.ignore_interruptions();
     Ok(tip)
 }
 
 /// Whether a crash will leave the next change either whole or undone. One that runs now may be giving its table partitions.
-fn is_atomic(member: &Member, events: &[u8]) -> bool {
-    member.schema.running() != Some(member.schema.last_non_atomic())
+fn is_atomic(provider: &ProviderState, events: &[u8]) -> bool {
+    provider.schema.running() != Some(provider.schema.last_non_atomic())
         && Footprint::covers(".".as_ref(), &statement_of(events)).unwrap_or(false)
 }
 
 /// Whether a crash at the very end of the next change may cost a member its rows, even if it is atomic otherwise.
-fn alters_beside_foreign_keys(member: &Member, events: &[u8]) -> bool {
+fn alters_beside_foreign_keys(provider: &ProviderState, events: &[u8]) -> bool {
     let statement = statement_of(events);
     Footprint::alters_table(&statement)
         && !Footprint::only_toggles_keys(&statement)
-        && sum_foreign_keys(member) != Some(0)
+        && sum_foreign_keys(provider) != Some(0)
 }
 
 /// Logs a void result for a change that has not begun, and returns the error for its client.
 fn call_off(
-    member: &Member,
+    provider: &ProviderState,
     thread: &Thread,
     sequencer: &Sequencer,
     tip: Tip,
     why: ClientError,
 ) -> ClientError {
-    member.queue.end_own_change(tip.position, false);
+    provider.queue.end_own_change(tip.position, false);
     let ending = Ending { error: why.code, is_void: true, digest: None };
     let result = sequencer.finish_schema_change(tip.position, ending, true);
     let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
@@ -360,26 +369,26 @@ fn call_off(
 }
 
 /// The change that a session or an applier runs is about to make `table`.
-pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
+pub fn check_table(provider: &ProviderState, thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     // `OPTIMIZE` and its like keep the definition, and report an error as a row.
-    if !member.schema.is_known_to_succeed.load(SeqCst) && thread.subject() == Some(Subject::Tables) {
-        table_rules::check(member, table)?;
+    if !provider.schema.is_known_to_succeed.load(SeqCst) && thread.subject() == Some(Subject::Tables) {
+        table_rules::check(provider, table)?;
         table_rules::check_time_zone(thread, table)?;
         table_rules::check_lists(thread, table)?;
         rehearsal::check_copy(thread, table)?;
     }
     if let Some(path) = table.original.as_deref().filter(|_| !table.is_instant) {
         crate::apply::fulltext::before_change(path, &table.definition);
-        time_limit::start(member, thread, path, Pass::Rebuild);
+        time_limit::start(provider, thread, path, Pass::Rebuild);
     }
     Ok(())
 }
 
 /// InnoDB would keep the list of deleted documents that [`crate::apply::fulltext::before_change`] wanted to be rid of.
-pub fn check_without_rebuild(member: &Member) -> Result<(), ClientError> {
+pub fn check_without_rebuild(provider: &ProviderState) -> Result<(), ClientError> {
     let why =
         "this FULLTEXT index could hide rows; add it in a statement of its own, or say ALGORITHM = COPY";
-    if member.schema.is_known_to_succeed.load(SeqCst) {
+    if provider.schema.is_known_to_succeed.load(SeqCst) {
         Ok(())
     } else {
         Err(ClientError::new(client_error::NOT_SUPPORTED, why))
@@ -388,13 +397,13 @@ pub fn check_without_rebuild(member: &Member) -> Result<(), ClientError> {
 
 /// Judges a table that gets another name, as [`check_table`] does a new one.
 pub fn check_renaming(
-    member: &Member,
+    provider: &ProviderState,
     thread: &Thread,
     paths: [&std::path::Path; 2],
 ) -> Result<(), ClientError> {
     let is_judged = thread.is_changing_schema() && thread.subject() == Some(Subject::Tables);
-    if is_judged && !member.schema.is_known_to_succeed.load(SeqCst) {
-        foreign_keys::check_renaming(member, paths)?;
+    if is_judged && !provider.schema.is_known_to_succeed.load(SeqCst) {
+        foreign_keys::check_renaming(provider, paths)?;
     }
     Ok(())
 }
@@ -403,9 +412,9 @@ pub fn check_renaming(
 ///
 /// A `KILL` gets through while the server uses the tables of statistics, with `wsrep_on` turned off. It then fails the parsing of
 /// triggers, unless that is for a `RENAME TABLE`. Only the true error keeps [`end`] from logging a result that no replica would come to.
-pub fn forget_kill(member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
+pub fn forget_kill(provider: &ProviderState, thread: &Thread, code: u32) -> Option<ClientError> {
     const SYNTAX: u32 = 1064;
-    let is_own = || member.schema.connection() == Some(thread.connection());
+    let is_own = || provider.schema.connection() == Some(thread.connection());
     (code == SYNTAX && is_own() && thread.is_interrupted()).then(|| {
         thread.ignore_interruptions();
         ClientError::interrupted()
@@ -413,23 +422,23 @@ pub fn forget_kill(member: &Member, thread: &Thread, code: u32) -> Option<Client
 }
 
 /// The rest of step 2, and step 3.
-pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
-    let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
-    member.schema.reply_gate.end_statement();
+pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    let (tip, sequencer) = provider.schema.running.lock().clone().expect("a schema change has begun");
+    provider.schema.reply_gate.end_statement();
     // `CREATE VIEW` may run a function to learn a column's type, and the server ends the change with that function's first
     // statement. The view would be made after its result. No handler in the function can take the interruption.
-    if member.schema.is_of_view.load(SeqCst) && thread.subject() != Some(Subject::ViewOrTrigger) {
+    if provider.schema.is_of_view.load(SeqCst) && thread.subject() != Some(Subject::ViewOrTrigger) {
         let why = "this cannot be replicated: a function runs a statement during CREATE VIEW; declare it NOT DETERMINISTIC";
         thread.raise(client_error::NOT_SUPPORTED, why);
         thread.interrupt();
     }
     let error = thread.error();
-    let outcome = own_outcome(member, thread, tip);
+    let outcome = own_outcome(provider, thread, tip);
     let ending = outcome.ending();
     let has_left_no_trace = ending.is_void && outcome.is_without_effect;
     // Statements about triggers lock the trigger's name, and so cannot surprise each other.
-    if member.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
-        member.schema.trigger_moves.fetch_add(1, SeqCst);
+    if provider.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
+        provider.schema.trigger_moves.fetch_add(1, SeqCst);
     }
     // The server has forgotten a timeout by now.
     let is_stopped = thread.is_interrupted()
@@ -437,25 +446,25 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
             .contains(&error);
     if error != 0 && !ending.is_void && is_stopped {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
-        member
+        provider
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
     }
     if has_left_no_trace {
-        member.schema.reply_gate.forget();
-        forget(member, tip.position);
+        provider.schema.reply_gate.forget();
+        forget(provider, tip.position);
     } else {
-        finish(member, tip.position, outcome);
+        finish(provider, tip.position, outcome);
     }
-    *member.schema.running.lock() = None;
-    member.queue.end_own_change(tip.position, !has_left_no_trace);
+    *provider.schema.running.lock() = None;
+    provider.queue.end_own_change(tip.position, !has_left_no_trace);
     let result = sequencer.finish_schema_change(tip.position, ending, true);
     let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
     if is_chosen && !ending.is_void {
-        member.schema.reply_gate.forget();
+        provider.schema.reply_gate.forget();
     }
     if !has_left_no_trace {
         // Until the result is chosen, a strong read on a replica would give the position before this one.
-        member.order.advance(tip.position.previous(), tip);
+        provider.order.advance(tip.position.previous(), tip);
     }
     if !is_chosen {
         // The next primary's result counts, and it may differ.
@@ -467,14 +476,14 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), ClientError> {
     Ok(())
 }
 
-fn own_outcome(member: &Member, thread: &Thread, tip: Tip) -> Outcome {
+fn own_outcome(provider: &ProviderState, thread: &Thread, tip: Tip) -> Outcome {
     // `OPTIMIZE` and its like give the client their error as a row, also when they are a part of `ALTER TABLE`.
     let is_stopped_quietly = thread.error() == 0 && thread.has_overrun_limit();
     let error = if is_stopped_quietly { client_error::STATEMENT_TIMEOUT } else { thread.error() };
     let errors = Vec::from_iter((error != 0).then_some(error));
-    let mut outcome = member.schema.observer.end(member, errors, false);
-    let is_idle = member.schema.shows_in_definitions.load(SeqCst)
-        && member.schema.observer.has_kept_definitions(member, &outcome);
+    let mut outcome = provider.schema.observer.end(provider, errors, false);
+    let is_idle = provider.schema.shows_in_definitions.load(SeqCst)
+        && provider.schema.observer.has_kept_definitions(provider, &outcome);
     outcome.idle = is_idle.then_some(tip.id);
     if thread.subject() == Some(Subject::Maintenance) {
         // `OPTIMIZE` writes the same definitions anew. It passes over a table that this session has hidden or not locked,
@@ -484,134 +493,145 @@ fn own_outcome(member: &Member, thread: &Thread, tip: Tip) -> Outcome {
     } else if is_stopped_quietly && !outcome.is_without_effect {
         // The limit came too late to stop it.
         outcome.errors.clear();
-    } else if error == 0 && thread.is_altering_table() && member.schema.has_met_error.load(SeqCst) {
+    } else if error == 0 && thread.is_altering_table() && provider.schema.has_met_error.load(SeqCst) {
         // `OPTIMIZE PARTITION` may have failed for this session alone, and replicas then write the same definition anew.
-        outcome.digest.take_if(|digest| is_digest_of_nothing(member, *digest));
+        outcome.digest.take_if(|digest| is_digest_of_nothing(provider, *digest));
     }
     outcome
 }
 
 /// Step 4.
 pub fn apply_change(
-    member: &Member,
+    provider: &ProviderState,
     applier: &Applier,
     tip: Tip,
     events: &[u8],
     ending: Option<Ending>,
     users: &[u8],
 ) {
-    block_on(member.order.reached(tip.position.previous()));
-    member.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
-    let is_old = is_old(member, tip);
-    let overlay = UserOverlay::begin(member, users, Some(statement_of(events)), is_old);
+    block_on(provider.order.reached(tip.position.previous()));
+    provider.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
+    let is_old = is_old(provider, tip);
+    let overlay = UserOverlay::begin(provider, users, Some(statement_of(events)), is_old);
     // Only a member that may have to log the result needs to know whether it is void.
-    start(member, tip, events, ending.is_none());
-    member.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
+    start(provider, tip, events, ending.is_none());
+    provider.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
     let attempt = |events: &[u8]| {
         let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default();
-        member.schema.first_statement_after.store(member.server.next_statement(), SeqCst);
+        provider.schema.first_statement_after.store(provider.server.next_statement(), SeqCst);
         errors
     };
     let run = || foreign_keys::run_as_primary_did(events, ending, attempt);
     let has_succeeded = ending.is_some_and(|it| it.error == 0);
     let began = Instant::now();
-    let errors =
-        member.schema.doubtful.watch(member, &statement_of(events), !users.is_empty(), has_succeeded, || {
+    let errors = provider.schema.doubtful.watch(
+        provider,
+        &statement_of(events),
+        !users.is_empty(),
+        has_succeeded,
+        || {
             let errors = match ending {
-                Some(ending) => replay_accounts::run_with_definers(Member::get(), ending.error, run),
+                Some(ending) => replay_accounts::run_with_definers(ProviderState::get(), ending.error, run),
                 None => run(),
             };
             if is_old && has_succeeded {
                 replay_accounts::run_for_each_account(events, &errors, attempt);
             }
             errors
-        });
+        },
+    );
     let has_lacked_room = apply::has_lacked_room();
-    member.logins.note_change();
+    provider.logins.note_change();
     if let Some(overlay) = overlay {
-        overlay.end(member);
+        overlay.end(provider);
     }
-    member.schema.is_known_to_succeed.store(false, SeqCst);
+    provider.schema.is_known_to_succeed.store(false, SeqCst);
     let is_for_earlier_build =
-        ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(member, it));
-    let outcome = member.schema.observer.end(member, errors, is_for_earlier_build);
+        ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(provider, it));
+    let outcome = provider.schema.observer.end(provider, errors, is_for_earlier_build);
     // A full disk says nothing against these rows. An `ALTER TABLE` of partitions has no footprint, but its files tell too.
     if has_succeeded
         && has_lacked_room
         && outcome.is_without_effect
-        && (member.schema.footprint.lock().is_some() || Footprint::alters_table(&statement_of(events)))
-        && !member.is_replaying
+        && (provider.schema.footprint.lock().is_some() || Footprint::alters_table(&statement_of(events)))
+        && !provider.is_replaying
     {
-        remove_marker(member);
-        let _ = member.schema.shortage.set(Shortage::after(began.elapsed()));
-        member.fail(Fault::Full(format!("the change at position {} does not fit", tip.position)));
+        remove_marker(provider);
+        let _ = provider.schema.shortage.set(Shortage::after(began.elapsed()));
+        provider.fail(Fault::Full(format!("the change at position {} does not fit", tip.position)));
     }
     // What has failed it may be in this process alone, as InnoDB's cache of foreign keys is. Only of a change with a footprint
     // do the files tell all that it has done.
     let is_worth_retrying = has_succeeded
         && outcome.is_without_effect
-        && member.schema.footprint.lock().is_some()
-        && tip.position.previous() > member.started_at;
-    if is_worth_retrying && !member.is_replaying {
-        remove_marker(member);
+        && provider.schema.footprint.lock().is_some()
+        && tip.position.previous() > provider.started_at;
+    if is_worth_retrying && !provider.is_replaying {
+        remove_marker(provider);
         let (position, errors) = (tip.position, outcome.errors);
-        member.restart(&format!(
+        provider.restart(&format!(
             "the schema change at position {position} has failed here with {errors:?}, and is tried again"
         ));
     }
-    finish(member, tip.position, outcome);
-    member.order.advance(tip.position.previous(), tip);
+    finish(provider, tip.position, outcome);
+    provider.order.advance(tip.position.previous(), tip);
 }
 
 /// Whether the record was logged before this server read its configuration.
-pub fn is_old(member: &Member, tip: Tip) -> bool {
-    member.is_replaying || tip.time < member.schema.started
+pub fn is_old(provider: &ProviderState, tip: Tip) -> bool {
+    provider.is_replaying || tip.time < provider.schema.started
 }
 
 /// Step 4 for a change that no result allows. If a void result `is_overruled`, an operator has kept the rows of a
 /// member that held the change, or a part of it. Only a copy of those can be the same.
-pub fn leave_out(member: &Member, applier: &Applier, tip: Tip, is_overruled: bool, ends_epoch: bool) {
+pub fn leave_out(
+    provider: &ProviderState,
+    applier: &Applier,
+    tip: Tip,
+    is_overruled: bool,
+    ends_epoch: bool,
+) {
     let position = tip.position;
-    block_on(member.order.reached(position.previous()));
-    member.schema.unacknowledged.lock().take_if(|(change, _)| *change == position);
+    block_on(provider.order.reached(position.previous()));
+    provider.schema.unacknowledged.lock().take_if(|(change, _)| *change == position);
     if is_overruled {
         let why = format!(
             "the schema change at position {position} may not be run, and its void result is overruled"
         );
-        member.fail(Fault::Mismatch { position, why, is_of_void_change: true });
+        provider.fail(Fault::Mismatch { position, why, is_of_void_change: true });
     }
     if ends_epoch {
-        crate::session::lookup::note_void(member, tip.id);
+        crate::session::lookup::note_void(provider, tip.id);
     }
-    skip(member, applier, tip);
+    skip(provider, applier, tip);
 }
 
 /// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply. The
 /// outcome is in the marker too, so a restart finds the same difference again.
 pub fn apply_result(
-    member: &Member,
+    provider: &ProviderState,
     applier: &Applier,
     tip: Tip,
     change: Position,
     ending: Ending,
     users: &[u8],
 ) {
-    block_on(member.order.reached(tip.position.previous()));
-    if let Some(outcome) = member.schema.outcome_at(change)
+    block_on(provider.order.reached(tip.position.previous()));
+    if let Some(outcome) = provider.schema.outcome_at(change)
         && let Some(difference) = outcome.difference_from(ending)
     {
         let has_succeeded = outcome.errors.is_empty() && ending.error == 0;
-        let may_have_other_users = member.is_replaying || (is_old(member, tip) && users.is_empty());
+        let may_have_other_users = provider.is_replaying || (is_old(provider, tip) && users.is_empty());
         if has_succeeded
             || ending.is_void
             || !may_have_other_users
             || !replay_accounts::differ_in_accounts(&outcome.errors, ending.error)
         {
             if outcome.errors.iter().copied().any(inspect::is_sign_of_damage) {
-                inspect::scrub_now(Member::get());
+                inspect::scrub_now(ProviderState::get());
             }
             let why = format!("the schema change at position {change} {difference}");
-            member.fail(Fault::Mismatch { position: tip.position, why, is_of_void_change: ending.is_void });
+            provider.fail(Fault::Mismatch { position: tip.position, why, is_of_void_change: ending.is_void });
         }
         tracing::warn!(
             "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
@@ -619,88 +639,88 @@ pub fn apply_result(
         );
     }
     if ending.is_void
-        && let Some(id) = member.schema.outcome_at(change).and_then(|it| it.idle)
+        && let Some(id) = provider.schema.outcome_at(change).and_then(|it| it.idle)
     {
-        crate::session::lookup::note_void(member, id);
+        crate::session::lookup::note_void(provider, id);
     }
-    if !users.is_empty() && !crate::legacy::doubtful::apply_reset(member, users) {
+    if !users.is_empty() && !crate::legacy::doubtful::apply_reset(provider, users) {
         if change == Position(0) {
-            let has_replayed = crate::accounts::roster::has_replayed(member);
+            let has_replayed = crate::accounts::roster::has_replayed(provider);
             if let Some(overlay) =
-                UserOverlay::begin(member, users, None, is_old(member, tip) || has_replayed)
+                UserOverlay::begin(provider, users, None, is_old(provider, tip) || has_replayed)
             {
-                overlay.end(member);
+                overlay.end(provider);
             }
             if has_replayed {
-                crate::legacy::local_grants::take(member, users);
+                crate::legacy::local_grants::take(provider, users);
             }
         }
-        member.schema.doubtful.settle(member, users);
-        crate::accounts::roster::note(member, users, change == Position(0));
+        provider.schema.doubtful.settle(provider, users);
+        crate::accounts::roster::note(provider, users, change == Position(0));
     }
-    skip(member, applier, tip);
+    skip(provider, applier, tip);
 }
 
 /// Stores a position, and changes nothing else.
-pub fn skip(member: &Member, applier: &Applier, tip: Tip) {
+pub fn skip(provider: &ProviderState, applier: &Applier, tip: Tip) {
     if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
-        member.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
+        provider.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
     }
-    member.order.advance(tip.position.previous(), tip);
+    provider.order.advance(tip.position.previous(), tip);
 }
 
 /// Records what a recovery will need, should the server crash during the change.
-fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool) {
-    member.schema.dropped.lock().clear();
-    member.schema.last_begun.store(tip.position.0, SeqCst);
+fn start(provider: &ProviderState, tip: Tip, events: &[u8], may_write_system_tables: bool) {
+    provider.schema.dropped.lock().clear();
+    provider.schema.last_begun.store(tip.position.0, SeqCst);
     crate::schema::rewrites::note(tip.position, &statement_of(events));
-    member.schema.observer.begin(member, may_write_system_tables);
-    let footprint = take_footprint(member, tip, events);
+    provider.schema.observer.begin(provider, may_write_system_tables);
+    let footprint = take_footprint(provider, tip, events);
     if footprint.as_ref().is_none_or(Footprint::may_change_foreign_keys) {
-        member.schema.last_non_atomic.store(tip.position.0, SeqCst);
+        provider.schema.last_non_atomic.store(tip.position.0, SeqCst);
     }
     if footprint.as_ref().is_some_and(|it| it.foreign_keys.is_some_and(|sum| sum != 0)) {
-        member.schema.last_beside_foreign_keys.store(tip.position.0, SeqCst);
+        provider.schema.last_beside_foreign_keys.store(tip.position.0, SeqCst);
     }
     if footprint.is_none()
-        && let Err(error) = note_for_the_last_copy(member, tip, events)
+        && let Err(error) = note_for_the_last_copy(provider, tip, events)
     {
-        member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
-    *member.schema.footprint.lock() = footprint;
+    *provider.schema.footprint.lock() = footprint;
     // A new definition can be durable though InnoDB has flushed nothing, and it is of no use beside older rows.
-    flush(member, tip.position.previous());
+    flush(provider, tip.position.previous());
     // The marker's sync covers this too.
     Texts::remove(".".as_ref());
-    mark(member, &Marker::Started(tip.position));
-    *member.schema.uncached.lock() = Some(Uncached::begin());
+    mark(provider, &Marker::Started(tip.position));
+    *provider.schema.uncached.lock() = Some(Uncached::begin());
 }
 
 /// Records what may bring these rows back if a crash sets them aside, and no peer has any.
-fn note_for_the_last_copy(member: &Member, tip: Tip, events: &[u8]) -> std::io::Result<()> {
+fn note_for_the_last_copy(provider: &ProviderState, tip: Tip, events: &[u8]) -> std::io::Result<()> {
     let (database, statement) = statements(events).pop().unwrap_or_default();
     let checks_foreign_keys = without_foreign_key_checks(events).is_none_or(|it| it != events);
     HalfDrop::note(".".as_ref(), Stamp::of(tip), (&database, &statement), checks_foreign_keys)?;
-    Before::note(".".as_ref(), Stamp::of(tip), &statement, |it| select(member, it))
+    Before::note(".".as_ref(), Stamp::of(tip), &statement, |it| select(provider, it))
 }
 
 /// Gives `None` if a recovery could not tell how far the change has got.
-fn take_footprint(member: &Member, tip: Tip, events: &[u8]) -> Option<Footprint> {
+fn take_footprint(provider: &ProviderState, tip: Tip, events: &[u8]) -> Option<Footprint> {
     let statement = statement_of(events);
     let footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
         Ok(footprint) => footprint?,
-        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
+        Err(error) => provider.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
     };
-    footprint.with_dictionary(&statement, |query| select(member, query))
+    footprint.with_dictionary(&statement, |query| select(provider, query))
 }
 
-fn sum_foreign_keys(member: &Member) -> Option<u64> {
-    select(member, SUM_FOREIGN_KEYS)
+fn sum_foreign_keys(provider: &ProviderState) -> Option<u64> {
+    select(provider, SUM_FOREIGN_KEYS)
 }
 
-fn select(member: &Member, query: &'static str) -> Option<u64> {
+fn select(provider: &ProviderState, query: &'static str) -> Option<u64> {
     let sum = move |sql: &mut Sql| sql.cells(query).ok()?.concat().parse().ok();
-    Sql::spawn(&member.server, "synod-footprint", sum).ok()?.join().expect("a panic ends the process")
+    Sql::spawn(&provider.server, "synod-footprint", sum).ok()?.join().expect("a panic ends the process")
 }
 
 /// Any statements before the last only prepare for it.
@@ -710,44 +730,44 @@ pub fn statement_of(events: &[u8]) -> Vec<u8> {
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
-fn finish(member: &Member, position: Position, outcome: Outcome) {
-    *member.schema.uncached.lock() = None;
+fn finish(provider: &ProviderState, position: Position, outcome: Outcome) {
+    *provider.schema.uncached.lock() = None;
     // This member may have to log the result after a restart. Binlog readers are then sent a failure only if it has a digest.
     let digest = outcome.digest.filter(|_| !outcome.is_without_effect);
-    let dropped = if outcome.errors.is_empty() { Vec::new() } else { member.schema.dropped.lock().clone() };
-    mark(member, &Marker::Finished(position, outcome.errors.clone(), digest, dropped, outcome.idle));
-    member.schema.observer.texts.lock().save(".".as_ref(), position);
+    let dropped = if outcome.errors.is_empty() { Vec::new() } else { provider.schema.dropped.lock().clone() };
+    mark(provider, &Marker::Finished(position, outcome.errors.clone(), digest, dropped, outcome.idle));
+    provider.schema.observer.texts.lock().save(".".as_ref(), position);
     wsrep::store_deferred_position();
-    flush(member, position);
-    *member.schema.last.lock() = Some((position, outcome));
-    member.counters.schema_changes.inc();
+    flush(provider, position);
+    *provider.schema.last.lock() = Some((position, outcome));
+    provider.counters.schema_changes.inc();
 }
 
 /// Undoes [`start`], and the claim on `position`.
-fn forget(member: &Member, position: Position) {
-    *member.schema.uncached.lock() = None;
-    remove_marker(member);
-    member.schema.observer.texts.lock().save(".".as_ref(), Texts::NO_CHANGE);
-    member.order.give_up_claim(position);
-    member.counters.schema_changes.inc();
+fn forget(provider: &ProviderState, position: Position) {
+    *provider.schema.uncached.lock() = None;
+    remove_marker(provider);
+    provider.schema.observer.texts.lock().save(".".as_ref(), Texts::NO_CHANGE);
+    provider.order.give_up_claim(position);
+    provider.counters.schema_changes.inc();
 }
 
-fn remove_marker(member: &Member) {
+fn remove_marker(provider: &ProviderState) {
     if let Err(error) = Marker::remove(".".as_ref()) {
-        member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
 }
 
-fn flush(member: &Member, position: Position) {
-    if let Err(why) = member.sql_thread.flush_now(member, position) {
-        member.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
+fn flush(provider: &ProviderState, position: Position) {
+    if let Err(why) = provider.sql_thread.flush_now(provider, position) {
+        provider.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
     }
 }
 
-fn mark(member: &Member, marker: &Marker) {
-    let footprint = member.schema.footprint.lock().clone();
+fn mark(provider: &ProviderState, marker: &Marker) {
+    let footprint = provider.schema.footprint.lock().clone();
     // The server's working directory is its data directory, even after the runtime has set that aside.
     if let Err(error) = marker.write(".".as_ref(), footprint.as_ref()) {
-        member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use synod_runtime::Role;
 use synod_types::{Epoch, Position, Tip};
 
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// After a power cut, the change's own primary may hold it, and would be rebuilt if another member came first. So a store
 /// that has just started lets it have this long, which leaves time for an election within the ten seconds of a failover.
@@ -60,11 +60,11 @@ impl LogEnd {
 
 impl Orphans {
     /// Whether this member may become the primary that voids `change`, which is the last record that has arrived.
-    pub fn may_void(&self, member: &Member, change: Tip) -> bool {
+    pub fn may_void(&self, provider: &ProviderState, change: Tip) -> bool {
         let has_just_started = self.started.elapsed() < HEAD_START
-            && member.runtime().is_none_or(|it| it.role() == Role::Recovering);
-        let is_own = change.id.epoch.proposer() == Some(member.config.member);
-        if (has_just_started && !is_own) || self.may_get_result(member, change) {
+            && provider.runtime().is_none_or(|it| it.role() == Role::Recovering);
+        let is_own = change.id.epoch.proposer() == Some(provider.config.member);
+        if (has_just_started && !is_own) || self.may_get_result(provider, change) {
             return false;
         }
         let aftermath = self.end.lock().aftermath(change.id.epoch);
@@ -75,12 +75,12 @@ impl Orphans {
 
     /// Whether a result may still follow `change`, which is the last record that has arrived. This does not block, so
     /// the caller must ask again.
-    fn may_get_result(&self, member: &Member, change: Tip) -> bool {
+    fn may_get_result(&self, provider: &ProviderState, change: Tip) -> bool {
         // In a replay, something is sure to follow a schema change.
-        if member.is_replaying {
+        if provider.is_replaying {
             return true;
         }
-        let Some(runtime) = member.runtime() else { return true };
+        let Some(runtime) = provider.runtime() else { return true };
         // Not knowing of the change's primary shows nothing: the view may be missing, or older than the change.
         let Some(epoch) = runtime.known_epoch().filter(|&epoch| epoch > change.id.epoch) else { return true };
         let mut end = self.end.lock();
@@ -89,7 +89,7 @@ impl Orphans {
             end.is_being_asked = true;
             let shared = self.end.clone();
             let runtime = runtime.clone();
-            member.tasks.spawn(async move {
+            provider.tasks.spawn(async move {
                 let position = runtime.confirm().await;
                 let silence = runtime.last_silence(AFTERMATH / 8).await;
                 *shared.lock() = LogEnd { position, epoch, silence, is_being_asked: false };

@@ -12,7 +12,7 @@ use wsrep::Sql;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client_error;
-use crate::member::Member;
+use crate::state::ProviderState;
 
 /// The server's own tables that hold accounts and stored programs.
 const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.event, mysql.func, mysql.global_priv, \
@@ -141,25 +141,25 @@ enum SystemTables {
 }
 
 impl SystemTables {
-    fn are_kept(&self, member: &Member) -> bool {
+    fn are_kept(&self, provider: &ProviderState) -> bool {
         match self {
             Self::Untouched => true,
-            Self::Summed(sums) => sum_system_tables(member).as_ref() == Some(sums),
+            Self::Summed(sums) => sum_system_tables(provider).as_ref() == Some(sums),
             Self::Unknown => false,
         }
     }
 }
 
 impl Observer {
-    pub fn begin(&self, member: &Member, may_write_system_tables: bool) {
+    pub fn begin(&self, provider: &ProviderState, may_write_system_tables: bool) {
         let mut before = self.before.lock();
-        before.files = look_again(member, &before.files);
+        before.files = look_again(provider, &before.files);
         self.texts.lock().begin(before.files.texts());
-        before.foreign_keys = read(member, FOREIGN_KEYS);
+        before.foreign_keys = read(provider, FOREIGN_KEYS);
         before.system_tables = SystemTables::Untouched;
         if may_write_system_tables {
             before.system_tables =
-                sum_system_tables(member).map_or(SystemTables::Unknown, SystemTables::Summed);
+                sum_system_tables(provider).map_or(SystemTables::Unknown, SystemTables::Summed);
         }
     }
 
@@ -168,51 +168,51 @@ impl Observer {
     }
 
     /// Finds out what the change has done, and makes that durable. `is_for_earlier_build` if one may compare the digest.
-    pub fn end(&self, member: &Member, errors: Vec<u32>, is_for_earlier_build: bool) -> Outcome {
+    pub fn end(&self, provider: &ProviderState, errors: Vec<u32>, is_for_earlier_build: bool) -> Outcome {
         let before = self.before.lock();
         if !errors.is_empty()
             && let Err(error) = before.files.restore_options(data_directory())
         {
-            member.fail(Fault::Disk(format!("cannot keep a database's options: {error}")));
+            provider.fail(Fault::Disk(format!("cannot keep a database's options: {error}")));
         }
-        let files = look_again(member, &before.files);
+        let files = look_again(provider, &before.files);
         self.texts.lock().end(files.texts());
         if !errors.is_empty() {
-            member.schema.note_dropped_views(names_of(member, files.views_gone_since(&before.files)));
+            provider.schema.note_dropped_views(names_of(provider, files.views_gone_since(&before.files)));
         }
         let written = files.changes_since(&before.files);
         self.has_touched_triggers.store(written.includes_trigger(), SeqCst);
         if let Err(error) = written.sync(data_directory()) {
-            member.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
+            provider.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
         }
         // A `RENAME TABLE` that fails renames its tables back, and with them the keys that named a missing table.
         let has_kept_foreign_keys =
-            || read(member, FOREIGN_KEYS).is_some_and(|now| before.foreign_keys == Some(now));
+            || read(provider, FOREIGN_KEYS).is_some_and(|now| before.foreign_keys == Some(now));
         let changes = files.sure_changes_since(&before.files);
         // An adopted table may have no file of InnoDB's, so its loss would not be among the changes.
-        let has_kept_tables = changes.is_empty() && !member.schema.has_dropped_tables();
+        let has_kept_tables = changes.is_empty() && !provider.schema.has_dropped_tables();
         // A success may have changed rows alone, as `TRUNCATE` does.
         let is_without_effect = !errors.is_empty()
             && has_kept_tables
             && has_kept_foreign_keys()
-            && before.system_tables.are_kept(member);
+            && before.system_tables.are_kept(provider);
         // Their way raises false alarms only for triggers and databases, and after a failure.
         let digest = if is_for_earlier_build && errors.is_empty() && changes.are_of_tables() {
-            digest(member, &changes) ^ BY_MEANING
+            digest(provider, &changes) ^ BY_MEANING
         } else {
-            digest(member, &files.changes_of_meaning_since(&before.files))
+            digest(provider, &files.changes_of_meaning_since(&before.files))
         };
         Outcome { errors, is_without_effect, digest: Some(digest), idle: None }
     }
 
     /// Whether the change that has just ended with `outcome` is a success that has left every definition as it was.
-    pub fn has_kept_definitions(&self, member: &Member, outcome: &Outcome) -> bool {
+    pub fn has_kept_definitions(&self, provider: &ProviderState, outcome: &Outcome) -> bool {
         let before = self.before.lock();
         outcome.errors.is_empty()
-            && outcome.digest.is_some_and(|digest| is_digest_of_nothing(member, digest))
-            && !member.schema.has_dropped_tables()
-            && look_again(member, &before.files).mean_the_same_as(&before.files)
-            && before.system_tables.are_kept(member)
+            && outcome.digest.is_some_and(|digest| is_digest_of_nothing(provider, digest))
+            && !provider.schema.has_dropped_tables()
+            && look_again(provider, &before.files).mean_the_same_as(&before.files)
+            && before.system_tables.are_kept(provider)
     }
 }
 
@@ -234,7 +234,7 @@ fn data_directory() -> &'static Path {
 }
 
 /// The database and the name of each of these files' views.
-fn names_of(member: &Member, files: Vec<PathBuf>) -> Vec<[String; 2]> {
+fn names_of(provider: &ProviderState, files: Vec<PathBuf>) -> Vec<[String; 2]> {
     if files.is_empty() {
         return Vec::new();
     }
@@ -250,41 +250,41 @@ fn names_of(member: &Member, files: Vec<PathBuf>) -> Vec<[String; 2]> {
         };
         files.iter().map(name_of).collect()
     };
-    let asking = Sql::spawn(&member.server, "synod-outcome", ask).ok();
+    let asking = Sql::spawn(&provider.server, "synod-outcome", ask).ok();
     asking.and_then(|it| it.join().expect("a panic ends the process")).unwrap_or_default()
 }
 
-fn look_again(member: &Member, known: &SchemaFiles) -> SchemaFiles {
+fn look_again(provider: &ProviderState, known: &SchemaFiles) -> SchemaFiles {
     known
         .look_again(data_directory())
-        .unwrap_or_else(|error| member.fail(Fault::Disk(format!("cannot read the definitions: {error}"))))
+        .unwrap_or_else(|error| provider.fail(Fault::Disk(format!("cannot read the definitions: {error}"))))
 }
 
 /// Whether `sum` is the digest of a change that has left every definition as it was.
-pub fn is_digest_of_nothing(member: &Member, sum: u64) -> bool {
-    sum == digest(member, &Changes::default())
+pub fn is_digest_of_nothing(provider: &ProviderState, sum: u64) -> bool {
+    sum == digest(provider, &Changes::default())
 }
 
 /// Whether `sum` was taken in the way of earlier builds, with this release of the server.
-pub fn is_digest_of_earlier_build(member: &Member, sum: u64) -> bool {
-    (sum ^ digest(member, &Changes::default())) & RELEASE == BY_MEANING
+pub fn is_digest_of_earlier_build(provider: &ProviderState, sum: u64) -> bool {
+    (sum ^ digest(provider, &Changes::default())) & RELEASE == BY_MEANING
 }
 
-fn digest(member: &Member, changes: &Changes) -> u64 {
-    (changes.sum() & !RELEASE) | ((xxh3_64(member.server.release().as_bytes()) ^ BY_MEANING) & RELEASE)
+fn digest(provider: &ProviderState, changes: &Changes) -> u64 {
+    (changes.sum() & !RELEASE) | ((xxh3_64(provider.server.release().as_bytes()) ^ BY_MEANING) & RELEASE)
 }
 
-fn sum_system_tables(member: &Member) -> Option<Vec<String>> {
-    read(member, SYSTEM_TABLES).filter(|cells| !cells.iter().any(String::is_empty))
+fn sum_system_tables(provider: &ProviderState) -> Option<Vec<String>> {
+    read(provider, SYSTEM_TABLES).filter(|cells| !cells.iter().any(String::is_empty))
 }
 
-fn read(member: &Member, query: &'static str) -> Option<Vec<String>> {
+fn read(provider: &ProviderState, query: &'static str) -> Option<Vec<String>> {
     let read = |sql: &mut Sql| {
         // The session that makes the change may have locked the tables itself.
         sql.query("SET lock_wait_timeout = 1").ok()?;
         sql.cells(query).ok()
     };
-    Sql::spawn(&member.server, "synod-outcome", read).ok()?.join().expect("a panic ends the process")
+    Sql::spawn(&provider.server, "synod-outcome", read).ok()?.join().expect("a panic ends the process")
 }
 
 #[cfg(test)]

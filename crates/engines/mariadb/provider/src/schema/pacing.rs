@@ -17,9 +17,9 @@ use wsrep::{Subject, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::order::Hold;
-use crate::member::{Member, WAIT};
 use crate::park::{RECHECK_PERIOD, block_on_unless};
 use crate::session;
+use crate::state::{ProviderState, WAIT};
 
 /// The time between schema changes while a member lags. One costs it 11 to 46 syncs, so this lets a disk catch up that takes
 /// 200 ms for each.
@@ -64,7 +64,7 @@ impl Pacing {
     /// Waits until the thread's statement may be logged. No other that waits may until the result is dropped.
     pub fn wait_for_turn(
         &self,
-        member: &Member,
+        provider: &ProviderState,
         thread: &Thread,
         is_atomic: impl Fn() -> bool,
         alters_beside_foreign_keys: impl Fn() -> bool,
@@ -80,7 +80,7 @@ impl Pacing {
         let timed_out =
             || ClientError::new(client_error::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
         let give_up = || {
-            (member.sequencer_for(thread).err())
+            (provider.sequencer_for(thread).err())
                 .or_else(|| {
                     session::with(thread, |local| local.session.is_evicted()).then(ClientError::aborted)
                 })
@@ -93,19 +93,19 @@ impl Pacing {
                 None => give_up().map_or(Ok(()), Err)?,
             }
         };
-        let (runtime, wait) = (member.runtime().expect("it is the primary").clone(), member.config.lease);
-        let founded_at = member.config.founded_at;
+        let (runtime, wait) = (provider.runtime().expect("it is the primary").clone(), provider.config.lease);
+        let founded_at = provider.config.founded_at;
         loop {
             let runtime = runtime.clone();
-            let asking = member.tasks.spawn(async move {
+            let asking = provider.tasks.spawn(async move {
                 tokio::join!(runtime.peer_stores(wait), runtime.oldest_useful_copy(founded_at, wait))
             });
             let (mut stores, oldest) = block_on_unless(asking, give_up)?.expect("asking does not panic");
-            let last = member.schema.last_at_risk();
+            let last = provider.schema.last_at_risk();
             let is_last_copy = oldest.is_some_and(|oldest| furthest(&stores) < Some(oldest.max(last)));
             // Waiting does not help a store whose disk is full.
             stores.retain(|store| !store.report.is_full);
-            let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
+            let is_early = pace.is_too_fast(Instant::now(), &stores, provider.schema.last_begun());
             let are_behind = are_all_before(&stores, last);
             let is_risky = (are_behind || is_last_copy) && !is_safe();
             if !is_early && !is_risky {
@@ -126,13 +126,13 @@ impl Pacing {
 /// Waits for the last step of a copy of the rows, and lets none begin while the result lives. A change that was logged behind
 /// the copy's hold could have a lock for which the copy waits, and neither would ever end.
 pub fn keep_copies_off<'a>(
-    member: &'a Member,
+    provider: &'a ProviderState,
     thread: &Thread,
 ) -> Result<RwLockReadGuard<'a, Vec<Hold<'static>>>, ClientError> {
     let (began, is_of_view) = (Instant::now(), thread.subject() == Some(Subject::ViewOrTrigger));
     let patience = if is_of_view { LONGEST_WAIT_OF_VIEW } else { LONGEST_WAIT_WITH_LOCKS };
     loop {
-        match member.pauses.try_read().filter(|pauses| pauses.is_empty()) {
+        match provider.pauses.try_read().filter(|pauses| pauses.is_empty()) {
             Some(pauses) => return Ok(pauses),
             None if began.elapsed() < patience => std::thread::sleep(POLL),
             None => {

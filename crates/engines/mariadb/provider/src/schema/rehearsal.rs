@@ -15,11 +15,11 @@ use synod_mariadb_server::{REHEARSAL, meaning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
 use crate::rules::expressions::is_listed;
 use crate::rules::table_rules;
 use crate::rules::variables::split_settings;
 use crate::schema::home::Home;
+use crate::state::ProviderState;
 
 /// How many seconds it waits for a lock, as on the table that it copies. Under `LOCK TABLES` that may be the session's own.
 const LOCK_WAIT_SECONDS: u32 = 60;
@@ -45,7 +45,7 @@ pub fn check_names(statement: &[u8]) -> Result<(), ClientError> {
 }
 
 /// Checks the statement that the thread is about to log as `events`, and says whether it has `OR REPLACE`.
-pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, ClientError> {
+pub fn check(provider: &ProviderState, thread: &Thread, events: &[u8]) -> Result<bool, ClientError> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     let mut statements = synod_mariadb_record::statements(events);
     let (database, statement) = statements.pop().unwrap_or_default();
@@ -87,7 +87,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Cl
     let name = format!("{REHEARSAL}{}_{time:x}", thread.connection());
     let (own_name, real_name) =
         (name.clone(), String::from_utf8_lossy(&creation.name.table).replace('`', ""));
-    let rehearsing = Sql::spawn(&member.server, "synod-rehearsal", move |sql| {
+    let rehearsing = Sql::spawn(&provider.server, "synod-rehearsal", move |sql| {
         run(sql, &preparation, &creation, &own_name)
     });
     let rehearsing =
@@ -95,7 +95,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<bool, Cl
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => {
             COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
-            table_rules::check(member, &table).map(|()| replaces)
+            table_rules::check(provider, &table).map(|()| replaces)
         }
         Ok(None) => Err(ClientError::unrepeatable("the table would not be InnoDB's")),
         Err(error) if error.code == NO_SUCH_TABLE && thread.has_temporary_tables() => {

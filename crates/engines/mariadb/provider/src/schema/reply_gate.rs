@@ -12,7 +12,7 @@ use synod_mariadb_server::{in_lower_case, tokens};
 use synod_types::Position;
 use wsrep::{Progress, Thread};
 
-use crate::member::{Member, WAIT, wait_up_to};
+use crate::state::{ProviderState, WAIT, wait_up_to};
 
 /// A change shows in the lists of tables, databases and grants a moment before its statement ends, since those take none of
 /// its locks. So while a change runs, such a list waits this long for it to end.
@@ -71,25 +71,25 @@ impl ReplyGate {
     }
 
     /// Waits until the thread may send what it has read, and says whether it may. With `is_last`, its request is over.
-    pub fn may_send(&self, member: &Member, thread: &Thread, is_last: bool) -> bool {
+    pub fn may_send(&self, provider: &ProviderState, thread: &Thread, is_last: bool) -> bool {
         if !self.is_set.load(SeqCst) || !thread.is_remote() {
             return true;
         }
-        let has_ended = || self.has_ended(member, thread);
+        let has_ended = || self.has_ended(provider, thread);
         if is_last && has_ended() == Some(false) && thread.with_query(lists_objects) {
             wait_up_to(LAST_MOMENT, || has_ended() != Some(false));
         }
         let Some(seen) = self.change.lock().as_ref().map(|it| it.position) else { return true };
         // A later change begins only once this one is settled, and must not keep the answer waiting in its turn.
-        let is_clear = || has_ended() != Some(true) || member.order.position() > seen;
+        let is_clear = || has_ended() != Some(true) || provider.order.position() > seen;
         wait_up_to(WAIT, is_clear);
         is_clear()
     }
 
     /// Whether an unsettled change has ended, if there is one. Its own session may send its statement's rows, and its error.
-    fn has_ended(&self, member: &Member, thread: &Thread) -> Option<bool> {
+    fn has_ended(&self, provider: &ProviderState, thread: &Thread) -> Option<bool> {
         let mut change = self.change.lock();
-        if change.take_if(|it| member.order.position() > it.position).is_some() {
+        if change.take_if(|it| provider.order.position() > it.position).is_some() {
             self.is_set.store(false, SeqCst);
         }
         let change = change.as_ref()?;

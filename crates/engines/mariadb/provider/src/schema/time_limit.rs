@@ -11,8 +11,8 @@ use std::time::Duration;
 use wsrep::{Allowance, Pass, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::member::Member;
 use crate::rules::table_rules;
+use crate::state::ProviderState;
 
 const LIMIT: Duration = Duration::from_secs(1);
 /// The processor's time for small tables. A replica needs as much, and may have to finish the change before it first.
@@ -28,38 +28,38 @@ thread_local! {
 
 /// The thread's schema change is about to go through the rows of the table at `path`. A session's own limit counts from
 /// now, for any table.
-pub fn start(member: &Member, thread: &Thread, path: &Path, pass: Pass) {
+pub fn start(provider: &ProviderState, thread: &Thread, path: &Path, pass: Pass) {
     // Any other statement reads only the row of a sequence, and may have several steps.
     let can_be_undone = thread.is_altering_table()
         || thread.is_dropping_index()
         || thread.subject() == Some(Subject::Maintenance);
-    if !can_be_undone || member.schema.connection() != Some(thread.connection()) {
+    if !can_be_undone || provider.schema.connection() != Some(thread.connection()) {
         return;
     }
     let allowance = match thread.time_limit() {
         Some(limit) => Allowance::Time(limit),
-        None if is_large(member, thread.statement(), path) => Allowance::Time(LIMIT),
+        None if is_large(provider, thread.statement(), path) => Allowance::Time(LIMIT),
         None => Allowance::Work(SMALL_WORK),
     };
     thread.limit_pass(pass, allowance);
 }
 
-fn is_large(member: &Member, statement: u64, path: &Path) -> bool {
+fn is_large(provider: &ProviderState, statement: u64, path: &Path) -> bool {
     MEASURED.with_borrow_mut(|measured| {
         measured.take_if(|(its_statement, its_path, _)| *its_statement != statement || its_path != path);
-        let measure = || bytes_of(path) >= LARGE_BYTES || has_many_rows(member, path);
+        let measure = || bytes_of(path) >= LARGE_BYTES || has_many_rows(provider, path);
         let (_, _, is_large) = measured.get_or_insert_with(|| (statement, path.into(), measure()));
         *is_large
     })
 }
 
-fn has_many_rows(member: &Member, path: &Path) -> bool {
+fn has_many_rows(provider: &ProviderState, path: &Path) -> bool {
     let name = table_rules::innodb_name(path);
     let rows = format!(
         "SELECT SUM(NUM_ROWS) AS total FROM information_schema.INNODB_SYS_TABLESTATS \
          WHERE SUBSTRING_INDEX(NAME, '#P#', 1) = BINARY '{name}' HAVING total >= {LARGE_ROWS}"
     );
-    table_rules::may_find(member, rows)
+    table_rules::may_find(provider, rows)
 }
 
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.

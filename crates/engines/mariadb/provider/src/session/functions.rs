@@ -9,9 +9,9 @@ use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
 use crate::client_error::{self, ClientError};
-use crate::member::{Member, WAIT};
 use crate::park::block_on_unless;
 use crate::session::{self, refuse};
+use crate::state::{ProviderState, WAIT};
 
 export_function!("synod_last_commit", [], Integer, last_commit);
 export_function!("synod_panic", [], Integer, panic);
@@ -41,9 +41,9 @@ impl Aggregate for Sum {
 
 fn answer<T>(
     thread: &Thread,
-    work: impl FnOnce(&'static Member) -> Result<T, ClientError>,
+    work: impl FnOnce(&'static ProviderState) -> Result<T, ClientError>,
 ) -> Result<T, Refusal> {
-    work(Member::get()).map_err(|failure| refuse(thread, failure))
+    work(ProviderState::get()).map_err(|failure| refuse(thread, failure))
 }
 
 /// Rehearses a bug. It exists only once the machine's owner has run `CREATE FUNCTION`, and only on the socket file.
@@ -71,14 +71,14 @@ pub fn may_ask_for_position(thread: &Thread) -> bool {
 ///
 /// A member that is still recovering has no position to give: it might be below one that it gave before a crash.
 fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
-    answer(thread, |member| {
-        session::with(thread, |local| local.session.admission(member))?;
+    answer(thread, |provider| {
+        session::with(thread, |local| local.session.admission(provider))?;
         match thread.snapshot_position() {
             Some(position) => if_known(position),
             None => {
                 // A locking read gets a commit's rows a moment before the member has its position.
-                member.snapshots.between_commits(|| ());
-                Ok(member.order.position().0)
+                provider.snapshots.between_commits(|| ());
+                Ok(provider.order.position().0)
             }
         }
     })
@@ -95,11 +95,11 @@ fn if_known(position: u64) -> Result<u64, ClientError> {
 
 /// A session that has a role keeps it until it is closed.
 fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
-    let member = Member::get();
+    let provider = ProviderState::get();
     let admission =
-        thread.is_remote().then(|| session::with(thread, |local| local.session.admission(member)));
+        thread.is_remote().then(|| session::with(thread, |local| local.session.admission(provider)));
     // This also waits until the server is ready for that role.
-    let shown = member.shown_role();
+    let shown = provider.shown_role();
     let own = |it: Admission<_>| if it.primary().is_some() { Role::Primary } else { Role::Replica };
     Ok(admission.and_then(Result::ok).map_or(shown, own).to_string())
 }
@@ -107,7 +107,7 @@ fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
 /// Takes the transaction's snapshot, unless it has one, and returns its exact position. Later commits wait
 /// for that instant, and never for the client.
 fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
-    answer(thread, |member| {
+    answer(thread, |provider| {
         if !thread.has_begun() {
             return Err(ClientError::new(
                 client_error::BAD_ARGUMENT,
@@ -118,8 +118,8 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
             let why = "later reads would not use this snapshot; begin the transaction at REPEATABLE READ";
             return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
         }
-        session::with(thread, |local| local.session.admission(member))?;
-        let hold = member.order.hold_in_turn();
+        session::with(thread, |local| local.session.admission(provider))?;
+        let hold = provider.order.hold_in_turn();
         let began = Instant::now();
         let late = || {
             ClientError::new(
@@ -127,7 +127,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
                 "a schema change or a large commit is under way; try again",
             )
         };
-        block_on_unless(member.order.reached(hold.position), || {
+        block_on_unless(provider.order.reached(hold.position), || {
             ClientError::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
         let earlier = thread.snapshot_position();
@@ -137,8 +137,8 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 }
 
 fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
-    answer(thread, |member| {
-        let sequencer = member.sequencer_for(thread)?;
+    answer(thread, |provider| {
+        let sequencer = provider.sequencer_for(thread)?;
         // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
         if thread.is_in_denied_transaction() {
             return Err(ClientError::denied_before());
@@ -151,7 +151,7 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
 }
 
 fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
-    answer(thread, |member| {
+    answer(thread, |provider| {
         let id = match arguments {
             [Value::Text(text)] => String::from_utf8_lossy(text).parse::<TxnId>().ok(),
             _ => None,
@@ -160,14 +160,14 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
             client_error::BAD_ARGUMENT,
             "synod_txn_status takes an ID such as '21-4711'",
         ))?;
-        let is_admin = |name: &str| match &member.config.users[..] {
+        let is_admin = |name: &str| match &provider.config.users[..] {
             [] => true,
             users => users.iter().any(|user| user.name == name && user.access == Access::Admin),
         };
         let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
-        let runtime = member.runtime().ok_or_else(ClientError::recovering)?;
-        let lookup = member.tasks.spawn(async move {
-            crate::session::lookup::outcome(member, runtime, id, user.as_deref()).await
+        let runtime = provider.runtime().ok_or_else(ClientError::recovering)?;
+        let lookup = provider.tasks.spawn(async move {
+            crate::session::lookup::outcome(provider, runtime, id, user.as_deref()).await
         });
         let outcome = block_on_unless(lookup, || ClientError::of_interruption(thread))?;
         Ok(outcome.expect("a lookup does not panic").to_string())
@@ -176,14 +176,14 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
 
 /// Returns the position that the member has reached. It fails if the session would still read older rows.
 fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
-    answer(thread, |member| {
+    answer(thread, |provider| {
         let &[Value::Integer(position @ 0..), Value::Integer(limit @ 0..)] = arguments else {
             return Err(ClientError::new(
                 client_error::BAD_ARGUMENT,
                 "synod_wait takes a position and milliseconds",
             ));
         };
-        let admission = session::with(thread, |local| local.session.admission(member))?;
+        let admission = session::with(thread, |local| local.session.admission(provider))?;
         let (began, limit) = (Instant::now(), Duration::from_millis(limit as u64));
         let late = || {
             ClientError::new(
@@ -191,8 +191,8 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
                 format!("this member has not reached position {position}"),
             )
         };
-        block_on_unless(member.order.reached(Position(position as u64)), || {
-            (admission.is_over().then(|| member.role_changed(&admission)))
+        block_on_unless(provider.order.reached(Position(position as u64)), || {
+            (admission.is_over().then(|| provider.role_changed(&admission)))
                 .or_else(|| ClientError::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
         })?;
@@ -203,6 +203,6 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
             );
             return Err(ClientError::new(client_error::TIMED_OUT, why));
         }
-        Ok(member.order.position().0)
+        Ok(provider.order.position().0)
     })
 }

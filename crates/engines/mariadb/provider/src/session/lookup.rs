@@ -10,37 +10,42 @@ use synod_types::{Outcome, TxnId};
 use tokio::time::{sleep, timeout};
 
 use crate::engine::MariaDb;
-use crate::member::{Member, WAIT};
+use crate::state::{ProviderState, WAIT};
 
 /// A member that does not lag applies what is chosen sooner than this, which spares reading it from the log.
 const USUAL_LAG: Duration = Duration::from_millis(50);
 
-pub async fn outcome(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId, user: Option<&str>) -> Outcome {
+pub async fn outcome(
+    provider: &ProviderState,
+    runtime: &Runtime<MariaDb>,
+    id: TxnId,
+    user: Option<&str>,
+) -> Outcome {
     let outcome = runtime.outcome(id, user, WAIT).await;
     if outcome != Outcome::Committed {
         return outcome;
     }
     let settled = async {
-        while may_lack_result(member, runtime, id).await.unwrap_or(true) {
+        while may_lack_result(provider, runtime, id).await.unwrap_or(true) {
             sleep(USUAL_LAG).await;
         }
     };
     match timeout(WAIT, settled).await {
-        Ok(()) if member.void_changes.lock().contains(&id) => Outcome::Void,
+        Ok(()) if provider.void_changes.lock().contains(&id) => Outcome::Void,
         Ok(()) => Outcome::Committed,
         Err(_) => Outcome::Pending,
     }
 }
 
 /// Whether `id`, which is chosen, is a schema change that ends its epoch so far, and this member has yet to pass its result.
-async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId) -> Option<bool> {
-    if member.order.tip().id.epoch > id.epoch {
+async fn may_lack_result(provider: &ProviderState, runtime: &Runtime<MariaDb>, id: TxnId) -> Option<bool> {
+    if provider.order.tip().id.epoch > id.epoch {
         return Some(false);
     }
     let end = runtime.end_of(id.epoch).await?;
-    if timeout(USUAL_LAG, member.order.reached(end)).await.is_ok() {
-        let tip = member.order.tip();
-        let is_held = member.schema.outcome_at(tip.position).is_some();
+    if timeout(USUAL_LAG, provider.order.reached(end)).await.is_ok() {
+        let tip = provider.order.tip();
+        let is_held = provider.schema.outcome_at(tip.position).is_some();
         // After a restart the tip lacks its ID's number, and only the log has that.
         if !is_held || tip.id.number != 0 {
             return Some(is_held && tip.id == id);
@@ -52,12 +57,12 @@ async fn may_lack_result(member: &Member, runtime: &Runtime<MariaDb>, id: TxnId)
 }
 
 /// The member is about to pass over the change with this ID, whose epoch has ended without its result.
-pub fn note_void(member: &Member, id: TxnId) {
-    let mut voids = VoidChanges(member.void_changes.lock().clone());
+pub fn note_void(provider: &ProviderState, id: TxnId) {
+    let mut voids = VoidChanges(provider.void_changes.lock().clone());
     voids.0.retain(|it| *it != id);
     voids.0.push(id);
     if let Err(error) = voids.write(".".as_ref()) {
-        member.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
+        provider.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
     }
-    *member.void_changes.lock() = voids.0;
+    *provider.void_changes.lock() = voids.0;
 }

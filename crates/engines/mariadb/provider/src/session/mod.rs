@@ -24,7 +24,6 @@ use crate::client_error::{self, ClientError};
 use crate::commit::permits::Permit;
 use crate::commit::write_sets;
 use crate::engine::MariaDb;
-use crate::member::Member;
 use crate::reads;
 use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
@@ -33,6 +32,7 @@ use crate::rules::unlogged;
 use crate::rules::variables::Program;
 use crate::schema::time_limit;
 use crate::session::held_id::{Ending, HeldId};
+use crate::state::ProviderState;
 
 /// The part of a session that other threads look at.
 pub struct Session {
@@ -56,12 +56,14 @@ pub struct Session {
 
 impl Session {
     /// The role that the session belongs to: the first that the member has had since it was opened.
-    pub fn admission(&self, member: &Member) -> Result<Admission<MariaDb>, ClientError> {
+    pub fn admission(&self, provider: &ProviderState) -> Result<Admission<MariaDb>, ClientError> {
         if let Some(admission) = self.admission.get() {
             return Ok(admission.clone());
         }
-        let current =
-            member.runtime().and_then(|runtime| runtime.admit().ok()).ok_or_else(ClientError::recovering)?;
+        let current = provider
+            .runtime()
+            .and_then(|runtime| runtime.admit().ok())
+            .ok_or_else(ClientError::recovering)?;
         Ok(if self.is_remote { self.admission.get_or_init(|| current).clone() } else { current })
     }
 
@@ -90,9 +92,9 @@ impl Session {
         self.is_reader.load(SeqCst)
     }
 
-    fn note_user(&self, member: &Member, thread: &Thread, name: &str) {
+    fn note_user(&self, provider: &ProviderState, thread: &Thread, name: &str) {
         let is_read_only = |user: &User| user.access == Access::ReadOnly && user.name == name;
-        self.is_reader.store(self.is_remote && member.config.users.iter().any(is_read_only), SeqCst);
+        self.is_reader.store(self.is_remote && provider.config.users.iter().any(is_read_only), SeqCst);
         thread.set_reader(self.is_reader());
     }
 
@@ -394,7 +396,7 @@ impl Local {
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
-    fn correct(&self, member: &Member, thread: &Thread, code: u32) -> Option<ClientError> {
+    fn correct(&self, provider: &ProviderState, thread: &Thread, code: u32) -> Option<ClientError> {
         match &self.request.refusal {
             Some(refusal) if client_error::stands_for_refusal(code) => Some(refusal.clone()),
             // Without a query, that number has its usual meaning of an unknown command.
@@ -404,8 +406,8 @@ impl Local {
                 Some(self.make_truthful(ClientError::new(client_error::UNAVAILABLE, why)))
             }
             // The server's own refusal of a write does not say where the primary is.
-            _ if code == client_error::NOT_PRIMARY && !thread.is_selecting() && !member.is_primary() => {
-                Some(self.make_truthful(member.not_primary()))
+            _ if code == client_error::NOT_PRIMARY && !thread.is_selecting() && !provider.is_primary() => {
+                Some(self.make_truthful(provider.not_primary()))
             }
             _ => self.contradiction(thread, code),
         }
@@ -414,20 +416,21 @@ impl Local {
 
 /// On the primary, gives a session its role before it is greeted. The router relays no other, so none of its sessions can
 /// turn into a replica's during the login.
-pub fn admit_if_primary(member: &Member, thread: &Thread) -> bool {
-    let admission = member.runtime().and_then(|it| it.admit().ok()).filter(|it| it.primary().is_some());
+pub fn admit_if_primary(provider: &ProviderState, thread: &Thread) -> bool {
+    let admission = provider.runtime().and_then(|it| it.admit().ok()).filter(|it| it.primary().is_some());
     admission.is_some_and(|it| with(thread, |local| local.session.admission.set(it).is_ok()))
 }
 
 /// If the thread is starting a [one-shot](crate::reads::one_shot) request on the primary, waits for a permit and returns true.
-pub fn start_one_shot(member: &'static Member, thread: &Thread) -> bool {
+pub fn start_one_shot(provider: &'static ProviderState, thread: &Thread) -> bool {
     let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
         && thread.writes_without_snapshot();
-    let admission = is_one_shot.then(|| with(thread, |local| local.session.admission(member)).ok()).flatten();
+    let admission =
+        is_one_shot.then(|| with(thread, |local| local.session.admission(provider)).ok()).flatten();
     let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
         return false;
     };
-    let permit = member.permits.take();
+    let permit = provider.permits.take();
     with(thread, |local| (local.unconfirmed, local.permit) = (Some(admission), Some(permit)));
     true
 }
@@ -438,12 +441,12 @@ pub fn is_in_transaction(thread: &Thread) -> bool {
 }
 
 /// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
-pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), ClientError> {
+pub fn confirm_late(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let Some(admission) = with(thread, |local| local.unconfirmed.clone()) else { return Ok(()) };
     with(thread, |local| local.permit = None);
-    reads::wait_for_latest(member, thread)?;
+    reads::wait_for_latest(provider, thread)?;
     with(thread, |local| local.unconfirmed = None);
-    if admission.is_over() { Err(member.role_changed(&admission)) } else { Ok(()) }
+    if admission.is_over() { Err(provider.role_changed(&admission)) } else { Ok(()) }
 }
 
 /// Fails the current statement, and with it the rest of the request.
@@ -530,14 +533,14 @@ fn report_rollback(thread: &Thread) {
 
 /// `dispatch_command` stops at a kill that lands between two statements of a request. Its last answer has then told the
 /// client that more will follow, and the client would wait for ever, with its transaction's locks.
-fn close_if_cut_short(member: &Member, thread: &Thread) {
+fn close_if_cut_short(provider: &ProviderState, thread: &Thread) {
     // The server's text for a statement is a part of that of its request.
     let statement = thread.with_query(addresses);
     with(thread, |local| {
         if local.request.text.contains(&statement.end) {
             tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
             local.session.evict();
-            member.sql_thread.wake();
+            provider.sql_thread.wake();
         }
     });
 }
@@ -616,7 +619,7 @@ pub fn may_answer(thread: &Thread) -> bool {
     false
 }
 
-pub fn observe(member: &Member, thread: &Thread, event: Event) {
+pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
     if thread.connection() == 0 || IS_RAISING.get() {
         return;
     }
@@ -627,16 +630,16 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             if let Some(admission) = greeted_in {
                 session.admission.get_or_init(|| admission);
             }
-            session.note_user(member, thread, &session.user);
-            member.sessions.0.lock().insert(session.connection, session.clone());
+            session.note_user(provider, thread, &session.user);
+            provider.sessions.0.lock().insert(session.connection, session.clone());
             if session.is_remote {
                 // The thread that it would displace may hold a latch, or be the one that commits for all.
                 wsrep::never_preempt();
-                member.wait_until_proven();
+                provider.wait_until_proven();
                 session.wants_role.store(true, SeqCst);
                 // While the member recovers this fails, and `Sessions::admit` gives the session its role.
-                if session.admission(member).is_ok_and(|it| it.is_over()) {
-                    member.sql_thread.wake();
+                if session.admission(provider).is_ok_and(|it| it.is_over()) {
+                    provider.sql_thread.wake();
                 }
             }
         }
@@ -656,7 +659,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                     }
                 }
                 crate::schema::collations::begin_statement();
-                local.trigger_moves = member.schema.trigger_moves();
+                local.trigger_moves = provider.schema.trigger_moves();
                 if thread.is_in_text_request() && thread.is_before_first_statement() {
                     local.request.text = thread.with_query(addresses);
                     local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
@@ -678,9 +681,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
             let refusal = at_once
                 .or_else(|| crate::rules::portions::check(thread).err())
-                .or_else(|| member.sequences.before_request(member, thread).err())
-                .or_else(|| confirm_late(member, thread).err())
-                .or_else(|| freshness::before_request(member, thread).err());
+                .or_else(|| provider.sequences.before_request(provider, thread).err())
+                .or_else(|| confirm_late(provider, thread).err())
+                .or_else(|| freshness::before_request(provider, thread).err());
             if let Some(refusal) = refusal {
                 with(thread, |local| local.request.refusal = Some(local.make_truthful(refusal)));
                 thread.interrupt();
@@ -694,16 +697,16 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 });
             }
             unlogged::before_table(thread);
-            freshness::before_table(member, thread);
+            freshness::before_table(provider, thread);
         }
         Event::AlteringTable => unlogged::before_alter(thread),
         Event::CreatedTable => unlogged::after_creation(thread),
         Event::DroppedTable { database, table } => {
-            member.schema.note_drop(thread, [database, table]);
-            unlogged::after_drop(member, thread);
+            provider.schema.note_drop(thread, [database, table]);
+            unlogged::after_drop(provider, thread);
         }
         Event::Failing(code) => {
-            member.inspections.note_error(code);
+            provider.inspections.note_error(code);
             if is_unsound_write(thread, code) {
                 with(thread, |local| local.request.unsound_write = Some(code));
             }
@@ -711,32 +714,32 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             crate::rules::examined::note_error(thread, code);
             let correction = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
                 .or_else(|| time_limit::explain(thread, code))
-                .or_else(|| crate::schema::forget_kill(member, thread, code))
-                .or_else(|| freshness::before_denying_table(member, thread, code))
-                .or_else(|| with(thread, |local| local.correct(member, thread, code)));
+                .or_else(|| crate::schema::forget_kill(provider, thread, code))
+                .or_else(|| freshness::before_denying_table(provider, thread, code))
+                .or_else(|| with(thread, |local| local.correct(provider, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.
             let is_read = correction.is_none() && !client_error::means_not_committed(code);
             if let Some(failure) = correction {
                 raise(thread, &failure);
-            } else if is_read && let Err(failure) = confirm_late(member, thread) {
+            } else if is_read && let Err(failure) = confirm_late(provider, thread) {
                 raise(thread, &with(thread, |local| local.make_truthful(failure)));
             }
         }
         Event::MissingDatabase(name) => {
-            if let Err(failure) = freshness::before_denying_database(member, thread, name) {
+            if let Err(failure) = freshness::before_denying_database(provider, thread, name) {
                 raise(thread, &failure);
             }
         }
         Event::StatementEnded { failed, ends_request } => {
             if ends_request && !failed {
-                close_if_cut_short(member, thread);
+                close_if_cut_short(provider, thread);
             }
             if !failed && has_ended_with_transaction(thread, ends_request) {
                 thread.answer_release();
             }
             with(thread, |local| local.end_statement(thread, failed, ends_request));
             if ends_request {
-                member.schema.reply_gate.end_request(thread);
+                provider.schema.reply_gate.end_request(thread);
             }
         }
         Event::RolledBack { had_work } => {
@@ -754,13 +757,13 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::StoppedCommit => {
             refuse(
                 thread,
-                write_sets::refusal(member, thread, "the server was about to commit it without the log"),
+                write_sets::refusal(provider, thread, "the server was about to commit it without the log"),
             );
         }
         Event::FailedChosen => unreachable!("the process has ended"),
         Event::Reset => with(thread, |local| {
             local.user = thread.user().into();
-            local.session.note_user(member, thread, &local.user);
+            local.session.note_user(provider, thread, &local.user);
             local.id = HeldId::default();
             local.last_commit = Position(0);
             local.has_pinned_table = false;
@@ -768,7 +771,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             local.freshness = Freshness::default();
         }),
         Event::Disconnected => {
-            member.sessions.forget(thread.connection());
+            provider.sessions.forget(thread.connection());
             LOCAL.with_borrow_mut(|local| local.take_if(|it| it.session.connection == thread.connection()));
         }
     }

@@ -40,9 +40,9 @@ pub const WAIT: Duration = Duration::from_secs(5);
 /// For the few waits that nothing signals, all of them at a start, a stop or a change of primary.
 const POLL: Duration = Duration::from_millis(2);
 
-static MEMBER: OnceLock<Member> = OnceLock::new();
+static STATE: OnceLock<ProviderState> = OnceLock::new();
 
-pub struct Member {
+pub struct ProviderState {
     pub config: Config,
     pub server: Server,
     pub order: Order,
@@ -102,7 +102,7 @@ pub struct Counters {
     pub snapshot_waits: Counter,
 }
 
-impl Member {
+impl ProviderState {
     /// Sets the member up, for rows that end at `tip`.
     pub fn load(server: Server, tip: Tip) -> Result<&'static Self, String> {
         logging::init();
@@ -123,7 +123,7 @@ impl Member {
             committer::lending(config.mariadb.commit_thread, &server.release()).inspect_err(|why| {
                 tracing::info!("each session commits on its own thread, which is slower: {why}")
             });
-        let member = Self {
+        let provider = Self {
             lending: lending.ok(),
             permits: Permits::new(PERMITS),
             config,
@@ -178,14 +178,14 @@ impl Member {
             is_stopped: false.into(),
             paths,
         };
-        MEMBER.set(member).map_err(|_| "it is loaded already")?;
+        STATE.set(provider).map_err(|_| "it is loaded already")?;
         synod_mariadb_server::start_pulse().map_err(|error| error.to_string())?;
         wsrep::at_exit(note_stop);
         Ok(Self::get())
     }
 
     pub fn get() -> &'static Self {
-        MEMBER.get().expect("the provider is loaded first")
+        STATE.get().expect("the provider is loaded first")
     }
 
     /// The runtime, once it has started.
@@ -303,12 +303,12 @@ impl Member {
         let show = |name, help, read: fn(&Self) -> usize| {
             self.metrics.computed(name, help, move || read(self) as f64)
         };
-        show("synod_mariadb_sessions", "Open sessions", |member| member.sessions.count());
-        show("synod_mariadb_queued_bytes", "Chosen and waiting for an applier", |member| {
-            member.queue.bytes()
+        show("synod_mariadb_sessions", "Open sessions", |provider| provider.sessions.count());
+        show("synod_mariadb_queued_bytes", "Chosen and waiting for an applier", |provider| {
+            provider.queue.bytes()
         });
-        show("synod_mariadb_schema_change_running", "1 while a schema change holds up writes", |member| {
-            member.schema.running().is_some().into()
+        show("synod_mariadb_schema_change_running", "1 while a schema change holds up writes", |provider| {
+            provider.schema.running().is_some().into()
         });
     }
 
@@ -422,7 +422,7 @@ pub fn wait_up_to(limit: Duration, condition: impl Fn() -> bool) {
 
 /// Lets the next start notice a file that was put back meanwhile.
 extern "C" fn note_stop() {
-    if let Err(error) = synod_mariadb_server::note_stop(&Member::get().config.store.dir) {
+    if let Err(error) = synod_mariadb_server::note_stop(&ProviderState::get().config.store.dir) {
         tracing::warn!("cannot note the times of the server's files: {error}");
         logging::flush();
     }
