@@ -11,6 +11,8 @@
 //! A server process has one thread, so state lies in thread-local cells. The server raises an error by jumping over the
 //! stack. So no cell is borrowed, and no value with a destructor is alive, across a call that can raise one.
 
+// It links only inside a server, so the system tests are its tests.
+#![cfg(not(test))]
 #![deny(unsafe_code)]
 
 mod barrier;

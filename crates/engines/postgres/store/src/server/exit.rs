@@ -27,9 +27,9 @@ pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault 
         IO_ERROR => Fault::Disk(why),
         // WAL cannot be passed over, so rows on which it fails can only be replaced.
         _ if is_in_redo && (code.starts_with(INTERNAL) || code == MISSING_FILE) => Fault::Corrupt(why),
-        _ if packed == 0 || code.starts_with(INTERVENTION) => Fault::Restart(why),
+        _ if code.starts_with(INTERVENTION) => Fault::Restart(why),
         // Another start would meet the same setting, or the same busy port.
-        _ if is_in_redo || !has_run => Fault::Refused(why),
+        _ if is_in_redo || (!has_run && !last_error.is_empty()) => Fault::Refused(why),
         _ => Fault::Restart(why),
     }
 }

@@ -14,6 +14,8 @@ use crate::folder::open_folder::OpenFolder;
 /// The superuser as which the store logs in. It has no password, and so works only on the socket in the run folder.
 pub const STORE_ROLE: &str = "synod_store";
 
+const CONTROL_FILE_BYTES: u64 = 8192;
+
 /// What the control file says.
 pub struct ControlData {
     /// The number that all copies of one database share.
@@ -23,7 +25,11 @@ pub struct ControlData {
 }
 
 /// Runs `command` with `input`, and returns its output.
-pub fn run(mut command: Command, input: &str) -> Result<String, Error> {
+pub fn run(command: Command, input: &str) -> Result<String, Error> {
+    run_with_warnings(command, input).map(|[output, _]| output)
+}
+
+fn run_with_warnings(mut command: Command, input: &str) -> Result<[String; 2], Error> {
     let program = Path::new(command.get_program()).display().to_string();
     let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
     let mut child = child.map_err(|error| Error::Refused(format!("cannot run {program}: {error}")))?;
@@ -34,7 +40,7 @@ pub fn run(mut command: Command, input: &str) -> Result<String, Error> {
         let complaint = String::from_utf8_lossy(&output.stderr);
         return Err(Error::Refused(format!("{program} failed ({}): {}", output.status, complaint.trim())));
     }
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    Ok([output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
 }
 
 /// Makes a new data directory, which is not yet durable.
@@ -58,6 +64,8 @@ pub fn alone(programs: &Programs, data: &OpenFolder, run: &RunFolder) -> Command
         "--log_min_error_statement=panic",
         "--log_checkpoints=off",
     ]);
+    // A standby refuses to start with a lower limit than the last server that wrote its WAL.
+    command.arg("--max_connections=4");
     run.point_at(&mut command, programs, data);
     command
 }
@@ -73,9 +81,14 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     pass_on(&mut command, [data.descriptor()]);
     command.arg(data.path());
     let damaged = || Error::Damaged("the control file is missing or fails its checksum".into());
-    let control = data.join("global/pg_control").metadata();
-    let text =
-        if control.is_ok_and(|file| file.len() > 0) { run(command, "")? } else { return Err(damaged()) };
+    if !data.join("global/pg_control").metadata().is_ok_and(|file| file.len() >= CONTROL_FILE_BYTES) {
+        return Err(damaged());
+    }
+    // A wrong checksum gets only a warning, which the versions print in different places.
+    let text = run_with_warnings(command, "")?.concat();
+    if text.contains("CRC checksum does not match") {
+        return Err(damaged());
+    }
     let field = |name: &str| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
     let read = || {
         let system = field("Database system identifier:")?.parse().ok()?;
