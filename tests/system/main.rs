@@ -7,5 +7,6 @@ pub mod support;
 
 mod mariadb;
 mod operations;
+mod postgres;
 mod promises;
 mod rowstore;

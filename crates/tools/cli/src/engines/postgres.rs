@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use serde_json::json;
 use synod_config::{Config, Login, host_of};
 use synod_postgres::{Ending, Entry, Programs, Role};
-use synod_types::{Batch, Position, Tip, Txn};
+use synod_types::{Batch, Epoch, Position, Tip, Txn};
 use tempfile::NamedTempFile;
 use tokio::process::Command;
 use tokio::sync::mpsc;
@@ -78,6 +78,16 @@ impl Driver for PostgresDriver {
 
     fn salvage(&self, _: &Store, _: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
         bail!("adopting a store's folder is not built yet for PostgreSQL")
+    }
+
+    fn adopt(
+        &self,
+        _: &Config,
+        _: &Path,
+        _: &Path,
+        _: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
+    ) -> Result<()> {
+        bail!("adopting a database is not built yet for PostgreSQL: load it with pg_dump and psql")
     }
 
     fn has_tagged(&self, payload: &[u8]) -> bool {

@@ -1,0 +1,56 @@
+//! One WAL record can be larger than the server's WAL buffers, than a WAL segment, and than an entry of the log.
+
+use synod_types::MAX_TXN_BYTES;
+
+use super::support::{Session, data_directory, read_everywhere, setup, sql_address, start, start_with};
+use crate::support::{files_in, store, wait_until};
+
+/// A statement that writes one record of that size.
+fn record_of(bytes: usize) -> String {
+    format!("SELECT pg_logical_emit_message(true, 'test', repeat(repeat('x', 1024), {}))", bytes / 1024)
+}
+
+#[tokio::test]
+async fn a_record_that_no_entry_could_hold_is_committed_and_survives_a_failover() {
+    let cluster = start().await;
+    let (old, session) = (cluster.primary().await, Session::on_primary(&cluster).await);
+    session
+        .run(&format!(
+            "CREATE TABLE t (a int); {}; INSERT INTO t VALUES (1)",
+            record_of(MAX_TXN_BYTES + (8 << 20))
+        ))
+        .await;
+    cluster.kill(store(old));
+    cluster.primary_other_than(old).await;
+    Session::on_primary(&cluster).await.run("INSERT INTO t VALUES (2)").await;
+    cluster.restart(store(old)).await;
+    assert_eq!(read_everywhere(&cluster, "SELECT a FROM t ORDER BY a").await, ["1", "2"]);
+}
+
+/// The server writes most of such a record before it can be chosen, since it needs the buffers again.
+#[tokio::test]
+async fn a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_rejoins() {
+    const BYTES: usize = 40 << 20;
+    let cluster = start_with(setup().proxied(), "autovacuum = off").await;
+    let old = cluster.primary().await;
+    let session = Session::of_admin(&cluster, sql_address(&cluster, old)).await;
+    Session::on_primary(&cluster).await.run("CREATE TABLE t (a int)").await;
+    // After this, nothing is in flight that the large record would have to wait for.
+    session.run("CHECKPOINT").await;
+    session.run("SELECT 1").await;
+    cluster.isolate(old);
+    let _request = tokio::spawn(async move { session.try_run(&record_of(BYTES)).await });
+    let on_disk = || {
+        let files = files_in(&data_directory(&cluster, old).join("pg_wal")).into_iter();
+        files
+            .map(|file| std::fs::read(file).unwrap_or_default().iter().filter(|&&byte| byte == b'x').count())
+            .sum::<usize>()
+    };
+    wait_until("two segments of the record to be written", async || on_disk() > 32 << 20).await;
+
+    cluster.primary_other_than(old).await;
+    Session::on_primary(&cluster).await.run("INSERT INTO t VALUES (1)").await;
+    cluster.heal();
+    assert_eq!(read_everywhere(&cluster, "SELECT a FROM t").await, ["1"]);
+    assert!(!cluster.output(store(old)).contains("rebuil"));
+}

@@ -1,0 +1,10 @@
+//! The PostgreSQL engine, through a stock driver.
+
+mod escapes;
+mod failover;
+mod functions;
+mod large_records;
+mod operations;
+mod payments;
+mod refusals;
+mod support;

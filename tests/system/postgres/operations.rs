@@ -1,0 +1,108 @@
+//! Starting a cluster, the router, and replacing a member's rows.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use synod_types::Position;
+
+use super::payments::Payments;
+use super::support::{Failure, Session, data_directory, read_everywhere, setup, start, start_with};
+use crate::support::{Cluster, Home, delete, log, run, store, synod, wait_until};
+
+#[tokio::test]
+async fn the_command_that_up_prints_works_with_tls_before_and_after_a_stop() {
+    let home = Home::new(1);
+    let up = format!(
+        "up --dir {home}/cluster --port {} --engine postgres --set store.require_tls=true",
+        home.port()
+    );
+    let cluster = Cluster::laid_out_in(home, "cluster");
+    let printed = synod(&up).await.ok();
+    let psql = printed.lines().find(|line| line.contains("psql")).unwrap();
+    let ask = async |sql: &str| run("sh", &["-c", &format!("{psql} -XAtq -c '{sql}'")]).await.ok();
+    assert_eq!(ask("CREATE TABLE t AS SELECT 7; SELECT bool_and(ssl) FROM pg_stat_ssl").await, "t\n");
+    assert!(
+        matches!(Session::open(cluster.ports.router()).await, Err(Failure::Error(code, _)) if code == "28000")
+    );
+    assert_ne!(data_directory(&cluster, 1).metadata().unwrap().uid(), 0, "the server never runs as root");
+
+    cluster.synod("down").await.ok();
+    synod(&up).await.ok();
+    assert_eq!(ask("TABLE t").await, "7\n");
+}
+
+#[tokio::test]
+async fn the_router_passes_a_cancel_on_and_says_so_when_there_is_no_primary() {
+    let cluster = start().await;
+    let (session, watcher) =
+        (Arc::new(Session::on_primary(&cluster).await), Session::on_primary(&cluster).await);
+    let sleeper = session.clone();
+    let sleeping = tokio::spawn(async move { sleeper.error_of("SELECT pg_sleep(600)").await });
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the statement to run", async || watcher.run(sleepers).await == "1").await;
+    session.cancel().await;
+    assert_eq!(sleeping.await.unwrap(), "57014");
+
+    cluster.members().into_iter().for_each(|member| cluster.kill(log(member)));
+    wait_until("the router to refuse", async || {
+        matches!(Session::open(cluster.ports.router()).await, Err(Failure::Error(code, why)) if code == "57P03" && why.contains("no primary"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_lost_its_rows_is_rebuilt_under_payments_and_can_take_over() {
+    let cluster = start().await;
+    let payments = Payments::start(&cluster).await;
+    let member = cluster.others(cluster.primary().await)[0];
+    cluster.kill(store(member));
+    // Its server quits by itself, and may be writing until then.
+    wait_until("the server to quit", async || {
+        !data_directory(&cluster, member).join("postmaster.pid").exists()
+    })
+    .await;
+    delete(&cluster.data(store(member)));
+    cluster.restart(store(member)).await;
+    cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
+    cluster.wait_until_settled().await;
+    wait_until("a switchover", async || {
+        cluster.synod(&format!("switchover --to {member}")).await.code == Some(0)
+    })
+    .await;
+    payments.wait_for_more(100).await;
+    payments.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn an_idle_cluster_rebuilds_a_member_that_the_log_has_left_behind_and_one_with_a_damaged_control_file()
+{
+    let cluster = start_with(setup().trimming(), "").await;
+    let [behind, damaged] = cluster.others(cluster.primary().await)[..] else {
+        panic!("there are three members")
+    };
+    cluster.kill(store(behind));
+    let session = Session::on_primary(&cluster).await;
+    let missed = session.run("CREATE TABLE t (a text); COMMIT; SELECT synod_last_commit()").await;
+    session.run("INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 400000) g").await;
+    cluster.wait_until_trimmed(Position(missed.parse().unwrap())).await;
+    cluster.restart(store(behind)).await;
+    cluster.wait_for_output(store(behind), "rebuilt from a checkpoint").await;
+    cluster.wait_until_settled().await;
+
+    cluster.stop(store(damaged)).await;
+    let control = data_directory(&cluster, damaged).join("global/pg_control");
+    let mut bytes = std::fs::read(&control).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(control, bytes).unwrap();
+    cluster.restart(store(damaged)).await;
+    cluster.wait_for_output(store(damaged), "rebuilt from a checkpoint").await;
+    assert_eq!(read_everywhere(&cluster, "SELECT count(DISTINCT a) FROM t").await, ["400000"]);
+}
+
+#[tokio::test]
+async fn a_new_member_gets_its_rows_from_a_peer() {
+    let cluster = start().await;
+    Session::on_primary(&cluster).await.run("CREATE TABLE t AS SELECT 7").await;
+    cluster.synod("member add").await.ok();
+    assert_eq!((cluster.members().len(), read_everywhere(&cluster, "TABLE t").await), (4, vec!["7".into()]));
+}

@@ -1,0 +1,179 @@
+//! Clusters of PostgreSQL, and sessions on them.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use synod_types::MemberId;
+use tokio::net::TcpStream;
+use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
+
+use crate::support::{Cluster, DATABASE, PASSWORD, Setup, USER, eventually, store};
+
+/// Three members, with few connections so that they start quickly.
+pub fn setup() -> Setup {
+    Cluster::of(3).options(&["--engine", "postgres"]).set("store.max_connections=60")
+}
+
+pub async fn start() -> Cluster {
+    start_with(setup(), "").await
+}
+
+/// Starts a cluster whose servers read these lines of `postgresql.conf`, and returns once every member serves.
+pub async fn start_with(setup: Setup, options: &str) -> Cluster {
+    let cluster = create_with(setup, options);
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    Session::on_primary(&cluster).await;
+    cluster.wait_until_settled().await;
+    cluster
+}
+
+pub fn create_with(setup: Setup, options: &str) -> Cluster {
+    let cluster = setup.create();
+    let file = cluster.folder.path().join("options.conf");
+    std::fs::write(&file, options).unwrap();
+    for member in cluster.members() {
+        cluster.edit(member, |config| config.postgres.options_file = Some(file.clone()));
+    }
+    cluster
+}
+
+pub fn sql_address(cluster: &Cluster, member: u8) -> SocketAddr {
+    cluster.ports.sql(MemberId::new(member))
+}
+
+pub fn data_directory(cluster: &Cluster, member: u8) -> PathBuf {
+    cluster.data(store(member)).join("engine/data")
+}
+
+/// Signals a member's postmaster, and none of its children.
+pub fn signal_server(cluster: &Cluster, member: u8, signal: Signal) {
+    let file = std::fs::read_to_string(data_directory(cluster, member).join("postmaster.pid")).unwrap();
+    kill_process(Pid::from_raw(file.lines().next().unwrap().parse().unwrap()).unwrap(), signal).unwrap();
+}
+
+/// How a request has failed.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The server has sent an error, with this code and message.
+    Error(String, String),
+    /// The connection broke without a word.
+    Silence,
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        error
+            .as_db_error()
+            .map_or(Self::Silence, |it| Self::Error(it.code().code().into(), it.message().into()))
+    }
+}
+
+pub struct Session {
+    pub client: Client,
+    address: SocketAddr,
+    /// The notices and notifications that have come, and any error between two requests.
+    pub unasked: Arc<Mutex<Vec<String>>>,
+}
+
+impl Session {
+    pub async fn open_as(address: SocketAddr, user: &str, password: &str) -> Result<Self, Failure> {
+        let socket = TcpStream::connect(address).await.map_err(|_| Failure::Silence)?;
+        socket.set_nodelay(true).unwrap();
+        let mut login = tokio_postgres::Config::new();
+        let (client, mut connection) =
+            login.user(user).password(password).dbname(DATABASE).connect_raw(socket, NoTls).await?;
+        let unasked = Arc::new(Mutex::new(Vec::new()));
+        let heard = unasked.clone();
+        tokio::spawn(async move {
+            let mut messages = futures_util::stream::poll_fn(|context| connection.poll_message(context));
+            while let Some(message) = messages.next().await {
+                match message.map_err(Failure::from) {
+                    Ok(AsyncMessage::Notice(notice)) => heard.lock().push(notice.message().into()),
+                    Ok(other) => heard.lock().push(format!("{other:?}")),
+                    Err(Failure::Error(_, message)) => return heard.lock().push(message),
+                    Err(Failure::Silence) => return,
+                }
+            }
+        });
+        Ok(Self { client, address, unasked })
+    }
+
+    pub async fn open(address: SocketAddr) -> Result<Self, Failure> {
+        Self::open_as(address, USER, PASSWORD).await
+    }
+
+    /// On one member, once it serves.
+    pub async fn on(cluster: &Cluster, member: u8) -> Self {
+        eventually("a session", async || Self::open(sql_address(cluster, member)).await.ok()).await
+    }
+
+    /// Through the router, once there is a primary.
+    pub async fn on_primary(cluster: &Cluster) -> Self {
+        eventually("a session on the primary", async || Self::open(cluster.ports.router()).await.ok()).await
+    }
+
+    /// As a superuser.
+    pub async fn of_admin(cluster: &Cluster, address: SocketAddr) -> Self {
+        let login = cluster.folder.admin().unwrap().login.unwrap();
+        eventually("a superuser's session", async || {
+            Self::open_as(address, &login.user, &login.password).await.ok()
+        })
+        .await
+    }
+
+    /// Gives the rows of all statements, each with its values joined by `|`.
+    pub async fn try_run(&self, sql: &str) -> Result<Vec<String>, Failure> {
+        let rows = self.client.simple_query(sql).await?.into_iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some(Vec::from_iter((0..row.len()).map(|at| row.get(at).unwrap_or("NULL"))).join("|"))
+            }
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    /// Gives the last row, if there is any.
+    pub async fn run(&self, sql: &str) -> String {
+        self.try_run(sql)
+            .await
+            .unwrap_or_else(|failure| panic!("`{sql}`: {failure:?}"))
+            .pop()
+            .unwrap_or_default()
+    }
+
+    /// Gives the code of the error that `sql` must end in.
+    pub async fn error_of(&self, sql: &str) -> String {
+        match self.try_run(sql).await {
+            Err(Failure::Error(code, _)) => code,
+            other => panic!("`{sql}`: {other:?}"),
+        }
+    }
+
+    pub async fn status_of(&self, id: &str) -> String {
+        self.run(&format!("SELECT synod_txn_status('{id}')")).await
+    }
+
+    /// Asks for its statement to be cancelled, by the way that the session has come.
+    pub async fn cancel(&self) {
+        let socket = TcpStream::connect(self.address).await.unwrap();
+        self.client.cancel_token().cancel_query_raw(socket, NoTls).await.unwrap();
+    }
+}
+
+/// Runs a query on every member, once that has all commits so far, and gives the rows on which they must agree.
+pub async fn read_everywhere(cluster: &Cluster, sql: &str) -> Vec<String> {
+    cluster.wait_until_settled().await;
+    let position = Session::on_primary(cluster).await.run("SELECT synod_position()").await;
+    let mut answers = Vec::new();
+    for member in cluster.members() {
+        let session = Session::on(cluster, member).await;
+        session.run(&format!("SELECT synod_wait({position}, 60000)")).await;
+        answers.push(session.try_run(sql).await.unwrap());
+    }
+    assert!(answers.iter().all(|rows| *rows == answers[0]), "members differ on `{sql}`: {answers:?}");
+    answers.remove(0)
+}
