@@ -262,5 +262,8 @@ impl Job<'_> {
 }
 
 fn failure(member: MemberId, error: TransferError) -> Error {
-    Error::unreachable(format!("no checkpoint from member {member}: {error}"))
+    match error {
+        TransferError::Declined(why) if why == TransferError::NO_BACKUPS => Error::Refused(why),
+        _ => Error::unreachable(format!("no checkpoint from member {member}: {error}")),
+    }
 }

@@ -18,7 +18,10 @@ use synod_types::{MemberId, Position};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::listing::Listing;
-use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, hash_next};
+use super::{
+    Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError,
+    hash_next,
+};
 use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
 use crate::state::State;
@@ -192,7 +195,7 @@ impl Donor {
         state: &State<E>,
     ) -> Result<Arc<Manifest>, String> {
         if recipient.is_backup() && !E::CAN_BE_RESTORED {
-            return Err(format!("backups are not built yet for the engine `{}`", E::NAME));
+            return Err(TransferError::NO_BACKUPS.into());
         }
         state.comparison.check_above_suspicion()?;
         let _changing_dirs = self.changing_dirs.lock().await;
