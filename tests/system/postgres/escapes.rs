@@ -15,7 +15,7 @@ use crate::support::{Cluster, files_in, run, store, wait_until};
 const MARK: &str = "'NEVER' || 'CHOSEN'";
 const OPTIONS: &str = "wal_level = logical\nmax_prepared_transactions = 5\nautovacuum = off";
 /// How long the old primary is left alone with the attempts, after the new one has taken over.
-const TIME_TO_ESCAPE: Duration = Duration::from_secs(1);
+const TIME_TO_ESCAPE: Duration = Duration::from_secs(2);
 
 const BEFORE: [&str; 4] = [
     "CREATE TABLE t (id int PRIMARY KEY, v text); CREATE SEQUENCE s; CREATE TABLE kept ()",
@@ -77,14 +77,16 @@ async fn besiege(planted: Option<&str>) -> (Cluster, Escapes, u8) {
     let old = cluster.primary().await;
     let connect = async || Arc::new(Session::of_admin(&cluster, sql_address(&cluster, old)).await);
     let listener = connect().await;
+    let feed = follow_slot(&cluster, old, &listener).await;
     for sql in BEFORE.into_iter().chain(["LISTEN news"]) {
         listener.run(sql).await;
     }
-    let feed = follow_slot(&cluster, old, &listener).await;
     let mut sessions = Vec::new();
     for _ in ATTEMPTS {
         sessions.push(connect().await);
     }
+    let is_read = "SELECT bool_and(sent_lsn >= pg_current_wal_flush_lsn()) FROM pg_stat_replication";
+    wait_until("the slot to be read to its end", async || listener.run(is_read).await == "t").await;
     cluster.wait_until_settled().await;
 
     cluster.freeze_member(old);
@@ -118,7 +120,9 @@ async fn besiege(planted: Option<&str>) -> (Cluster, Escapes, u8) {
     escapes
         .answered
         .extend(listeners.filter(|(_, session)| !session.unasked.lock().is_empty()).map(|(name, _)| name));
-    escapes.answered.extend(feed.await.unwrap().contains("NEVERCHOSEN").then_some("logical slot"));
+    let feed = feed.await.unwrap();
+    assert!(feed.contains("public.big"), "the slot has not even shown what is chosen: {feed}");
+    escapes.answered.extend(feed.contains("NEVERCHOSEN").then_some("logical slot"));
     (cluster, escapes, old)
 }
 

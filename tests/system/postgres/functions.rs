@@ -14,7 +14,7 @@ async fn an_id_speaks_for_exactly_one_transaction() {
     );
     session.run("CREATE TABLE t (a int PRIMARY KEY); CREATE SEQUENCE s").await;
 
-    let cases: [(&[&str], &str); 9] = [
+    let cases: [(&[&str], &str); 10] = [
         (&["INSERT INTO t VALUES (1)"], "committed"),
         (
             &["SELECT * FROM t", "SELECT nextval('s')", "BEGIN", "INSERT INTO t VALUES (2)", "ROLLBACK"],
@@ -30,6 +30,7 @@ async fn an_id_speaks_for_exactly_one_transaction() {
         (&["INSERT INTO t VALUES (1)"], "aborted"),
         (&["UPDATE t SET a = 0 WHERE false"], "aborted"),
         (&["BEGIN; SELECT 1; COMMIT"], "aborted"),
+        (&["DISCARD ALL"], "aborted"),
         (&["ALTER TABLE t ADD b int"], "committed"),
         (&["DO $$ BEGIN INSERT INTO t VALUES (5); ROLLBACK; INSERT INTO t VALUES (6); END $$"], "unclear"),
     ];

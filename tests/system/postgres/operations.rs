@@ -7,7 +7,7 @@ use synod_types::Position;
 
 use super::payments::Payments;
 use super::support::{Failure, Session, data_directory, read_everywhere, setup, start, start_with};
-use crate::support::{Cluster, Home, delete, log, run, store, synod, wait_until};
+use crate::support::{Cluster, Home, log, run, store, synod, wait_until};
 
 #[tokio::test]
 async fn the_command_that_up_prints_works_with_tls_before_and_after_a_stop() {
@@ -61,7 +61,7 @@ async fn a_member_that_has_lost_its_rows_is_rebuilt_under_payments_and_can_take_
         !data_directory(&cluster, member).join("postmaster.pid").exists()
     })
     .await;
-    delete(&cluster.data(store(member)));
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
     cluster.restart(store(member)).await;
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
     cluster.wait_until_settled().await;

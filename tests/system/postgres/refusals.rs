@@ -42,9 +42,11 @@ async fn a_store_refuses_programs_and_settings_that_it_cannot_make_safe_before_i
     assert!(contents(&data_directory(&cluster, 1)) == before, "the data directory was changed");
 
     cluster.edit(1, |config| config.postgres = original.postgres.clone());
-    for (options, words) in
-        [("wal_level = minimal\nmax_wal_senders = 0", "`wal_level` must be"), ("colour = red", "colour")]
-    {
+    for (options, words) in [
+        ("wal_level = minimal\nmax_wal_senders = 0", "`wal_level` must be"),
+        ("max_worker_processes = 0", "room for one worker"),
+        ("colour = red", "colour"),
+    ] {
         std::fs::write(original.postgres.options_file.as_ref().unwrap(), options).unwrap();
         refuses(words).await;
     }

@@ -21,7 +21,9 @@ pub fn before_wal_write(start: Lsn, end: Lsn) -> Lsn {
     }
     let end = end.min(wal::reserved());
     assert!(start <= end, "the server writes no page that it has not begun");
-    if !planted::is_on("no-barrier") {
+    if planted::is_on("no-barrier") {
+        planted::wait_briefly(end);
+    } else {
         store::wait_chosen(end);
     }
     store::memory().barrier_passed.raise(end);

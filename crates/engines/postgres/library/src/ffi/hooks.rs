@@ -9,7 +9,7 @@ use synod_postgres_shared::{Inheritance, probe};
 
 use super::server::or_raise;
 use super::{interposed, pg, socket, wal};
-use crate::refusal::SqlState;
+use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
 use crate::{gate, session, store, tap};
@@ -58,10 +58,14 @@ extern "C" fn _PG_init() {
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
         pg::RegisterXactCallback(Some(on_transaction), null_mut());
     }
-    register_tap();
+    or_raise(register_tap());
 }
 
-fn register_tap() {
+fn register_tap() -> Result<(), Refusal> {
+    // SAFETY: it is a plain setting.
+    if unsafe { pg::max_worker_processes } == 0 {
+        return Err(Refusal::unfit("`max_worker_processes` must leave room for one worker"));
+    }
     let fill = |field: &mut [c_char], text: &str| {
         field.iter_mut().zip(text.bytes()).for_each(|(to, from)| *to = from as c_char);
     };
@@ -74,7 +78,8 @@ fn register_tap() {
     worker.bgw_start_time = pg::BgWorkerStart_PostmasterStart;
     worker.bgw_restart_time = pg::BGW_NEVER_RESTART;
     // SAFETY: the server copies it.
-    unsafe { pg::RegisterBackgroundWorker(&mut worker) }
+    unsafe { pg::RegisterBackgroundWorker(&mut worker) };
+    Ok(())
 }
 
 #[unsafe(no_mangle)]
@@ -137,7 +142,7 @@ unsafe extern "C" fn on_utility(
                 pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
                 _ => Utility::Other,
             },
-            pg::T_CallStmt | pg::T_DoStmt => Utility::SpendsId,
+            pg::T_CallStmt | pg::T_DoStmt | pg::T_DiscardStmt => Utility::SpendsId,
             pg::T_CreateTableSpaceStmt => Utility::CreateTablespace,
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,

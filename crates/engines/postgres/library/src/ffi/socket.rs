@@ -69,10 +69,7 @@ unsafe extern "C" fn on_put(kind: c_char, body: *const c_char, length: usize) ->
 
 /// Only WAL senders use this. They read from `pg_wal`, which holds only what is chosen.
 unsafe extern "C" fn on_put_without_blocking(kind: c_char, body: *const c_char, length: usize) {
-    gate::release(|| {
-        original!(putmessage_noblock(kind, body, length));
-        Status::OK
-    });
+    gate::pass(|| original!(putmessage_noblock(kind, body, length)));
 }
 
 extern "C" fn on_flush() -> c_int {

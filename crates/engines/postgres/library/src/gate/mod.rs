@@ -26,6 +26,7 @@ thread_local! {
     /// handler that reports a crash finds none, and its message is dropped, as in a stock server that is busy sending.
     static HELD: Cell<Option<Vec<u8>>> = const { Cell::new(Some(Vec::new())) };
     static DEBT: Cell<Debt> = const { Cell::new(Debt::NONE) };
+    static IS_PASSING: Cell<bool> = const { Cell::new(false) };
     static HAS_SEEN_PROBE: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -45,6 +46,9 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     if kind == PROBE {
         HAS_SEEN_PROBE.set(true);
         return Status::OK;
+    }
+    if IS_PASSING.take() {
+        return socket::put(kind, body);
     }
     if kind == b'Z' {
         session::end_request();
@@ -89,6 +93,16 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
     status
 }
 
+/// Lets one message through behind those that are held. The socket makes room for it in `send`, and then puts it by way of the gate.
+pub fn pass(send: impl FnOnce()) {
+    release(|| {
+        IS_PASSING.set(true);
+        send();
+        assert!(!IS_PASSING.get(), "the socket has put the message");
+        Status::OK
+    });
+}
+
 /// Waits for as long as it takes to tell.
 fn may_answer() -> bool {
     // A standby shows only what is chosen. It is asked first, since the door changes before a promotion begins.
@@ -112,5 +126,6 @@ pub fn holds_messages() -> bool {
 
 /// The server has jumped out of whatever it was doing, which may have been a release.
 pub fn recover_from_error() {
+    IS_PASSING.set(false);
     HELD.set(Some(HELD.take().unwrap_or_default()));
 }

@@ -7,7 +7,7 @@ use crate::refusal::{Refusal, SqlState};
 /// A statement other than a query or a change of rows.
 #[derive(Clone, Copy)]
 pub enum Utility {
-    /// `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION`, `CALL` or `DO`.
+    /// `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION`, `CALL` or `DO`; or `DISCARD`, with which a pool passes the session on.
     SpendsId,
     CommitPrepared,
     CreateTablespace,

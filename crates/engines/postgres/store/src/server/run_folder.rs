@@ -111,6 +111,7 @@ impl RunFolder {
         pass_on(command, [self.folder.descriptor(), data.descriptor(), programs.library.as_raw_fd()]);
         command
             .arg(format!("--dynamic_library_path={}:$libdir", self.folder.path().display()))
+            .arg(format!("--data_directory={}", data.path().display()))
             .arg("-D")
             .arg(data.path());
     }
