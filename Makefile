@@ -108,8 +108,8 @@ EPISODES ?= 20
 JOBS     ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: faults
-faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=20 FAULTS=--privileged ENGINE=mariadb)
-	@scripts/packages faults $(filter mariadb,$(ENGINE))
+faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=20 FAULTS=--privileged ENGINE=mariadb|postgres)
+	@scripts/packages faults $(filter mariadb postgres,$(ENGINE))
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
 

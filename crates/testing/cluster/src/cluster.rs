@@ -8,18 +8,26 @@ use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tempfile::TempDir;
 
 use crate::command::tool;
 use crate::disk::Disk;
 use crate::network::{Network, Rule, relay};
+use crate::offspring::Offspring;
 use crate::shim::Shim;
 use crate::target::Target;
-use crate::{Folder, Knob, MEMBER_NUMBERS, Member, PortBlock, Process, Setup, Supervisor, Verdicts, cores};
+use crate::{
+    Check, Folder, Knob, MEMBER_NUMBERS, Member, PortBlock, Process, Setup, Supervisor, Verdicts, cores,
+    wait_until,
+};
 
 const USER: &str = "faults";
 const PASSWORD: &str = "only-on-loopback";
+/// How long a server may outlive its store.
+const ORPHAN_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What kind of cluster to make.
 #[derive(Clone, Debug)]
@@ -77,6 +85,8 @@ pub struct Cluster {
     folder: Folder,
     block: PortBlock,
     shim: Shim,
+    /// Unlike the run's own folder, this is one that every account can reach.
+    _shim_dir: TempDir,
     network: Network,
 }
 
@@ -91,7 +101,8 @@ impl Cluster {
         let (port, listener) = (block.ports.0, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
         let network = Network { rules: Arc::default(), filtered_from: rig.packets.then_some(port) };
         let relay_port = (!rig.packets).then_some(listener.local_addr()?.port());
-        let shim = Shim::install(&run_dir.join("shim"), port, relay_port)?;
+        let shim_dir = TempDir::with_prefix("synod-shim-")?;
+        let shim = Shim::install(shim_dir.path(), port, relay_port)?;
         relay::serve(listener, port, network.rules.clone());
 
         let target = Arc::new(Target {
@@ -105,8 +116,16 @@ impl Cluster {
             members: Default::default(),
         });
         let supervisor = Supervisor::start(processes, shim.clone(), verdicts);
-        let cluster =
-            Cluster { target, supervisor, rig: rig.clone(), folder: Folder(dir), block, shim, network };
+        let cluster = Cluster {
+            target,
+            supervisor,
+            rig: rig.clone(),
+            folder: Folder(dir),
+            block,
+            shim,
+            _shim_dir: shim_dir,
+            network,
+        };
         if rig.images {
             cluster.found_in_images()?;
         }
@@ -120,7 +139,15 @@ impl Cluster {
     /// Files that were moved into an image would count as a copy, so the cluster is founded anew there.
     fn found_in_images(&self) -> Result<()> {
         for member in 1..=self.rig.setup.members {
-            self.disk(member).format()?;
+            let (disk, store) = (self.disk(member), Process::Store(member));
+            if self.rig.setup.engine.is_founded_with_rows() {
+                disk.back_up(store)?;
+                disk.format()?;
+                disk.erase(store)?;
+                disk.restore(store)?;
+            } else {
+                disk.format()?;
+            }
             let config = self.folder.member_file(member);
             tool(Command::new(&self.rig.setup.synod).args(["log", "--create", "--config"]).arg(config))?;
             tool(Command::new("sync").arg("--file-system").arg(&self.disk(member).0))?;
@@ -164,12 +191,23 @@ impl Cluster {
 
     /// Ends processes by a signal, and holds them down.
     pub fn stop(&self, processes: &[Process], signal: i32) -> Undo<'_> {
+        let servers = self.servers_of(processes.iter().copied());
         self.supervisor.stop(processes, signal);
+        // They must end by themselves, which those that another fault has frozen could not.
+        servers.signal(libc::SIGCONT);
+        let are_gone = wait_until(ORPHAN_PATIENCE, Duration::from_millis(1), || servers.are_gone());
+        self.supervisor.require(Check::Stops, are_gone, || format!("the servers outlive {processes:?}"));
         if self.rig.reboots {
             self.clear_memory(processes);
         }
         let processes = processes.to_vec();
         Undo::new(move || self.supervisor.release(&processes))
+    }
+
+    /// The database servers that the stores among `processes` have started.
+    fn servers_of(&self, processes: impl Iterator<Item = Process>) -> Offspring {
+        let has_server = |it: &Process| self.rig.setup.engine.has_separate_server() && it.kind() == "store";
+        Offspring::of(&self.supervisor.pids(&Vec::from_iter(processes.filter(has_server))))
     }
 
     /// Takes from stopped log nodes what a reboot would: the receipts that they keep in `/dev/shm`.
@@ -195,11 +233,18 @@ impl Cluster {
         Ok(down)
     }
 
-    /// Freezes processes.
+    /// Freezes processes. A store's separate server is frozen only with its whole member, and otherwise runs on.
     pub fn freeze(&self, processes: &[Process]) -> Undo<'_> {
         self.supervisor.signal(processes, libc::SIGSTOP);
+        let is_whole =
+            |it: &Process| it.member().is_some_and(|member| processes.contains(&Process::Log(member)));
+        let servers = self.servers_of(processes.iter().copied().filter(is_whole));
+        servers.signal(libc::SIGSTOP);
         let processes = processes.to_vec();
-        Undo::new(move || self.supervisor.signal(&processes, libc::SIGCONT))
+        Undo::new(move || {
+            servers.signal(libc::SIGCONT);
+            self.supervisor.signal(&processes, libc::SIGCONT);
+        })
     }
 
     /// Confines a member to a core of its own, which it must share with so many busy threads.
@@ -244,7 +289,9 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.supervisor.check_outputs();
+        let servers = self.servers_of(Process::of(&Vec::from_iter(MEMBER_NUMBERS)).into_iter());
         self.supervisor.kill_all();
+        wait_until(ORPHAN_PATIENCE, Duration::from_millis(1), || servers.are_gone());
         for disk in MEMBER_NUMBERS.map(|member| self.disk(member)).filter(Disk::has_image) {
             let _ = disk.unmount();
         }

@@ -10,18 +10,31 @@ pub enum Engine {
     Rowstore,
     /// An unpatched MariaDB server.
     MariaDb,
+    /// An unpatched PostgreSQL server.
+    Postgres,
 }
 
 impl Engine {
     /// Every engine.
-    pub const ALL: [Engine; 2] = [Engine::Rowstore, Engine::MariaDb];
+    pub const ALL: [Engine; 3] = [Engine::Rowstore, Engine::MariaDb, Engine::Postgres];
 
     /// As `--engine` takes it.
     pub fn name(self) -> &'static str {
         match self {
             Engine::Rowstore => "rowstore",
             Engine::MariaDb => "mariadb",
+            Engine::Postgres => "postgres",
         }
+    }
+
+    /// Whether the database server is a child of the store process.
+    pub fn has_separate_server(self) -> bool {
+        self == Engine::Postgres
+    }
+
+    /// Whether `synod up` gives the founders rows that their log could not make again.
+    pub fn is_founded_with_rows(self) -> bool {
+        self == Engine::Postgres
     }
 }
 
@@ -32,6 +45,6 @@ impl FromStr for Engine {
         Engine::ALL
             .into_iter()
             .find(|engine| engine.name() == name)
-            .ok_or("the engines are rowstore and mariadb")
+            .ok_or("the engines are rowstore, mariadb and postgres")
     }
 }

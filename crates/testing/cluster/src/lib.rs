@@ -18,6 +18,7 @@ pub mod files;
 mod folder;
 mod home;
 pub mod network;
+mod offspring;
 mod ports;
 mod process;
 mod processes;

@@ -1,7 +1,7 @@
 //! The harness's side of `shim.c`: a file of knobs for each process, which that process has mapped.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -62,6 +62,10 @@ impl Shim {
     pub fn install(dir: &Path, first_port: u16, relay_port: Option<u16>) -> Result<Shim> {
         std::fs::create_dir_all(dir)?;
         std::fs::write(dir.join("shim.so"), LIBRARY)?;
+        // A store may run its server under another account.
+        for path in [dir, &dir.join("shim.so")] {
+            std::fs::set_permissions(path, Permissions::from_mode(0o755))?;
+        }
         Ok(Shim { dir: dir.into(), first_port, relay_port })
     }
 
@@ -77,6 +81,7 @@ impl Shim {
     /// Takes effect at once, and outlasts restarts.
     pub fn set(&self, process: Process, knob: Knob, value: i32) -> Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.path(process))?;
+        file.set_permissions(Permissions::from_mode(0o666))?;
         file.set_len(((Knob::TableSyncDelayMs as usize + 1) * KNOB_BYTES) as u64)?;
         Ok(file.write_all_at(&value.to_ne_bytes(), (knob as usize * KNOB_BYTES) as u64)?)
     }

@@ -141,7 +141,7 @@ impl Supervisor {
         }
     }
 
-    fn require(&self, check: Check, held: bool, failure: impl FnOnce() -> String) -> bool {
+    pub(crate) fn require(&self, check: Check, held: bool, failure: impl FnOnce() -> String) -> bool {
         (self.verdicts)(check, if held { Ok(()) } else { Err(failure()) });
         held
     }

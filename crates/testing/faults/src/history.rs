@@ -157,6 +157,9 @@ pub struct Read {
     pub position: Position,
     /// Whether that was reported beforehand, as on MariaDB, so that the rows may be from a later one.
     pub is_lower_bound: bool,
+    /// A position beyond which it claims to have seen nothing, if it was asked for one.
+    #[serde(default)]
+    pub upper_bound: Option<Position>,
     /// Each row asked for, with what came back.
     pub rows: Vec<(Key, Option<Row>)>,
 }
@@ -289,6 +292,12 @@ pub struct History {
     pub start: Position,
     /// Whether this is a benchmark's record, in which the logs were not copied and the clients only inserted.
     pub without_logs: bool,
+    /// Whether the entries have no changes, because the engine's log shows no rows.
+    #[serde(default)]
+    pub logs_lack_rows: bool,
+    /// Whether a strong read may show a commit without an earlier one that is not acknowledged yet.
+    #[serde(default)]
+    pub commits_overtake: bool,
     /// Attempts to write.
     pub transactions: Vec<Transaction>,
     /// Reads that were answered.

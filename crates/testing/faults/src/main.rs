@@ -28,7 +28,7 @@ struct Cli {
     /// The binary under test [default: the synod beside this program]
     #[arg(long, global = true)]
     synod: Option<PathBuf>,
-    /// What serves SQL: rowstore or mariadb
+    /// What serves SQL: rowstore, mariadb or postgres
     #[arg(long, global = true, default_value = "rowstore")]
     engine: Engine,
     /// The folder for results and evidence

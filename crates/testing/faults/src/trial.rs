@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use synod_cluster::{Check, Cluster, MEMBER_NUMBERS, Process, Rig, Verdicts};
 
+use crate::dialect;
 use crate::promise::Promise;
 use crate::rebuilds;
 use crate::recorder::Recorder;
@@ -36,7 +37,8 @@ impl Trial<'_> {
         let dir = self.dir.canonicalize()?;
         let recorder = Arc::new(Recorder::default());
         recorder.say(&format!("{}: {:?}", self.title, self.rig));
-        let cluster = Cluster::create(&self.rig, &dir, recorded_by(recorder.clone()))?;
+        let setup = dialect::of(self.rig.setup.engine).suit_to_workload(self.rig.setup.clone(), &dir)?;
+        let cluster = Cluster::create(&Rig { setup, ..self.rig }, &dir, recorded_by(recorder.clone()))?;
         let context = Context::new(cluster.target.clone(), recorder.clone());
         let finished = workload::record(&context, self.mix, self.seed, || disturb(&cluster, &context));
         let had_fault = !recorder.history().injections.is_empty();
@@ -54,7 +56,6 @@ impl Trial<'_> {
         } else {
             report::save(&history, &dir)?;
         }
-        std::fs::remove_dir_all(dir.join("shim"))?;
         finished.with_context(|| format!("the run could not finish. So far:\n{summary}"))?;
         Ok(summary)
     }

@@ -54,6 +54,7 @@ fn read(member: Member, began: Micros, position: Position) -> Read {
         minimum: 0,
         position,
         is_lower_bound: false,
+        upper_bound: None,
         rows,
     }
 }

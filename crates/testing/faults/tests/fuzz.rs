@@ -248,12 +248,12 @@ fn only_a_commit_that_was_sent_and_not_denied_is_in_doubt() {
 fn the_grammars_are_sound_and_a_seed_decides_what_they_draw() {
     let draw = |engine, seed| {
         let mut rng = StdRng::seed_from_u64(seed);
-        let grammar = script::grammar(engine, seed, &mut rng);
+        let grammar = script::grammar(engine, seed, &mut rng).unwrap();
         let rules = ["furnish", "refurnish"].into_iter().chain(["session"; 50]);
         let steps = rules.flat_map(|rule| steps(&grammar.draw(rule, &mut rng)));
         steps.map(|step| step.prepared()).collect::<Vec<_>>()
     };
-    for engine in Engine::ALL {
+    for engine in [Engine::Rowstore, Engine::MariaDb] {
         for seed in 0..100 {
             assert_eq!(draw(engine, seed), draw(engine, seed));
         }

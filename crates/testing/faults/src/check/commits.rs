@@ -44,7 +44,8 @@ fn check_answer(transaction: &Transaction, entry: Option<&Entry>, verdicts: &mut
 
 /// Rows, "no row matched" and a duplicate key must all be true of the agreed log, at a moment during the statement.
 fn check_finding(finding: &Finding, log: &Log, timeline: &Timeline, verdicts: &mut Verdicts) {
-    let (floor, ceiling) = (timeline.floor(finding.span.began), timeline.ceiling(finding.span.ended));
+    let (floor, ceiling) =
+        (timeline.floor_of(finding.key, finding.span.began), timeline.ceiling(finding.span.ended));
     let true_since = |first| {
         log.versions_between(finding.key, first, ceiling).iter().any(|&(_, row)| finding.fact.holds_of(row))
     };
@@ -81,7 +82,7 @@ fn check_effects(transaction: &Transaction, entry: &Entry, log: &Log, verdicts: 
 }
 
 /// What `effect` makes of a row, or none if it should have failed.
-fn result(effect: Effect, before: Option<Row>, writer: Mark) -> Option<Option<Row>> {
+pub fn result(effect: Effect, before: Option<Row>, writer: Mark) -> Option<Option<Row>> {
     let amount = match (effect, before) {
         (Effect::Add(sum), Some(row)) => row.amount + sum,
         (Effect::Debit(sum), Some(row)) if row.amount >= sum => row.amount - sum,

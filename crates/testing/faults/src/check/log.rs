@@ -97,6 +97,15 @@ impl<'a> Log<'a> {
         Some((common.first()?.0, common.last()?.1))
     }
 
+    /// The same for one row. An account has thousands of versions, so its writer leads straight to the right one.
+    pub fn life_of(&self, key: Key, row: Option<Row>, last: Position) -> Option<(Position, Position)> {
+        let Some(Row { writer, .. }) = row else { return self.positions_showing(&[(key, row)], last) };
+        let first = self.with_mark(writer)?.position;
+        let versions = self.versions_between(key, first, last);
+        let end = versions.get(1).map_or(last, |next| next.0 - 1);
+        (first <= last && versions[0].1 == row).then_some((first, end))
+    }
+
     /// All rows at `position`.
     pub fn rows_at(&self, position: Position) -> BTreeMap<Key, Row> {
         self.versions.keys().filter_map(|&key| Some((key, self.row_at(key, position)?))).collect()

@@ -6,12 +6,14 @@
 
 mod binlog;
 mod commits;
+mod inferred;
 mod inserts;
 mod log;
 mod outcomes;
 mod reads;
 mod status;
 mod timeline;
+mod visibility;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -45,10 +47,15 @@ pub fn check(history: &History) -> Verdicts {
     if history.without_logs {
         inserts::check(history, &mut verdicts);
     } else {
+        let filled = history.logs_lack_rows.then(|| inferred::fill_in(history, &mut verdicts));
+        let history = filled.as_ref().unwrap_or(history);
         let log = log::Log::replay(history, &mut verdicts);
         let timeline = timeline::Timeline::new(history, &log);
         commits::check(history, &log, &timeline, &mut verdicts);
         reads::check(history, &log, &timeline, &mut verdicts);
+        if history.commits_overtake {
+            visibility::check(history, &log, &timeline, &mut verdicts);
+        }
         outcomes::check(history, &log, &mut verdicts);
         binlog::check(history, &log, &mut verdicts);
     }

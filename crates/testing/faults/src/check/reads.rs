@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Verdicts;
 use super::log::Log;
 use super::timeline::{HighWater, Timeline};
+use super::visibility;
 use crate::history::{Dump, History, Key, Member, Position, Read, Row};
 use crate::promise::Promise;
 
@@ -18,8 +19,13 @@ struct Placed<'a> {
 pub fn check(history: &History, log: &Log, timeline: &Timeline, verdicts: &mut Verdicts) {
     let mut reads = Vec::new();
     for read in &history.reads {
+        let may_overtake = history.commits_overtake && read.strong;
+        let place = if may_overtake && !read.rows.is_empty() { place_loosely } else { place };
         if let Some(placed) = place(read, log, timeline, verdicts) {
             check_position(&placed, timeline, verdicts);
+            if read.strong && !may_overtake {
+                check_fresh(&placed, timeline, verdicts);
+            }
             reads.push(placed);
         }
     }
@@ -55,6 +61,20 @@ fn place<'a>(read: &'a Read, log: &Log, timeline: &Timeline, verdicts: &mut Verd
     Some(Placed { read, earliest: earliest.max(read.position), latest })
 }
 
+/// For a read that need not be at any one position. [`visibility`] judges its rows, and whether it is fresh.
+fn place_loosely<'a>(
+    read: &'a Read,
+    log: &Log,
+    timeline: &Timeline,
+    verdicts: &mut Verdicts,
+) -> Option<Placed<'a>> {
+    let latest = visibility::shows_all_through(read, log, timeline)?;
+    verdicts.require(Promise::Monotonic, latest >= read.position, || {
+        format!("{} misses position {}", describe(read), latest + 1)
+    });
+    Some(Placed { read, earliest: read.position, latest })
+}
+
 fn check_whole(read: &Read, torn: Option<&(Key, Option<Row>)>, verdicts: &mut Verdicts) {
     verdicts.require(Promise::Atomic, torn.is_none(), || {
         format!("{} returned {torn:?}, from before another of its rows was written", describe(read))
@@ -72,20 +92,22 @@ fn torn_row<'a>(read: &'a Read, log: &Log) -> Option<&'a (Key, Option<Row>)> {
 }
 
 fn check_position(&Placed { read, latest, .. }: &Placed, timeline: &Timeline, verdicts: &mut Verdicts) {
-    let (floor, ceiling) = (timeline.floor(read.span.began), timeline.ceiling(read.span.ended));
+    let ceiling = timeline.ceiling(read.span.ended);
     verdicts.require(Promise::Agreed, read.position <= ceiling, || {
         format!("{} is beyond the log, which ended at {ceiling} at most", describe(read))
     });
-    if read.strong {
-        verdicts.require(Promise::Fresh, latest >= floor, || {
-            format!("{} misses the already acknowledged {floor}", describe(read))
-        });
-    }
     if read.minimum > 0 {
         verdicts.require(Promise::Minimum, latest >= read.minimum, || {
             format!("{} had asked for {}", describe(read), read.minimum)
         });
     }
+}
+
+fn check_fresh(&Placed { read, latest, .. }: &Placed, timeline: &Timeline, verdicts: &mut Verdicts) {
+    let floor = timeline.floor(read.span.began);
+    verdicts.require(Promise::Fresh, latest >= floor, || {
+        format!("{} misses the already acknowledged {floor}", describe(read))
+    });
 }
 
 /// Across all sessions of a member, and so across its restarts and new disks. No position is below one that was
@@ -119,7 +141,7 @@ fn check_dump(dump: &Dump, log: &Log, timeline: &Timeline, verdicts: &mut Verdic
     }
 }
 
-fn describe(read: &Read) -> String {
+pub fn describe(read: &Read) -> String {
     let source = read.member.map_or("the router".into(), |member| format!("member {member}"));
     let bound = if read.is_lower_bound { " or later" } else { "" };
     format!(

@@ -44,6 +44,26 @@ impl Dialect for MariaDb {
         logged_rows::changes_in(line, database)
     }
 
+    fn suit_to_workload(&self, setup: Setup, _: &Path) -> Result<Setup> {
+        Ok(setup)
+    }
+
+    fn create_database(&self, name: &str) -> String {
+        format!("CREATE DATABASE {name}")
+    }
+
+    fn long_text(&self) -> &'static str {
+        "LONGTEXT"
+    }
+
+    fn position_reached(&self) -> &'static str {
+        "SELECT synod_position()"
+    }
+
+    fn begin_reading(&self) -> &'static str {
+        "BEGIN"
+    }
+
     fn read_latest(&self) -> &'static str {
         "SET wsrep_sync_wait = DEFAULT"
     }
@@ -91,9 +111,14 @@ impl Dialect for MariaDb {
 
     fn behaviour(&self) -> Behaviour {
         Behaviour {
+            logs_rows: true,
+            shows_commits_in_order: true,
+            can_verify: true,
             has_exact_positions: false,
+            tells_upper_bounds: false,
             tracks_positions: false,
             replicas_read_latest: true,
+            sessions_choose_freshness: true,
             confirms_at_begin: true,
             fails_rest_of_transaction: false,
             // It reads a session's next request only when it has answered the last.
@@ -108,7 +133,7 @@ impl Dialect for MariaDb {
         None
     }
 
-    fn grammar(&self, seed: u64) -> String {
+    fn grammar(&self, seed: u64) -> Option<String> {
         // The seed's remainder by three adds none, one or both of the wider grammars.
         [
             include_str!("../fuzz/grammars/sessions.txt"),
@@ -118,6 +143,7 @@ impl Dialect for MariaDb {
             include_str!("../fuzz/grammars/denser.txt"),
         ][..3 + (seed % 3) as usize]
             .concat()
+            .into()
     }
 
     fn draw_options(&self, setup: Setup, dir: &Path, grammar: &Grammar, rng: &mut StdRng) -> Result<Setup> {

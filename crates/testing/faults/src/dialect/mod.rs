@@ -6,6 +6,8 @@
 mod logged_rows;
 mod mariadb;
 pub mod mysql;
+mod pgwire;
+mod postgres;
 mod rowstore;
 
 use std::path::Path;
@@ -25,6 +27,7 @@ pub fn of(engine: Engine) -> &'static dyn Dialect {
     match engine {
         Engine::Rowstore => &rowstore::RowStore,
         Engine::MariaDb => &mariadb::MariaDb,
+        Engine::Postgres => &postgres::Postgres,
     }
 }
 
@@ -36,9 +39,19 @@ pub trait Dialect: Sync {
     fn connect(&self, login: &Login<'_>) -> Result<Box<dyn Connection>, Failure>;
     /// The changes to the workload's tables in `database` that one `line` of `synod tail` shows.
     fn changes_in(&self, line: &serde_json::Value, database: &str) -> Result<Vec<Change>>;
+    /// Changes the server's own settings where the workload needs that, and writes any file for them in `dir`.
+    fn suit_to_workload(&self, setup: Setup, dir: &Path) -> Result<Setup>;
 
     // The SQL that differs.
 
+    /// Makes what a table's name is qualified with.
+    fn create_database(&self, name: &str) -> String;
+    /// The type of a column that holds megabytes of text.
+    fn long_text(&self) -> &'static str;
+    /// Selects a position whose commits the session's next read sees.
+    fn position_reached(&self) -> &'static str;
+    /// Begins a transaction whose reads share one snapshot.
+    fn begin_reading(&self) -> &'static str;
     /// Makes the session's reads see every acknowledged commit.
     fn read_latest(&self) -> &'static str;
     /// Lets the session read whatever its member has.
@@ -68,8 +81,8 @@ pub trait Dialect: Sync {
 
     // For the SQL fuzzer.
 
-    /// The text of the grammar for `seed`.
-    fn grammar(&self, seed: u64) -> String;
+    /// The text of the grammar for `seed`, if the engine has one.
+    fn grammar(&self, seed: u64) -> Option<String>;
     /// Draws the server's own options, and writes any file for them in `dir`.
     fn draw_options(&self, setup: Setup, dir: &Path, grammar: &Grammar, rng: &mut StdRng) -> Result<Setup>;
     /// Makes the tables that its grammar counts on, beyond those that all do.
@@ -90,13 +103,24 @@ pub trait Dialect: Sync {
 /// The points on which the engines' documents differ.
 #[derive(Clone, Copy, Debug)]
 pub struct Behaviour {
+    /// Whether `synod tail` shows the rows that each commit has changed. Otherwise a commit is known by its ID.
+    pub logs_rows: bool,
+    /// Whether the primary shows a commit only with all those before it in the log.
+    pub shows_commits_in_order: bool,
+    /// Whether `synod verify` works on it.
+    pub can_verify: bool,
     /// Whether `synod_position()` in a read of rows is exactly that read's position. Otherwise a client must ask before
     /// the read, and gets a lower bound.
     pub has_exact_positions: bool,
+    /// Whether `synod_position()` in a read of rows is one beyond which that read has seen nothing.
+    pub tells_upper_bounds: bool,
     /// Whether each answer also carries its position, in MySQL's session tracking.
     pub tracks_positions: bool,
     /// Whether a replica's reads see every acknowledged commit unless the session asks for less.
     pub replicas_read_latest: bool,
+    /// Whether a session can choose between such reads and local ones. Otherwise a primary has the one kind, and a
+    /// replica the other.
+    pub sessions_choose_freshness: bool,
     /// Whether it confirms that it has every commit only once for each transaction, when that begins.
     pub confirms_at_begin: bool,
     /// Whether the statements that follow a rollback by the server fail too, instead of each committing alone.

@@ -24,6 +24,26 @@ impl Dialect for RowStore {
         logged_rows::changes_in(line, database)
     }
 
+    fn suit_to_workload(&self, setup: Setup, _: &Path) -> Result<Setup> {
+        Ok(setup)
+    }
+
+    fn create_database(&self, name: &str) -> String {
+        format!("CREATE DATABASE {name}")
+    }
+
+    fn long_text(&self) -> &'static str {
+        "LONGTEXT"
+    }
+
+    fn position_reached(&self) -> &'static str {
+        "SELECT synod_position()"
+    }
+
+    fn begin_reading(&self) -> &'static str {
+        "BEGIN"
+    }
+
     fn read_latest(&self) -> &'static str {
         "SET synod_read = 'latest'"
     }
@@ -62,9 +82,14 @@ impl Dialect for RowStore {
 
     fn behaviour(&self) -> Behaviour {
         Behaviour {
+            logs_rows: true,
+            shows_commits_in_order: true,
+            can_verify: true,
             has_exact_positions: true,
+            tells_upper_bounds: false,
             tracks_positions: true,
             replicas_read_latest: false,
+            sessions_choose_freshness: true,
             confirms_at_begin: false,
             fails_rest_of_transaction: true,
             leaves_requests_unread: false,
@@ -82,8 +107,8 @@ impl Dialect for RowStore {
         Some(output.lines().filter_map(count).collect())
     }
 
-    fn grammar(&self, _: u64) -> String {
-        include_str!("../fuzz/grammars/rowstore.txt").into()
+    fn grammar(&self, _: u64) -> Option<String> {
+        Some(include_str!("../fuzz/grammars/rowstore.txt").into())
     }
 
     fn draw_options(&self, setup: Setup, _: &Path, _: &Grammar, _: &mut StdRng) -> Result<Setup> {

@@ -71,6 +71,7 @@ impl Fuzz {
         let dir = dir.canonicalize()?;
         let mut rng = StdRng::seed_from_u64(self.seed);
         let grammar = script::grammar(setup.engine, self.seed, &mut rng);
+        let Some(grammar) = grammar else { anyhow::bail!("there is no grammar for {}", setup.engine.name()) };
         let mut setup = setup.set("store.memory=64MiB").set("store.threads=4");
         if self.seed.is_multiple_of(5) {
             setup = TRIMMING.iter().fold(setup, |setup, setting| setup.set(setting));

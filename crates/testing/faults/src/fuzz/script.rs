@@ -106,9 +106,9 @@ impl Step {
     }
 }
 
-/// The SQL that an engine speaks, with one seed's weights.
-pub fn grammar(engine: Engine, seed: u64, rng: &mut StdRng) -> Grammar {
-    Grammar::new(&crate::dialect::of(engine).grammar(seed), rng)
+/// The SQL that an engine speaks, with one seed's weights, if the fuzzer has a grammar for it.
+pub fn grammar(engine: Engine, seed: u64, rng: &mut StdRng) -> Option<Grammar> {
+    Some(Grammar::new(&crate::dialect::of(engine).grammar(seed)?, rng))
 }
 
 /// Splits what a grammar drew into its statements, and gives each its marks.

@@ -149,6 +149,7 @@ fn read_if_serving(context: &Context, member: Member, doomed: &[Key]) -> bool {
         minimum: 0,
         position,
         is_lower_bound: !context.behaviour().has_exact_positions,
+        upper_bound: None,
         rows,
     });
     true

@@ -1,5 +1,5 @@
 //! Clients whose answers are not recorded, but whose work the members must copy along with the rest. It is checked
-//! where logs are compared line by line, and by `synod verify`.
+//! where logs are compared line by line, and where the members' rows are.
 
 use std::time::Duration;
 
@@ -30,9 +30,10 @@ pub fn change_schema(context: &Context, rng: StdRng) {
 pub fn add_ballast(context: &Context, rng: StdRng) {
     repeat(context, rng, Duration::from_millis(100), |database, rng| {
         let (table, id) = (format!("{database}.ballast"), rng.random_range(0..8));
+        let long_text = context.dialect().long_text();
         let text = Alphanumeric.sample_string(rng, BALLAST_BYTES);
         format!(
-            "CREATE TABLE IF NOT EXISTS {table} (id BIGINT NOT NULL PRIMARY KEY, filling LONGTEXT NOT NULL); \
+            "CREATE TABLE IF NOT EXISTS {table} (id BIGINT NOT NULL PRIMARY KEY, filling {long_text} NOT NULL); \
              BEGIN; DELETE FROM {table} WHERE id = {id}; INSERT INTO {table} VALUES ({id}, '{text}'); COMMIT"
         )
     });

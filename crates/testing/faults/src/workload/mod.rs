@@ -2,6 +2,7 @@
 
 mod binlog;
 mod bystander;
+mod comparison;
 mod reader;
 mod resolver;
 pub mod schema;
@@ -190,6 +191,8 @@ impl Context {
 /// evidence. `disturb` must leave no fault in place.
 pub fn record<T>(context: &Context, mix: Mix, seed: u64, disturb: impl FnOnce() -> Result<T>) -> Result<T> {
     context.recorder.history().without_logs = mix == Mix::Probes;
+    context.recorder.history().logs_lack_rows = !context.behaviour().logs_rows;
+    context.recorder.history().commits_overtake = !context.behaviour().shows_commits_in_order;
     schema::create(context)?;
     let first = context.recorder.history().start + 1;
     context
@@ -298,20 +301,17 @@ fn ask_status(context: &Context, mut rng: StdRng) {
 
 /// With the clients stopped: every open question settled, every store's rows, and every log once more from its files.
 fn collect_final_evidence(context: &Context, mix: Mix, first: Position) {
-    let Context { target, recorder, .. } = context;
-    let verified = target.run(&["verify"], Duration::from_secs(600));
-    recorder
-        .observe(Promise::SameRows, verified.map(drop).map_err(|error| format!("synod verify {error:#}")));
-    // Members mend a difference by themselves, and then only the rows that they keep tell of it.
-    if let Ok(status) = finish(&mut target.command(&["status"]), Duration::from_secs(60))
-        && status.stdout.contains("a majority outvoted")
-    {
-        recorder.observe(Promise::SameRows, Err(status.stdout));
+    let Context { recorder, .. } = context;
+    let can_verify = context.behaviour().can_verify;
+    if can_verify {
+        comparison::verify(context);
     }
-
     let questions = std::mem::take(&mut *context.questions.lock());
     let ids: BTreeSet<String> = questions.unknown.into_iter().chain(questions.known).collect();
     context.settle(&Vec::from_iter(ids));
+    if !can_verify {
+        comparison::read_and_compare(context);
+    }
 
     context.on_each_member(|member| match schema::dump(context, member, recorder.highest_acknowledged()) {
         Ok(dump) => recorder.history().dumps.push(dump),

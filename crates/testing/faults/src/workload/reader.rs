@@ -35,7 +35,9 @@ fn read_in_one_session(
     let (is_lower_bound, is_strong_by_default) =
         (!context.behaviour().has_exact_positions, context.behaviour().replicas_read_latest);
     session.query(&dialect.limit_waits(wait))?;
+    let chooses = context.behaviour().sessions_choose_freshness;
     let strong = match rng.random_range(0..5) {
+        _ if !chooses => member.is_none() || session.is_primary()?,
         0 => session.query(dialect.read_latest()).map(|_| true)?,
         1 => session.query(dialect.read_local()).map(|_| false)?,
         // This gives every engine as many local reads as one whose replicas read so by default.
@@ -46,14 +48,25 @@ fn read_in_one_session(
         // The default on a primary, and a session that was opened on one never turns into a replica's.
         _ => member.is_none() || session.is_primary()?,
     };
+    // The question waits for the log by itself, and so would hide an answer that otherwise leaves too soon.
+    let asks_upper_bound = context.behaviour().tells_upper_bounds && rng.random_ratio(1, 4);
     let (mut minimum, mut bound) = (0, 0);
     for _ in 0..rng.random_range(1..500) {
         // This comes before the pause, so that it is the read of rows that meets a deposed primary first.
         if is_lower_bound {
             let began = context.recorder.now();
-            bound = session.number("SELECT synod_position()")?;
+            bound = session.number(dialect.position_reached())?;
             let (span, position, rows) = (context.recorder.since(began), bound, Vec::new());
-            let report = Read { member, span, strong, minimum, position, is_lower_bound: false, rows };
+            let report = Read {
+                member,
+                span,
+                strong,
+                minimum,
+                position,
+                is_lower_bound: false,
+                upper_bound: None,
+                rows,
+            };
             context.recorder.history().reads.push(report);
         }
         if !context.pause(pause, rng) {
@@ -65,9 +78,11 @@ fn read_in_one_session(
             session.query(&dialect.read_from(minimum, wait))?;
         }
         let began = context.recorder.now();
-        match read(context, &mut session, rng) {
+        match read(context, &mut session, asks_upper_bound, rng) {
             Ok((position, rows)) => {
-                let (span, position) = (context.recorder.since(began), position.max(bound));
+                let span = context.recorder.since(began);
+                let (position, upper_bound) =
+                    if asks_upper_bound { (bound, Some(position)) } else { (position.max(bound), None) };
                 context.recorder.history().reads.push(Read {
                     member,
                     span,
@@ -75,6 +90,7 @@ fn read_in_one_session(
                     minimum,
                     position,
                     is_lower_bound,
+                    upper_bound,
                     rows,
                 });
             }
@@ -87,9 +103,18 @@ fn read_in_one_session(
 
 type Rows = Vec<(Key, Option<Row>)>;
 
-/// Returns the position of the snapshot too, or 0 if the engine cannot tell it.
-fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(Position, Rows), Failure> {
-    let position = if context.behaviour().has_exact_positions { "synod_position()" } else { "0" };
+/// Returns the position of the snapshot too: the upper bound if that is asked for, or 0 if the engine cannot tell it.
+fn read(
+    context: &Context,
+    session: &mut Session,
+    asks_upper_bound: bool,
+    rng: &mut StdRng,
+) -> Result<(Position, Rows), Failure> {
+    let position = match context.behaviour() {
+        _ if asks_upper_bound => "(SELECT synod_position())",
+        behaviour if behaviour.has_exact_positions => "synod_position()",
+        _ => "0",
+    };
     let select = |table: Table, filter: &str| {
         format!(
             "SELECT {position}, id, amount, writer FROM {}.{} {filter}",
@@ -98,7 +123,7 @@ fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(P
         )
     };
     let account = |id| Key(Table::Accounts, id);
-    let mut snapshot = Snapshot::default();
+    let mut snapshot = Snapshot { has_upper_bounds: asks_upper_bound, ..Snapshot::default() };
     match rng.random_range(0..4) {
         0 => snapshot
             .add((1..=ACCOUNTS).map(account), &session.query(&select(Table::Accounts, ""))?.concat())?,
@@ -110,8 +135,9 @@ fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(P
         }
         _ => {
             // Two requests, one snapshot. The youngest payments are the likeliest to be unagreed.
-            let rows =
-                session.query(&format!("BEGIN; {}", select(Table::Accounts, "WHERE id BETWEEN 1 AND 4")))?;
+            let begin = context.dialect().begin_reading();
+            let rows = session
+                .query(&format!("{begin}; {}", select(Table::Accounts, "WHERE id BETWEEN 1 AND 4")))?;
             snapshot.add((1..=4).map(account), &rows.concat())?;
             let last = context.recorder.last_mark();
             let keys = (last.saturating_sub(12)..=last).map(payment_key);
@@ -125,6 +151,8 @@ fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(P
 
 #[derive(Default)]
 struct Snapshot {
+    /// If so, a later request may give a higher position. The first is kept.
+    has_upper_bounds: bool,
     position: Option<Position>,
     rows: Rows,
 }
@@ -135,7 +163,9 @@ impl Snapshot {
         self.rows.extend(asked.into_iter().map(|key| (key, None)));
         for row in answer {
             let [position, id, amount, writer] = integers(row)?;
-            let same_snapshot = *self.position.get_or_insert(position as Position) == position as Position;
+            let known = *self.position.get_or_insert(position as Position);
+            let same_snapshot =
+                known == position as Position || self.has_upper_bounds && known < position as Position;
             match self.rows[first..].iter_mut().find(|(key, seen)| key.1 == id && seen.is_none()) {
                 Some((_, seen)) if same_snapshot => *seen = Some(Row { amount, writer: writer as Mark }),
                 _ => return Err(malformed(&format!("a read at {:?}", self.position), &answer)),

@@ -55,7 +55,7 @@ pub fn create(context: &RunContext) -> Result<()> {
     let mut session = Session::open(target, Some(primary), PATIENCE)?;
     recorder.history().start = session.number("SELECT synod_position()")?;
     let database = &target.database;
-    session.query(&format!("CREATE DATABASE {database}"))?;
+    session.query(&context.dialect().create_database(database))?;
     for table in Table::ALL.map(Table::name) {
         session.query(&format!(
             "CREATE TABLE {database}.{table} (id BIGINT NOT NULL PRIMARY KEY, amount BIGINT NOT NULL, \

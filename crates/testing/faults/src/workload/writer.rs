@@ -55,7 +55,7 @@ pub fn run(context: &Context, manner: Manner, mut rng: StdRng) {
     let mut own_payments = Vec::new();
     while context.running() {
         match connect(context, manner, &mut rng) {
-            Ok(Some(mut session)) => {
+            Ok(Some((mut session, manner))) => {
                 while context.pause(manner.pause, &mut rng)
                     && attempt(context, manner, &mut session, &mut rng, &mut own_payments)
                 {}
@@ -67,22 +67,29 @@ pub fn run(context: &Context, manner: Manner, mut rng: StdRng) {
     }
 }
 
-fn connect(context: &Context, manner: Manner, rng: &mut StdRng) -> Result<Option<Session>, Failure> {
+/// Also returns the manner that suits the session.
+fn connect(
+    context: &Context,
+    manner: Manner,
+    rng: &mut StdRng,
+) -> Result<Option<(Session, Manner)>, Failure> {
     let open = |member| Session::open(&context.target, member, manner.patience);
     match manner.route {
-        Route::Router if context.target.router.is_some() => open(None).map(Some),
+        Route::Router if context.target.router.is_some() => Ok(Some((open(None)?, manner))),
         Route::Stubborn(member) => {
             // Its reads are held to the same freshness as other writers', which on a replica it must ask for.
             // On a primary it must not ask: one that is deposed and does not know has to be safe by default.
             let mut session = open(Some(member))?;
-            if !session.is_primary()? {
-                session.query(context.dialect().read_latest())?;
+            if session.is_primary()? {
+                return Ok(Some((session, manner)));
             }
-            Ok(Some(session))
+            session.query(context.dialect().read_latest())?;
+            // Where asking is of no use, it reads nothing.
+            Ok(Some((session, Manner { probe: !context.behaviour().sessions_choose_freshness, ..manner })))
         }
         Route::Router | Route::Primary => {
             let mut session = open(context.target.member_list().choose(rng).copied())?;
-            Ok(session.is_primary()?.then_some(session))
+            Ok(session.is_primary()?.then_some((session, manner)))
         }
     }
 }
@@ -97,7 +104,10 @@ fn attempt(
 ) -> bool {
     let Context { recorder, .. } = context;
     // Asking changes what the server must keep track of, so some transactions do not.
-    let asks_id = !manner.probe && !matches!(manner.route, Route::Stubborn(_)) && rng.random_bool(0.8);
+    // If the log shows no rows, only probes can do without, since the order of their commits does not matter.
+    let needs_id = !context.behaviour().logs_rows;
+    let asks_id =
+        !manner.probe && (needs_id || !matches!(manner.route, Route::Stubborn(_)) && rng.random_bool(0.8));
     let id = match asks_id.then(|| session.text("SELECT synod_txn_id()")).transpose() {
         Ok(id) => id,
         Err(failure) => return context.survives(&failure, session),
@@ -288,7 +298,12 @@ impl Attempt<'_> {
 
     fn decline(&mut self) -> Result<(), Failure> {
         self.record.writes.clear();
-        self.session.query(if self.rng.random() { "COMMIT" } else { "ROLLBACK" }).map(drop)
+        let commits = self.rng.random();
+        if commits && !self.context.behaviour().logs_rows {
+            // A log of pages has the locks too, so the ID may rightly be there though no row has changed.
+            self.record.id = None;
+        }
+        self.session.query(if commits { "COMMIT" } else { "ROLLBACK" }).map(drop)
     }
 
     fn commit(&mut self) -> Result<(), Failure> {
