@@ -16,9 +16,9 @@ use std::ptr::null;
 
 use libc::AT_FDCWD;
 
-use crate::exit;
 use crate::files::unread;
 use crate::sys::abi::Opaque;
+use crate::sys::process::exit;
 use crate::sys::symbols::address;
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";

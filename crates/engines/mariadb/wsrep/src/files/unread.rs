@@ -8,8 +8,9 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_uint, c_ulong, c_void};
 use std::sync::atomic::Ordering::SeqCst;
 
+use crate::Thread;
+use crate::sys::process::guarded;
 use crate::sys::symbols::{is_loaded, symbols};
-use crate::{Thread, guarded};
 
 /// The extensions of the files that define tables, views, partitions, triggers and databases.
 const DEFINITIONS: [&str; 5] = [".frm", ".par", ".TRG", ".TRN", ".opt"];

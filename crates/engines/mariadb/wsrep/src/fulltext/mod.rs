@@ -20,10 +20,10 @@ use std::sync::OnceLock;
 
 use crate::innodb::changes::Change;
 use crate::innodb::generated::TABLE_RECORDS;
-use crate::innodb::snapshot::{engine, innodb};
 use crate::schema::definition::{allows, field};
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::engines::{engine, innodb};
 use crate::{ChangingRow, Step, Thread};
 
 // The values of `fts_row_state`.

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use synod_mariadb_record::{Digest, Version};
 
 use crate::innodb::denial::Denial;
-use crate::innodb::snapshot::{engine, innodb};
 use crate::innodb::tally::{Effort, Tally};
 use crate::innodb::{cascades, chosen, generated, old_rows};
 use crate::plugin::audit;
@@ -26,9 +25,11 @@ use crate::server::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::server::thread::{BEGUN, Isolation};
 use crate::session::{cleared, interruptions};
 use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::engines::{engine, innodb};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::workarounds::skip_locked;
-use crate::{ChangingRow, Event, Refusal, Thread, fulltext, guarded};
+use crate::{ChangingRow, Event, Refusal, Thread, fulltext};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;

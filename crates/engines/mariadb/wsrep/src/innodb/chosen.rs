@@ -7,10 +7,11 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::innodb::snapshot::innodb;
 use crate::plugin::audit;
 use crate::sys::abi::{Opaque, StorageEngine};
-use crate::{Event, Thread, guarded};
+use crate::sys::engines::innodb;
+use crate::sys::process::guarded;
+use crate::{Event, Thread};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Commit {

@@ -22,12 +22,13 @@ use std::sync::{Mutex, OnceLock};
 use crate::innodb::changes::Change;
 use crate::innodb::defaults::{self, Replaced};
 use crate::innodb::images;
-use crate::innodb::snapshot::{HEADER, place_in, words_of};
 use crate::schema::definition::{FIELD_FLAGS, SHARE_PATH, field};
 use crate::server::fields::Fields;
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Sql, Thread, guarded};
+use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::{Sql, Thread};
 
 // The places of fields in the server's classes. `prove_generated_columns` tries them out.
 pub(crate) const TABLE_RECORDS: usize = 72;

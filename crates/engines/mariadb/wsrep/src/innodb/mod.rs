@@ -8,6 +8,7 @@ pub(crate) mod chosen;
 pub(crate) mod defaults;
 pub(crate) mod denial;
 pub(crate) mod generated;
+pub(crate) mod handler;
 pub(crate) mod history;
 pub(crate) mod images;
 pub(crate) mod old_rows;

@@ -10,10 +10,11 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::innodb::snapshot::{engine, innodb};
+use crate::Thread;
 use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::engines::{engine, innodb};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Thread, guarded};
 
 /// The server's `XID`: three numbers and 128 bytes.
 type StoredPosition = [u64; 19];
@@ -62,8 +63,12 @@ pub(crate) fn assert_nothing_withheld() {
     assert!(!IS_WITHHELD.get(), "the server stores a position through InnoDB's `set_checkpoint`");
 }
 
+pub(crate) fn install(innodb: &mut StorageEngine) {
+    innodb.store_position = Some(store_position);
+}
+
 /// Stands in for InnoDB's `set_checkpoint`.
-pub(crate) unsafe extern "C" fn store_position(engine: *mut StorageEngine, position: Opaque) -> c_int {
+unsafe extern "C" fn store_position(engine: *mut StorageEngine, position: Opaque) -> c_int {
     if IS_WITHHELD.take() {
         return 0;
     }

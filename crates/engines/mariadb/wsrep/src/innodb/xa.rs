@@ -5,10 +5,11 @@
 
 use std::ffi::c_int;
 
-use crate::innodb::snapshot::innodb;
+use crate::Thread;
 use crate::sys::abi::{EndPrepared, Opaque, StorageEngine};
+use crate::sys::engines::innodb;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Thread, guarded};
 
 /// `XA COMMIT` and `XA ROLLBACK`. The server's recovery calls the same functions.
 const STATEMENTS: [c_int; 2] = [106, 107];

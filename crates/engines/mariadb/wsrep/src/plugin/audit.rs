@@ -6,11 +6,13 @@ use std::ptr::null;
 use std::sync::OnceLock;
 
 use crate::innodb::snapshot::{self, Guard};
+use crate::plugin::install;
 use crate::schema::definition;
 use crate::server::fields::Fields;
 use crate::session::{answers, cleared, interruptions};
 use crate::sys::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
-use crate::{Event, Thread, exit, guarded};
+use crate::sys::process::{exit, guarded};
+use crate::{Event, Thread};
 
 const GENERAL: u32 = 0;
 const LOG: u32 = 0;
@@ -34,11 +36,10 @@ const NEEDS_PREPARING: i32 = 1615;
 const UNKNOWN_DATABASE: i32 = 1049;
 
 static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
-static GUARD: OnceLock<Guard> = OnceLock::new();
 
 /// Events are dropped until this is called, as they are in a server that runs without its provider.
 pub(crate) fn listen(listener: fn(&Thread, Event), guard: Guard) {
-    let _ = (LISTENER.set(listener), GUARD.set(guard));
+    let _ = (LISTENER.set(listener), snapshot::GUARD.set(guard));
 }
 
 /// Reports something that the server's interface for audit plugins does not.
@@ -48,9 +49,7 @@ pub(crate) fn tell(thread: &Thread, event: Event) {
 
 unsafe extern "C" fn start(_: Opaque) -> c_int {
     // SAFETY: the server starts audit plugins after its storage engines, and before it opens a table of theirs.
-    let install =
-        |&guard| unsafe { snapshot::install(guard).and_then(|()| crate::session::logins::install()) };
-    if let Some(Err(why)) = guarded(|| GUARD.get().map(install)) {
+    if let Some(Err(why)) = guarded(|| LISTENER.get().map(|_| unsafe { install::after_engines() })) {
         eprintln!("error: Synod cannot start in this server: {why}");
         exit(1);
     }

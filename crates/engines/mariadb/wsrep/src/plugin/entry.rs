@@ -9,10 +9,10 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::innodb::{changes, chosen};
-use crate::plugin::audit;
+use crate::plugin::{audit, install};
 use crate::sys::abi::{self, Buffer, Handle, Key, OK, Opaque, Placement, Status, slice};
-use crate::sys::symbols;
-use crate::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread, guarded};
+use crate::sys::process::guarded;
+use crate::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread};
 
 static PROVIDER: OnceLock<(Server, Box<dyn Any + Send + Sync>)> = OnceLock::new();
 
@@ -122,7 +122,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         let recovered = u64::try_from(seqno).ok().map(|seqno| Gtid { uuid, seqno });
         let server = Server::new(*setup);
         // SAFETY: the server loads its provider before it has run any SQL.
-        let prepared = symbols::find().and_then(|()| unsafe { crate::workarounds::walks::install() });
+        let prepared = unsafe { install::before_engines() };
         let loaded = prepared.and_then(|()| P::load(server.clone(), recovered));
         let kept = loaded.and_then(|provider| {
             PROVIDER.set((server, Box::new(provider))).map_err(|_| "it is loaded already".into())

@@ -4,8 +4,9 @@ use std::ffi::{c_int, c_uint, c_ulong};
 
 use crate::session::cleared;
 use crate::sys::abi::slice;
+use crate::sys::process::guarded;
 use crate::sys::symbols::is_loaded;
-use crate::{Refusal, Thread, guarded};
+use crate::{Refusal, Thread};
 
 /// The room that the server leaves for a function's text.
 pub(crate) const MAX_TEXT_BYTES: usize = 255;

@@ -4,5 +4,6 @@ pub(crate) mod aggregate;
 pub(crate) mod audit;
 pub(crate) mod entry;
 pub(crate) mod function;
+pub(crate) mod install;
 pub(crate) mod stand_ins;
 pub(crate) mod text;

@@ -8,8 +8,8 @@ use std::ffi::c_char;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::guarded;
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::process::guarded;
 use crate::sys::symbols::address;
 
 /// The first method of a `Create_func`, which builds the expression for a call.

@@ -21,8 +21,9 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 use crate::innodb::generated;
 use crate::schema::definition::{SHARE_PATH, field};
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Sql, Thread, guarded};
+use crate::{Sql, Thread};
 
 const ER_FUNCTION_NOT_DEFINED: u32 = 1128;
 

@@ -8,12 +8,12 @@ use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{ChangingRow, Refusal, Sql, SqlError, Thread, guarded};
+use crate::{ChangingRow, Refusal, Sql, SqlError, Thread};
 
 // The places of fields in the server's classes. `prove_definitions` tries them out.
 const TABLE_SHARE: usize = 0;
@@ -41,7 +41,6 @@ const DROPPED_FOREIGN_KEY: u32 = 2;
 /// `SET NULL` and `SET DEFAULT` follow it.
 const CASCADE: u32 = 3;
 
-const PARTITION_ENGINE: c_int = 20;
 const GENERIC_ERROR: c_int = 168;
 /// The operation that `FORCE` asks for.
 const RECREATE: u64 = 1 << 10;
@@ -240,14 +239,10 @@ pub fn prove_definitions(sql: &mut Sql) -> Result<(), String> {
     Ok(())
 }
 
-/// # Safety
-/// The server must have started its engines, and have no thread that drops tables yet.
-pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
-    // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
-    let mut partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
-    partitions.as_deref_mut().map_or(Ok(()), crate::schema::table_cache::install)?;
-    // SAFETY: the caller vouches for the same.
-    unsafe { crate::schema::creations::install() }?;
+pub(crate) fn install(
+    innodb: &mut StorageEngine,
+    partitions: Option<&mut StorageEngine>,
+) -> Result<(), String> {
     let own = innodb.drop_table.ok_or("its InnoDB cannot drop tables")?;
     DROP_TABLE.set(own).map_err(|_| "it is loaded already")?;
     // The partition engine deletes a file of its own before it turns to InnoDB, and so must be stopped itself.

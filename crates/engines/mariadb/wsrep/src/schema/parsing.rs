@@ -10,12 +10,13 @@ use std::collections::HashMap;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
+use crate::Thread;
 use crate::innodb::defaults;
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
 use crate::server::fields;
 use crate::sys::abi::{Opaque, slice};
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Thread, guarded};
+use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// `BEGIN NOT ATOMIC`, or an `IF` or a loop outside of a stored program.
 const BLOCK: i32 = 142;

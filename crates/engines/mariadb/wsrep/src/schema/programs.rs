@@ -11,11 +11,12 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use crate::innodb::snapshot::{HEADER, place_in, replace_method, words_of};
 use crate::schema::parsing;
 use crate::server::fields;
 use crate::sys::abi::Opaque;
-use crate::{Allowance, Pass, Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{HEADER, place_in, replace_method, words_of};
+use crate::{Allowance, Pass, Thread};
 
 /// The server's classes of instruction, each without its `sp_instr_`.
 const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \

@@ -13,10 +13,10 @@ use std::sync::RwLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::innodb::snapshot::{place_in, words_of};
+use crate::Thread;
 use crate::sys::abi::Opaque;
-use crate::sys::wrapped::Wrapped;
-use crate::{Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 const NOT_SUPPORTED: u32 = 1235;
 const REFUSAL: &str = "a DEFAULT from a sequence can corrupt the server's memory in a prepared or stored statement; \

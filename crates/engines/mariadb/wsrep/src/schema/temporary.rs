@@ -9,10 +9,12 @@ use std::ffi::{c_char, c_int};
 use std::mem::transmute;
 use std::sync::OnceLock;
 
+use crate::Thread;
 use crate::innodb::changes::FAILED;
-use crate::innodb::snapshot::{methods_of_engine, place_in, replace_method, words_of};
 use crate::sys::abi::Opaque;
-use crate::{Thread, guarded};
+use crate::sys::engines::methods_of_engine;
+use crate::sys::process::guarded;
+use crate::sys::vtable::{place_in, replace_method, words_of};
 
 const NOT_SUPPORTED: u32 = 1235;
 

@@ -8,12 +8,11 @@ use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
 
 use crate::fulltext::Pending;
-use crate::innodb::snapshot;
-use crate::innodb::snapshot::HEADER;
 use crate::schema::alarm;
 use crate::server::thread::{Isolation, SELECT};
 use crate::sys::abi::Opaque;
 use crate::sys::symbols::symbols;
+use crate::sys::vtable::HEADER;
 use crate::{Sql, Thread};
 
 const DATABASE: &str = "mysql";
@@ -411,7 +410,7 @@ unsafe fn is_own_arena(thread: &Thread, place: usize) -> bool {
 /// InnoDB's transaction for the thread, or null if it has never used InnoDB.
 fn transaction(thread: &Thread) -> *mut u64 {
     // SAFETY: the thread is alive, and so is InnoDB's description.
-    unsafe { (symbols().thd_get_ha_data)(thread.0, snapshot::engine().cast()).cast() }
+    unsafe { (symbols().thd_get_ha_data)(thread.0, crate::sys::engines::engine().cast()).cast() }
 }
 
 impl Fields {

@@ -18,6 +18,7 @@ use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::sys::abi::{self, Buffer, Handle, Opaque, Placement, View, ViewMember};
+use crate::sys::process::exit;
 use crate::sys::symbols::symbols;
 use crate::{Flags, Gtid};
 
@@ -179,12 +180,6 @@ impl Applier {
             exit(1);
         }
     }
-}
-
-/// Ends the process at once, as a crash would. Running the server's destructors beside its threads is not safe.
-pub fn exit(status: i32) -> ! {
-    // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(status) }
 }
 
 /// Has `last` called when the server exits by itself, after it has closed its files. [`exit`] does not call it.

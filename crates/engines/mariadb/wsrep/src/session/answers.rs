@@ -11,8 +11,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::plugin::audit;
 use crate::server::thread::AUTOCOMMIT_OFF;
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Event, Sql, Thread, guarded};
+use crate::{Event, Sql, Thread};
 
 pub(crate) type Write = unsafe extern "C" fn(Opaque, *const u8, usize) -> isize;
 

@@ -6,11 +6,11 @@
 use std::cell::RefCell;
 use std::mem::transmute;
 
-use crate::innodb::snapshot::{place_in, words_of};
+use crate::Thread;
 use crate::session::interruptions::SUBQUERIES;
 use crate::sys::abi::Opaque;
-use crate::sys::wrapped::Wrapped;
-use crate::{Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 #[derive(Clone)]
 struct Error {

@@ -10,11 +10,12 @@ use std::ffi::{c_char, c_int};
 use std::mem::transmute;
 use std::sync::{Mutex, MutexGuard};
 
-use crate::innodb::snapshot::{innodb, place_in, words_of};
+use crate::Thread;
 use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::engines::innodb;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::wrapped::Wrapped;
-use crate::{Thread, guarded};
+use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 const INTERRUPTED: u32 = 1317;
 const MESSAGE: &str = "the statement was interrupted";
@@ -32,7 +33,7 @@ fn statements() -> MutexGuard<'static, BTreeMap<u64, (u64, u32)>> {
 }
 
 /// Stands in for InnoDB's `kill_query`. It runs on the thread that interrupts, and the victim cannot forget that meanwhile.
-pub(crate) unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Opaque, level: c_int) {
+unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Opaque, level: c_int) {
     // SAFETY: the server keeps the victim alive, and its arguments are passed on.
     guarded(|| unsafe {
         note(&Thread::new(victim));
@@ -41,12 +42,7 @@ pub(crate) unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Op
 }
 
 /// Stands in for InnoDB's `abort_transaction`, which `wsrep_kill_thd` calls for a `KILL` in place of the above.
-pub(crate) unsafe extern "C" fn abort(
-    engine: *mut StorageEngine,
-    by: Opaque,
-    victim: Opaque,
-    signals: c_char,
-) {
+unsafe extern "C" fn abort(engine: *mut StorageEngine, by: Opaque, victim: Opaque, signals: c_char) {
     // SAFETY: as above. The victim's locks are held until InnoDB gives them up.
     guarded(|| unsafe {
         note(&Thread::new(victim));
@@ -114,7 +110,9 @@ static RUN_SUBQUERY: Wrapped = Wrapped::new();
 
 /// # Safety
 /// No thread may be running a statement yet.
-pub(crate) unsafe fn install() -> Result<(), String> {
+pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
+    innodb.interrupt = Some(interrupt);
+    innodb.abort = Some(abort);
     let end = place_in(words_of("_ZTV11select_send")?, "_ZN11select_send8send_eofEv")?;
     let run = place_in(words_of("_ZTV14Item_subselect")?, "_ZN14Item_subselect4execEv")?;
     let results = ["select_send", "select_dumpvar", "select_insert", "select_create"];

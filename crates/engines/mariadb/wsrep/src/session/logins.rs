@@ -9,8 +9,9 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use crate::sys::abi::{Opaque, Plugin};
+use crate::sys::process::guarded;
 use crate::sys::symbols::{address, symbols};
-use crate::{Refusal, Thread, guarded};
+use crate::{Refusal, Thread};
 
 const RIGHT: c_int = -1;
 const FAILED: c_int = 0;

@@ -6,10 +6,10 @@
 use std::ffi::c_int;
 use std::mem::transmute;
 
-use crate::innodb::snapshot::{place_in, words_of};
+use crate::Thread;
 use crate::sys::abi::Opaque;
-use crate::sys::wrapped::Wrapped;
-use crate::{Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 type SendRow = unsafe extern "C" fn(Opaque, Opaque) -> c_int;
 

@@ -1,5 +1,7 @@
 //! The lowest layer: the layouts of the server's structures, the names of its functions, and the means to change its method tables.
 
 pub(crate) mod abi;
+pub(crate) mod engines;
+pub(crate) mod process;
 pub(crate) mod symbols;
-pub(crate) mod wrapped;
+pub(crate) mod vtable;

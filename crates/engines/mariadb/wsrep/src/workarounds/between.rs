@@ -7,8 +7,8 @@ use std::cell::Cell;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
 use crate::sys::abi::Opaque;
+use crate::sys::vtable::{place_in, replace_method, words_of};
 use crate::workarounds::plans::column_classes;
 
 /// The server's `add_key_fields` of a condition, and `binary` of a column.

@@ -16,13 +16,13 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::thread::LocalKey;
 
-use crate::innodb::snapshot::{HEADER, place_in, words_of};
+use crate::Thread;
 use crate::schema::definition::{FIELD_FLAGS, field};
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::wrapped::Wrapped;
+use crate::sys::vtable::{HEADER, Wrapped, place_in, words_of};
 use crate::workarounds::plans::{Interval, LAST_EQUALITY};
-use crate::{Thread, guarded};
 
 /// Those that the shortcut understands. The last stands for several equalities.
 const COMPARISONS: [&str; 8] = [

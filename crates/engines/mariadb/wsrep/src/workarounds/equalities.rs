@@ -13,13 +13,13 @@ use std::mem::transmute;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{bytes_of, place_in, replace_method, words_of};
+use crate::Sql;
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::wrapped::Wrapped;
+use crate::sys::vtable::{Wrapped, bytes_of, place_in, replace_method, words_of};
 use crate::workarounds::between::AddKeys;
 use crate::workarounds::plans::column_classes;
-use crate::{Sql, guarded};
 
 /// The addresses of the server's `test_if_ref`, which decides whether an equality can be dropped.
 static ASKER: OnceLock<Range<usize>> = OnceLock::new();

@@ -7,9 +7,9 @@
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{HEADER, place_in, replace_method, words_of};
 use crate::sys::abi::Opaque;
 use crate::sys::symbols::address;
+use crate::sys::vtable::{HEADER, place_in, replace_method, words_of};
 use crate::workarounds::plans::is_nopad;
 
 /// The server's `fix_fields`, which resolves an expression, and gives true for an error.

@@ -5,12 +5,13 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::innodb::generated;
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
 use crate::schema::definition::field;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Subject, Thread, guarded};
+use crate::sys::vtable::{place_in, replace_method, words_of};
+use crate::{Subject, Thread};
 
 const NOT_SUPPORTED: u32 = 1235;
 

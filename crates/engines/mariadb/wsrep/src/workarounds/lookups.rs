@@ -7,10 +7,10 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::transmute;
 
-use crate::innodb::snapshot::{place_in, words_of};
+use crate::Thread;
 use crate::sys::abi::Opaque;
-use crate::sys::wrapped::Wrapped;
-use crate::{Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 // Two values of `store_key_result`.
 const NOT_STORED: c_int = 1;

@@ -11,11 +11,10 @@ use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
 use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
 use crate::sys::symbols::address;
-use crate::workarounds::walks::constant_data;
+use crate::sys::vtable::{constant_data, place_in, replace_method, words_of};
 
 /// The place of a `CHARSET_INFO`'s flags, which `install` tries out, and one of them.
 const COLLATION_FLAGS: usize = 12;

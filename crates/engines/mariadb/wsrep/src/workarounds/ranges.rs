@@ -15,11 +15,13 @@ use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{methods_of_engine, place_in, replace_method, words_of};
 use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
+use crate::sys::engines::methods_of_engine;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Sql, Thread, guarded};
+use crate::sys::vtable::{place_in, replace_method, words_of};
+use crate::{Sql, Thread};
 
 // The places of fields in `RANGE_SEQ_IF`, `SEL_ARG_RANGE_SEQ` and `SEL_ARG`. `prove_ranges` tries them out.
 const WALKER_STEP: usize = 16;

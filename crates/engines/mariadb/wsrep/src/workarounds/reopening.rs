@@ -8,10 +8,11 @@ use std::cell::Cell;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
+use crate::Thread;
 use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
-use crate::{Thread, guarded};
+use crate::sys::process::guarded;
+use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// Where the server's `Multiupdate_prelocking_strategy` notes that it has resolved them. Starting over clears that.
 const IS_DONE: usize = 8;

@@ -12,10 +12,11 @@ use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
+use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{Thread, guarded};
+use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// The server's `ME_FATAL`, which marks an error that no handler may take.
 const FATAL: c_ulong = 4096;

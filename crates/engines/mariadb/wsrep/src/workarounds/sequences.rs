@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 
-use crate::innodb::snapshot::{place_in, replace_method, words_of};
 use crate::sys::abi::Opaque;
+use crate::sys::vtable::{place_in, replace_method, words_of};
 
 type Evaluate = unsafe extern "C" fn(Opaque) -> i64;
 

@@ -4,13 +4,14 @@
 //! hears of a statement that is being prepared. So the method tables of the expressions that can nest get a `walk` that counts.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_ulong, c_void};
+use std::ffi::c_ulong;
 use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{place_in, words_of};
+use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::process::guarded;
 use crate::sys::symbols::address;
-use crate::{Thread, guarded};
+use crate::sys::vtable::{constant_data, place_in, words_of};
 
 /// The two words after the expression are a pointer to a method. It returns true to end the walk.
 type Walk = unsafe extern "C" fn(Opaque, usize, usize, bool, Opaque) -> bool;
@@ -62,28 +63,6 @@ pub(crate) unsafe fn install() -> Result<(), String> {
         libc::mprotect(start.cast(), bytes, libc::PROT_READ);
     }
     Ok(())
-}
-
-/// The pages that the loader has made read-only after it filled in their addresses.
-pub(crate) fn constant_data() -> Option<(*mut usize, usize)> {
-    unsafe extern "C" fn look(object: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
-        // SAFETY: the loader describes an object, of which the executable is the first, and passes our pointer on.
-        unsafe {
-            let parts = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
-            let part = parts.iter().find(|it| it.p_type == libc::PT_GNU_RELRO);
-            let start = |part: &libc::Elf64_Phdr| ((*object).dlpi_addr + part.p_vaddr) as usize;
-            *found.cast() = part.map(|it| (start(it), start(it) + it.p_memsz as usize));
-        }
-        1
-    }
-    let mut found: Option<(usize, usize)> = None;
-    // SAFETY: `look` takes just that.
-    let page = unsafe {
-        libc::dl_iterate_phdr(Some(look), (&raw mut found).cast());
-        libc::sysconf(libc::_SC_PAGESIZE) as usize
-    };
-    let (start, end) = found.map(|(start, end)| (start / page * page, end / page * page))?;
-    Some((std::ptr::with_exposed_provenance_mut(start), end - start))
 }
 
 unsafe extern "C" fn walk<const CLASS: usize>(

@@ -1,0 +1,473 @@
+//! Sees each call that the server makes to an InnoDB table, and passes it to the modules that need it.
+//!
+//! Each InnoDB table that the server opens gets a copy of its C++ method table, in which
+//! some methods lead here first, as a subclass would. There is one copy for each [`Mode`], so a table's mode takes no
+//! memory of its own. None of the server's code is changed.
+//!
+//! The rules for the mode follow InnoDB's. If they were to miss a plain read, InnoDB would take that snapshot
+//! unguarded. If they took a locking read for a plain one, the transaction's snapshot would be older than usual.
+//! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
+
+use std::ffi::{c_char, c_int, c_uint, c_ulong};
+use std::mem::transmute;
+use std::sync::OnceLock;
+
+use crate::innodb::changes::{self, Change};
+use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
+use crate::innodb::{cascades, children, generated, old_rows};
+use crate::schema::alarm;
+use crate::schema::table_cache::release;
+use crate::server::fields::Fields;
+use crate::server::thread::Isolation;
+use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::engines::innodb;
+use crate::sys::process::guarded;
+use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::workarounds::skip_locked;
+use crate::{Pass, Thread};
+
+// What the server's parser wants of a table.
+const IGNORE: c_int = -1;
+const READ: c_int = 2;
+const READ_HIGH_PRIORITY: c_int = 4;
+const READ_NO_INSERT: c_int = 5;
+
+const END_OF_FILE: c_int = 137;
+/// The provider has told the client why.
+const FAILED: c_int = 168;
+const PREPARE_FOR_RENAME: c_int = 42;
+
+/// How an open table is read.
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    /// Under row locks, or not at all.
+    Locking,
+    /// From the snapshot, but only in the current `SELECT` of a stored program or under `LOCK TABLES`.
+    PlainForNow,
+    /// From the snapshot, until the table is unlocked.
+    Plain,
+}
+
+/// Lists the methods that lead here, each with the name of the same method of the Aria engine. InnoDB's own are not
+/// exported, but a method has the same place in every engine's table. One that Aria lacks is so many places after another.
+macro_rules! methods {
+    ($($name:ident = $aria:literal $(+ $after:literal)?: fn($($argument:ty),*) -> $result:ty,)*) => {
+        /// InnoDB's own.
+        #[expect(dead_code, reason = "`table_cache` calls the one that all engines share")]
+        struct Methods {
+            $($name: unsafe extern "C" fn(Opaque, $($argument),*) -> $result,)*
+        }
+
+        const ARIA_METHODS: &[(&str, usize)] = &[$(($aria, 0 $(+ $after)?)),*];
+
+        /// Puts ours into `table` at `places`, which are in the order above, and returns those that were there.
+        unsafe fn exchange(table: &mut [usize], places: &[usize]) -> Methods {
+            let mut places = places.iter();
+            Methods { $($name: {
+                let ours: unsafe extern "C" fn(Opaque, $($argument),*) -> $result = $name;
+                let own = std::mem::replace(&mut table[*places.next().expect("each has one")], ours as usize);
+                // SAFETY: the mangled name of Aria's method vouches for the arguments.
+                unsafe { transmute::<usize, unsafe extern "C" fn(Opaque, $($argument),*) -> $result>(own) }
+            },)* }
+        }
+    };
+}
+
+methods! {
+    open = "_ZN8ha_maria4openEPKcij": fn(*const c_char, c_int, c_uint) -> c_int,
+    destroy = "_ZN8ha_mariaD0Ev": fn() -> (),
+    store_lock = "_ZN8ha_maria10store_lockEP3THDPP16st_thr_lock_data13thr_lock_type": fn(Opaque, Opaque, c_int) -> Opaque,
+    external_lock = "_ZN8ha_maria13external_lockEP3THDi": fn(Opaque, c_int) -> c_int,
+    start_statement = "_ZN8ha_maria10start_stmtEP3THD13thr_lock_type": fn(Opaque, c_int) -> c_int,
+    clone = "_ZN8ha_maria5cloneEPKcP11st_mem_root": fn(*const c_char, Opaque) -> Opaque,
+    fetch_row = "_ZN8ha_maria7rnd_posEPhS0_": fn(*mut u8, Opaque) -> c_int,
+    start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
+    start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
+    scan_next = "_ZN8ha_maria8rnd_nextEPh": fn(Opaque) -> c_int,
+    seek = "_ZN8ha_maria14index_read_mapEPhPKhm16ha_rkey_function": fn(Opaque, Opaque, c_ulong, c_int) -> c_int,
+    seek_last = "_ZN8ha_maria19index_read_last_mapEPhPKhm": fn(Opaque, Opaque, c_ulong) -> c_int,
+    read_first = "_ZN8ha_maria11index_firstEPh": fn(Opaque) -> c_int,
+    read_last = "_ZN8ha_maria10index_lastEPh": fn(Opaque) -> c_int,
+    read_next = "_ZN8ha_maria10index_nextEPh": fn(Opaque) -> c_int,
+    read_previous = "_ZN8ha_maria10index_prevEPh": fn(Opaque) -> c_int,
+    read_same = "_ZN8ha_maria15index_next_sameEPhPKhj": fn(Opaque, Opaque, c_uint) -> c_int,
+    search = "_ZN8ha_maria11ft_init_extEjjP6String": fn(c_uint, c_uint, Opaque) -> Opaque,
+    read_match = "_ZN8ha_maria7ft_readEPh": fn(Opaque) -> c_int,
+    insert_row = "_ZN8ha_maria9write_rowEPKh": fn(Opaque) -> c_int,
+    update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
+    delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
+    create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
+    rename = "_ZN8ha_maria12rename_tableEPKcS1_": fn(*const c_char, *const c_char) -> c_int,
+    hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
+    list_children = "_ZN8ha_maria20indexes_are_disabledEv" + 7: fn(Opaque, Opaque) -> c_int,
+    release = "_ZN7handler10unbind_psiEv": fn() -> (),
+    plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
+}
+
+struct Subclass {
+    own: Methods,
+    /// By [`Mode`].
+    tables: [Vec<usize>; 3],
+}
+
+/// Made from the first table that is opened.
+static SUBCLASS: OnceLock<Subclass> = OnceLock::new();
+
+fn subclass() -> &'static Subclass {
+    SUBCLASS.get().expect("nothing leads here before it is set")
+}
+
+/// An open table of InnoDB's, lent for one call. Its first word points to its methods.
+struct Table(*mut *const usize);
+
+impl Table {
+    fn mode(&self) -> Mode {
+        // SAFETY: the table is alive, and this thread's.
+        let methods = unsafe { *self.0 };
+        let is_current = |&mode: &Mode| subclass().tables[mode as usize][HEADER..].as_ptr() == methods;
+        [Mode::Plain, Mode::PlainForNow].into_iter().find(is_current).unwrap_or(Mode::Locking)
+    }
+
+    fn set_mode(&self, mode: Mode) {
+        // SAFETY: as above, and each copy has all of InnoDB's methods.
+        unsafe { *self.0 = subclass().tables[mode as usize][HEADER..].as_ptr() }
+    }
+
+    fn prepare_read(&self) {
+        if self.mode() != Mode::Locking {
+            guarded(|| ensure_snapshot(&Thread::current()));
+        }
+    }
+}
+
+/// Where InnoDB's method table has those methods, and how many words it has.
+static PLACES: OnceLock<(Vec<usize>, usize)> = OnceLock::new();
+
+/// Call it before any of Aria's methods is replaced.
+pub(crate) fn find_places() -> Result<(), String> {
+    let aria = words_of("_ZTV8ha_maria")?;
+    let places = ARIA_METHODS.iter().map(|(name, after)| Ok(place_in(aria, name)? + after));
+    let places = places.collect::<Result<_, String>>()?;
+    // `list_children` lies between these two, so it is where it was while they are as far apart.
+    let before = place_in(aria, "_ZN8ha_maria20indexes_are_disabledEv")?;
+    if place_in(aria, "_ZNK8ha_maria11index_flagsEjjb")? != before + 18 {
+        return Err("its engines have other methods for foreign keys than those of MariaDB 10.11".into());
+    }
+    // InnoDB's class adds no virtual methods to those of all engines.
+    PLACES.set((places, words_of("_ZTV7handler")?.len())).map_err(|_| "it is loaded already".into())
+}
+
+/// Has each table that InnoDB opens from now on lead here.
+pub(crate) fn install(innodb: &mut StorageEngine) {
+    innodb.open_table = Some(open_table);
+}
+
+// The rest is called by the server, and passes the server's arguments on to InnoDB's function for the same purpose.
+// That is why each is safe.
+
+unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memory: Opaque) -> Opaque {
+    guarded(|| {
+        let (places, length) = PLACES.get().expect("nothing leads here before it is set");
+        // SAFETY: see above.
+        let table = unsafe { innodb().open_table.expect("it was checked")(engine, share, memory) };
+        if !table.is_null() {
+            // SAFETY: a new table points past the header of InnoDB's method table, which has this length at least.
+            SUBCLASS.get_or_init(|| unsafe {
+                let start = table.cast::<*const usize>().read().sub(HEADER);
+                let mut copy = std::slice::from_raw_parts(start, *length).to_vec();
+                Subclass { own: exchange(&mut copy, places), tables: [copy.clone(), copy.clone(), copy] }
+            });
+            Table(table.cast()).set_mode(Mode::Locking);
+            if !share.is_null() {
+                // SAFETY: see above.
+                unsafe { generated::begin_opening(share) };
+            }
+        }
+        table
+    })
+}
+
+unsafe extern "C" fn open(table: Opaque, path: *const c_char, mode: c_int, flags: c_uint) -> c_int {
+    // SAFETY: see above. The server has told the handler its `TABLE`.
+    guarded(|| unsafe {
+        generated::end_opening();
+        generated::watch(Fields::table_of(table));
+        if !crate::schema::table_cache::may_open(table) {
+            return FAILED;
+        }
+        crate::fulltext::numbering::opening(table, || (subclass().own.open)(table, path, mode, flags))
+    })
+}
+
+unsafe extern "C" fn destroy(table: Opaque) {
+    generated::end_opening();
+    crate::schema::sequence_defaults::forget(table);
+    // SAFETY: see above.
+    unsafe { (subclass().own.destroy)(table) }
+}
+
+/// A statement says what it wants of a table.
+unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wanted: c_int) -> Opaque {
+    guarded(|| {
+        // SAFETY: see above.
+        let (thread, own) =
+            unsafe { (Thread::new(thread), || (subclass().own.store_lock)(table, thread, locks, wanted)) };
+        // This asks for nothing, and may come from a thread that does not own the table.
+        if wanted == IGNORE {
+            return own();
+        }
+        crate::session::locking_reads::without_implied_locks(&thread, || {
+            let is_plain = match thread.is_selecting() {
+                true => [READ, READ_HIGH_PRIORITY].contains(&wanted) && !thread.is_locking_tables(),
+                false => [READ, READ_NO_INSERT].contains(&wanted) && thread.reads_sources_without_locks(),
+            };
+            Table(table.cast()).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
+            // With `innodb_snapshot_isolation`, InnoDB takes the snapshot already here. `FLUSH` may wait here.
+            let is_guarded = thread.isolation() == Isolation::Serializable && !thread.is_flushing();
+            let (rest, position) = if is_guarded { under_guard(own) } else { (own(), 0) };
+            if is_guarded
+                && thread.is_selecting()
+                && thread.is_autocommitting()
+                && thread.has_snapshot_isolation()
+            {
+                snapshot::note_position(position);
+            }
+            skip_locked::note_lock(&thread, wanted);
+            crate::session::locking_reads::note_lock(&thread, wanted);
+            crate::workarounds::reopening::note_lock();
+            rest
+        })
+    })
+}
+
+/// A statement begins or ends its use of a table.
+unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -> c_int {
+    guarded(|| {
+        // SAFETY: see above.
+        let own = || unsafe { (subclass().own.external_lock)(table, thread, lock) };
+        // SAFETY: see above.
+        let thread = unsafe { Thread::new(thread) };
+        if lock != libc::F_UNLCK && crate::schema::sequence_defaults::refuse_use(&thread, table) {
+            return FAILED;
+        }
+        if lock != libc::F_UNLCK && !crate::session::locking_reads::is_allowed(&thread) {
+            return FAILED;
+        }
+        // SAFETY: see above.
+        if lock != libc::F_UNLCK && unsafe { crate::workarounds::hazards::refuse_lock(&thread, table) } {
+            return changes::FAILED;
+        }
+        if lock != libc::F_UNLCK {
+            // SAFETY: see above.
+            unsafe { crate::fulltext::numbering::raise(table) };
+        }
+        let error = if lock == libc::F_UNLCK { changes::unlock_table(Thread(thread.0), own) } else { own() };
+        snapshot::may_be_dropped();
+        let is_reading = error == 0 && lock == libc::F_RDLCK;
+        if is_reading && thread.is_reading_handler() {
+            // `HANDLER ... READ` may go on with a scan that an earlier statement started.
+            ensure_snapshot(&thread);
+        } else if !is_reading
+            || (thread.isolation() == Isolation::Serializable && !thread.is_autocommitting())
+        {
+            Table(table.cast()).set_mode(Mode::Locking);
+        }
+        if lock == libc::F_UNLCK {
+            snapshot::expect_no_read();
+        } else if Table(table.cast()).mode() == Mode::Plain {
+            snapshot::expect_read();
+        }
+        error
+    })
+}
+
+/// A statement uses a table that is locked already, for a stored program or by `LOCK TABLES`.
+unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_int) -> c_int {
+    guarded(|| {
+        // SAFETY: see above.
+        let (thread, own) =
+            unsafe { (Thread::new(thread), || (subclass().own.start_statement)(table, thread, wanted)) };
+        if crate::schema::sequence_defaults::refuse_use(&thread, table) {
+            return FAILED;
+        }
+        let table = Table(table.cast());
+        // InnoDB takes a snapshot here if a write to a temporary table follows a plain `SELECT` from it.
+        let error =
+            if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own).0 } else { own() };
+        snapshot::may_be_dropped();
+        if table.mode() != Mode::Plain {
+            let is_plain =
+                thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
+            table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });
+            // A stored function's caller unlocks the table as it ends.
+            if is_plain && !thread.has_locked_tables() {
+                snapshot::expect_read();
+            }
+        }
+        error
+    })
+}
+
+/// A statement makes a table, or the copy of one that it alters.
+unsafe extern "C" fn create(table: Opaque, path: *const c_char, new: Opaque, options: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        generated::end_opening();
+        crate::schema::definition::create(new, options, || (subclass().own.create)(table, path, new, options))
+    })
+}
+
+/// A statement renames a table, or the copy of one that it alters.
+unsafe extern "C" fn rename(table: Opaque, from: *const c_char, to: *const c_char) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        let paths = [from, to].map(|it| std::ffi::CStr::from_ptr(it));
+        crate::schema::definition::rename(paths, || (subclass().own.rename)(table, from, to))
+    })
+}
+
+/// An `ALTER TABLE` asks whether it can do without a copy.
+unsafe extern "C" fn plan_alter(table: Opaque, new: Opaque, plan: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        generated::end_opening();
+        // InnoDB fills a new index through this table, which is never opened.
+        generated::watch(new);
+        crate::schema::definition::plan_alter(new, plan, || (subclass().own.plan_alter)(table, new, plan))
+    })
+}
+
+/// A statement needs a second cursor on a table.
+unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -> Opaque {
+    // SAFETY: see above.
+    let second = unsafe { (subclass().own.clone)(table, name, memory) };
+    if !second.is_null() {
+        Table(second.cast()).set_mode(Table(table.cast()).mode());
+        guarded(|| crate::workarounds::hazards::note_clone(&Thread::current()));
+    }
+    second
+}
+
+/// A statement or an applier fetches a row by its place.
+unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) -> c_int {
+    // SAFETY: see above. InnoDB has filled the record unless it gives an error.
+    guarded(|| unsafe {
+        cascades::note_read(table);
+        match old_rows::read(table, record.cast(), || (subclass().own.fetch_row)(table, record, place)) {
+            0 => crate::innodb::images::after_fetch(table, record),
+            error => error,
+        }
+    })
+}
+
+/// A scan reads a row.
+unsafe extern "C" fn scan_next(table: Opaque, record: Opaque) -> c_int {
+    guarded(|| {
+        cascades::note_read(table);
+        // SAFETY: see above.
+        let error = unsafe { old_rows::read(table, record, || (subclass().own.scan_next)(table, record)) };
+        if error == END_OF_FILE {
+            alarm::end_pass(Pass::Scan);
+        }
+        error
+    })
+}
+
+/// A statement says what it is about to do with a table.
+unsafe extern "C" fn hint(table: Opaque, what: c_int) -> c_int {
+    if what == PREPARE_FOR_RENAME {
+        guarded(|| alarm::end_pass(Pass::Rebuild));
+    }
+    // SAFETY: see above.
+    unsafe { (subclass().own.hint)(table, what) }
+}
+
+/// The server asks for the foreign keys that point to a table, so as to open the tables that a change may cascade into.
+unsafe extern "C" fn list_children(table: Opaque, thread: Opaque, keys: Opaque) -> c_int {
+    // SAFETY: see above. InnoDB has filled the list.
+    guarded(|| unsafe {
+        let error = (subclass().own.list_children)(table, thread, keys);
+        children::adjust(&Thread::new(thread), keys);
+        error
+    })
+}
+
+/// A `MATCH` looks its words up.
+unsafe extern "C" fn search(table: Opaque, flags: c_uint, key: c_uint, words: Opaque) -> Opaque {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        crate::fulltext::searches::run(table, || (subclass().own.search)(table, flags, key, words))
+    })
+}
+
+/// Defines the other methods that read a row.
+macro_rules! readers {
+    ($($name:ident($($argument:ident: $kind:ty),*) $(after $first:path)?;)*) => {$(
+        unsafe extern "C" fn $name(table: Opaque, record: Opaque, $($argument: $kind),*) -> c_int {
+            // SAFETY: see above.
+            guarded(|| unsafe {
+                $($first(table);)?
+                cascades::note_read(table);
+                old_rows::read(table, record, || (subclass().own.$name)(table, record, $($argument),*))
+            })
+        }
+    )*};
+}
+
+readers! {
+    seek(key: Opaque, parts: c_ulong, how: c_int);
+    seek_last(key: Opaque, parts: c_ulong);
+    read_first();
+    read_last();
+    read_next();
+    read_previous();
+    read_same(key: Opaque, length: c_uint);
+    read_match() after crate::fulltext::matches::before_read;
+}
+
+unsafe extern "C" fn insert_row(table: Opaque, new: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Insert(new)) }
+}
+
+unsafe extern "C" fn update_row(table: Opaque, old: Opaque, new: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Update { old, new }) }
+}
+
+unsafe extern "C" fn delete_row(table: Opaque, old: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Delete(old)) }
+}
+
+unsafe fn change_row(table: Opaque, change: Change) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        changes::change_row(table, change, |change| match change {
+            Change::Insert(new) => (subclass().own.insert_row)(table, new),
+            Change::Update { old, new } => (subclass().own.update_row)(table, old, new),
+            Change::Delete(old) => (subclass().own.delete_row)(table, old),
+        })
+    })
+}
+
+unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: bool) -> c_int {
+    // SAFETY: see above.
+    if !guarded(|| unsafe {
+        let open = Fields::table_of(table);
+        changes::may_search(open) && crate::workarounds::unsound_keys::may_read(open, index)
+    }) {
+        return FAILED;
+    }
+    Table(table.cast()).prepare_read();
+    // SAFETY: see above.
+    unsafe { (subclass().own.start_index_read)(table, index, is_sorted) }
+}
+
+unsafe extern "C" fn start_scan(table: Opaque, is_sequential: bool) -> c_int {
+    Table(table.cast()).prepare_read();
+    // SAFETY: see above.
+    guarded(|| unsafe { crate::schema::definition::before_scan(Fields::table_of(table)) });
+    // SAFETY: see above.
+    unsafe { (subclass().own.start_scan)(table, is_sequential) }
+}
