@@ -20,8 +20,9 @@ use std::sync::OnceLock;
 
 use crate::innodb::changes::Change;
 use crate::innodb::generated::TABLE_RECORDS;
-use crate::schema::definition::{allows, field};
+use crate::schema::definition::field;
 use crate::server::fields::Fields;
+use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::{engine, innodb};
 use crate::{ChangingRow, Step, Thread};

@@ -10,7 +10,6 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use synod_mariadb_record::{Digest, Version};
@@ -18,10 +17,9 @@ use synod_mariadb_record::{Digest, Version};
 use crate::innodb::denial::Denial;
 use crate::innodb::tally::{Effort, Tally};
 use crate::innodb::{cascades, chosen, generated, old_rows};
-use crate::plugin::audit;
-use crate::schema::definition::{Step, allows};
 use crate::server::cache::Cache;
 use crate::server::fields::{self, Fields, NO_UNIQUE_CHECKS};
+use crate::server::provider::{allows, calls, tell};
 use crate::server::thread::{BEGUN, Isolation};
 use crate::session::{cleared, interruptions};
 use crate::sys::abi::{Opaque, StorageEngine};
@@ -29,7 +27,7 @@ use crate::sys::engines::{engine, innodb};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::workarounds::skip_locked;
-use crate::{ChangingRow, Event, Refusal, Thread, fulltext};
+use crate::{ChangingRow, Event, Step, Thread, fulltext};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -47,11 +45,6 @@ const NOT_SUPPORTED: u32 = 1235;
 
 /// The buffer for a row keeps no more than this between transactions.
 const KEPT_BYTES: usize = 64 << 10;
-
-/// The provider's [`log_sequence_step`](crate::Provider::log_sequence_step).
-pub(crate) type StepLogger = fn(&Thread, &[u8], &[u8], &mut dyn FnMut()) -> Result<(), Refusal>;
-
-pub(crate) static STEP_LOGGER: OnceLock<StepLogger> = OnceLock::new();
 
 /// A change of one row, with the server's records for it.
 #[derive(Clone, Copy)]
@@ -248,7 +241,7 @@ impl Session {
     fn may_commit(&self) -> bool {
         self.observe();
         if TRANSACTION.with_borrow(|it| !it.is_certified && !it.tally.is_empty()) {
-            audit::tell(&self.thread, Event::StoppedCommit);
+            tell(&self.thread, Event::StoppedCommit);
             return false;
         }
         self.forget();
@@ -477,8 +470,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
 /// Whether the server may begin to search `table` by an index.
 pub(crate) fn may_search(table: Opaque) -> bool {
     let is_late_check = |(changed, statement)| changed == table && statement == Thread::current().statement();
-    !UNCHECKED.get().is_some_and(is_late_check)
-        || crate::schema::definition::allows(crate::Step::CheckingLate)
+    !UNCHECKED.get().is_some_and(is_late_check) || allows(Step::CheckingLate)
 }
 
 /// Looks for a duplicate under a hashed key. Below `REPEATABLE READ` the server does so only after InnoDB has changed
@@ -576,7 +568,7 @@ impl Row<'_> {
     /// Has the provider log a sequence's new row, and then InnoDB write it, which is what `own` does. Nothing can undo that,
     /// not even a recovery, so it waits until the step is chosen. The row is kept out of the transaction's write set.
     unsafe fn take_step(&self, record: Opaque, own: impl Fn() -> c_int) -> c_int {
-        let (log, thread) = (STEP_LOGGER.get().expect("the provider is loaded first"), &self.session.thread);
+        let (log, thread) = (calls().log_sequence_step, &self.session.thread);
         let mut write = || {
             if ![0, UNCHANGED].contains(&own()) {
                 chosen::give_up(thread);
@@ -678,7 +670,7 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
         let has_changed = TRANSACTION.with_borrow(|it| !it.tally.is_empty());
         if is_over && (has_changed || !session.thread.is_autocommitting()) {
             let had_work = has_changed || TRANSACTION.with_borrow(|it| it.has_run_statement);
-            audit::tell(&session.thread, Event::RolledBack { had_work });
+            tell(&session.thread, Event::RolledBack { had_work });
         }
         session.forget();
         if let Some(cache) = Cache::of(&session.thread) {

@@ -12,9 +12,9 @@
 use std::ffi::c_uint;
 use std::sync::RwLock;
 
-use crate::Thread;
-use crate::schema::definition::{Step, allows};
+use crate::server::provider::allows;
 use crate::sys::abi::{Buffer, Opaque};
+use crate::{Step, Thread};
 
 // Of the server's `enum_fk_option`. The last two and the one between them change the child.
 const RESTRICT: c_uint = 1;

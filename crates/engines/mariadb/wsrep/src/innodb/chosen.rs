@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::plugin::audit;
+use crate::server::provider::tell;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::innodb;
 use crate::sys::process::guarded;
@@ -71,6 +71,6 @@ pub(crate) fn before_leaving() {
 }
 
 pub(crate) fn give_up(thread: &Thread) -> ! {
-    audit::tell(thread, Event::FailedChosen);
+    tell(thread, Event::FailedChosen);
     unreachable!("the provider has ended the process")
 }

@@ -7,8 +7,9 @@
 use std::cell::RefCell;
 
 use crate::innodb::generated::TABLE_RECORDS;
-use crate::schema::definition::{allows, field};
+use crate::schema::definition::field;
 use crate::server::fields::Fields;
+use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
 use crate::{Step, Thread};
 

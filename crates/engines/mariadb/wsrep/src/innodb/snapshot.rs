@@ -8,20 +8,15 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::server::provider::calls;
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::{engine, innodb};
 use crate::sys::process::guarded;
 use crate::{Sql, Thread};
-
-/// The provider's function, which runs its argument and gives a position.
-pub(crate) type Guard = fn(&Thread, &mut dyn FnMut()) -> u64;
-
-pub(crate) static GUARD: OnceLock<Guard> = OnceLock::new();
 
 /// Whether the server has shown that the function which we take for InnoDB's way to a snapshot is that. Until then we
 /// never call it.
@@ -115,8 +110,7 @@ pub(crate) fn note_end(thread: &Thread, is_whole: bool) {
 /// Returns the result of `call`, and a position that any snapshot which that has taken includes.
 pub(crate) fn under_guard<T>(call: impl Fn() -> T) -> (T, u64) {
     let mut result = None;
-    let position =
-        GUARD.get().expect("the provider is loaded first")(&Thread::current(), &mut || result = Some(call()));
+    let position = (calls().take_snapshot)(&Thread::current(), &mut || result = Some(call()));
     (result.expect("the provider runs what it is given"), position)
 }
 

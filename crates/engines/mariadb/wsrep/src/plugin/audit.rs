@@ -3,12 +3,12 @@
 
 use std::ffi::{CStr, c_int};
 use std::ptr::null;
-use std::sync::OnceLock;
 
-use crate::innodb::snapshot::{self, Guard};
+use crate::innodb::snapshot;
 use crate::plugin::install;
 use crate::schema::definition;
 use crate::server::fields::Fields;
+use crate::server::provider::{has_provider, tell};
 use crate::session::{answers, cleared, interruptions};
 use crate::sys::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
 use crate::sys::process::{exit, guarded};
@@ -35,21 +35,9 @@ const ALTER: u32 = 4;
 const NEEDS_PREPARING: i32 = 1615;
 const UNKNOWN_DATABASE: i32 = 1049;
 
-static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
-
-/// Events are dropped until this is called, as they are in a server that runs without its provider.
-pub(crate) fn listen(listener: fn(&Thread, Event), guard: Guard) {
-    let _ = (LISTENER.set(listener), snapshot::GUARD.set(guard));
-}
-
-/// Reports something that the server's interface for audit plugins does not.
-pub(crate) fn tell(thread: &Thread, event: Event) {
-    LISTENER.get().expect("the provider is loaded first")(thread, event);
-}
-
 unsafe extern "C" fn start(_: Opaque) -> c_int {
     // SAFETY: the server starts audit plugins after its storage engines, and before it opens a table of theirs.
-    if let Some(Err(why)) = guarded(|| LISTENER.get().map(|_| unsafe { install::after_engines() })) {
+    if let Some(Err(why)) = guarded(|| has_provider().then(|| unsafe { install::after_engines() })) {
         eprintln!("error: Synod cannot start in this server: {why}");
         exit(1);
     }
@@ -57,7 +45,9 @@ unsafe extern "C" fn start(_: Opaque) -> c_int {
 }
 
 unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent) {
-    let Some(listener) = LISTENER.get().filter(|_| !thread.is_null()) else { return };
+    if !has_provider() || thread.is_null() {
+        return;
+    }
     guarded(|| {
         let names = || {
             // SAFETY: this is called only for a table event.
@@ -109,7 +99,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 if command() == c"Reset connection" {
                     crate::schema::parsing::forget();
                     thread.mark_as_client();
-                    listener(&thread, Event::Reset);
+                    tell(&thread, Event::Reset);
                 }
                 // `execute_loop` prepares such a statement anew and runs it again, so its transaction is still to come.
                 let failed = event.error != 0 && event.error != NEEDS_PREPARING;
@@ -151,7 +141,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             _ => return,
         };
         answers::probe(&thread, &event);
-        listener(&thread, event);
+        tell(&thread, event);
     });
 }
 

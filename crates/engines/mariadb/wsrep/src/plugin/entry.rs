@@ -9,10 +9,11 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::innodb::{changes, chosen};
-use crate::plugin::{audit, install};
+use crate::plugin::install;
+use crate::server::provider::{Calls, connect_hooks};
 use crate::sys::abi::{self, Buffer, Handle, Key, OK, Opaque, Placement, Status, slice};
 use crate::sys::process::guarded;
-use crate::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread};
+use crate::{Applier, Flags, Gtid, Provider, Refusal, Server, Thread};
 
 static PROVIDER: OnceLock<(Server, Box<dyn Any + Send + Sync>)> = OnceLock::new();
 
@@ -133,20 +134,18 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         }
         // SAFETY: the server loads its provider once, before it has run any SQL.
         unsafe { crate::plugin::text::reserve(P::TEXT_FUNCTIONS) };
-        changes::STEP_LOGGER.get_or_init(|| {
-            |thread, table, image, write| provider::<P>().log_sequence_step(thread, table, image, write)
+        connect_hooks(Calls {
+            check_step: |thread, step| provider::<P>().check_step(thread, step),
+            observe: |thread, event| provider::<P>().observe(thread, event),
+            take_snapshot: |thread, take| provider::<P>().take_snapshot(thread, take),
+            log_sequence_step: |thread, table, image, write| {
+                provider::<P>().log_sequence_step(thread, table, image, write)
+            },
+            may_answer: |thread| provider::<P>().may_answer(thread),
+            may_send: |thread, is_last| provider::<P>().may_send(thread, is_last),
+            greet: |thread| provider::<P>().greet(thread),
+            check_login: |thread, is_right| provider::<P>().check_login(thread, is_right),
         });
-        crate::session::answers::JUDGE.get_or_init(|| |thread| provider::<P>().may_answer(thread));
-        crate::session::answers::GATE
-            .get_or_init(|| |thread, is_last| provider::<P>().may_send(thread, is_last));
-        crate::session::logins::GREETER.get_or_init(|| |thread| provider::<P>().greet(thread));
-        crate::session::logins::JUDGE
-            .get_or_init(|| |thread, is_right| provider::<P>().check_login(thread, is_right));
-        crate::schema::definition::listen(|thread, step| provider::<P>().check_step(thread, step));
-        audit::listen(
-            |thread: &Thread, event: Event| provider::<P>().observe(thread, event),
-            |thread, take| provider::<P>().take_snapshot(thread, take),
-        );
         OK
     })
 }

@@ -7,12 +7,12 @@
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-use crate::Thread;
-use crate::schema::definition::{Step, allows};
+use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
 use crate::sys::process::guarded;
 use crate::sys::vtable::{place_in, replace_method, words_of};
 use crate::workarounds::hazards;
+use crate::{Step, Thread};
 
 type Execute = unsafe extern "C" fn(Opaque, Opaque) -> bool;
 

@@ -5,15 +5,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, OsStr, c_char, c_int};
-use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use crate::server::provider::{allows, has_provider};
 use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{ChangingRow, Refusal, Sql, SqlError, Thread};
+use crate::{ColumnChange, NewTable, Sql, SqlError, Step, Thread};
 
 // The places of fields in the server's classes. `prove_definitions` tries them out.
 const TABLE_SHARE: usize = 0;
@@ -50,108 +50,6 @@ const ALTER_REBUILD_WITH_LOCK: c_int = 2;
 const ALTER_NO_REBUILD_WITH_LOCK: c_int = 3;
 const ALTER_INSTANT: c_int = 5;
 
-/// Something that a statement is about to do.
-#[derive(Clone, Copy)]
-pub enum Step<'a> {
-    /// Run a `CREATE TABLE`, of which nothing has been done or offered to the log yet.
-    Creating,
-    /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
-    Defining(&'a NewTable),
-    /// Alter such a table as it is, since InnoDB cannot [make it anew](rebuild_in_place) for this statement.
-    SkippingRebuild,
-    /// Rename such a table, from the first path to the second.
-    Renaming([&'a Path; 2]),
-    /// Parse the triggers of a table, of any engine. This cannot be refused.
-    ReadingTriggers,
-    /// Drop such a table, or any partitioned one.
-    Dropping,
-    /// Read the rows of the table whose files have this path, as a part of a schema change.
-    Scanning(&'a Path),
-    /// Replace or update a row that an insert has met, under `SIMULTANEOUS_ASSIGNMENT`. The names of the table's database and
-    /// of itself each end in a zero. A temporary table has none.
-    Upserting(Option<&'a [u8]>),
-    /// Lock the rows that it reads, as its client has asked with a clause or with `SERIALIZABLE`.
-    LockingRows,
-    /// Search a table whose row InnoDB has just changed, below `REPEATABLE READ`. That is how it checks a key that InnoDB cannot.
-    CheckingLate,
-    /// Change a row that goes into a write set. This comes again if that has removed documents, and a refusal then undoes it.
-    Changing(&'a ChangingRow<'a>),
-    /// Update a row, on any member, in a transaction that has changed a `FULLTEXT` index. That comes first.
-    UpdatingBesideDocuments {
-        /// That row.
-        row: &'a ChangingRow<'a>,
-        /// Set this to the bytes of the old record that InnoDB is to see as zeros, if the row needs a new document.
-        hidden: &'a Cell<Vec<Range<usize>>>,
-    },
-    /// Open the tables that a change of a parent may cascade into.
-    OpeningChildren,
-    /// Open a table in which some default is an expression.
-    PreparingDefaults {
-        /// That of its files, without an extension.
-        path: &'a Path,
-        /// Set this if there is any.
-        harm: &'a Cell<HarmOfDefaults>,
-    },
-}
-
-/// What the expressions in a table's defaults have done to it.
-#[derive(Clone, Copy, Default)]
-pub struct HarmOfDefaults {
-    /// It must be closed when the statement has done with it.
-    pub is_tied: bool,
-    /// No statement that may be run again can write it.
-    pub uses_sequence: bool,
-    /// A bit for each key, by its place, from which no row may be read.
-    pub unsound_keys: u64,
-}
-
-/// A table as a statement would leave it.
-#[derive(Clone, Debug)]
-pub struct NewTable {
-    /// Its database and its name, before any renaming.
-    pub name: [String; 2],
-    /// The path of its files, without an extension. An `ALTER TABLE` has them under a passing name.
-    pub path: PathBuf,
-    /// The contents of its `.frm` file.
-    pub definition: Vec<u8>,
-    /// For an `ALTER TABLE`, the path of the present table's files, without an extension.
-    pub original: Option<PathBuf>,
-    /// What becomes of each column, in the order of the definition.
-    pub columns: Vec<ColumnChange>,
-    /// The name that each has had. It is empty for a new one.
-    pub former_names: Vec<String>,
-    /// The names of the foreign keys that it loses.
-    pub dropped_keys: Vec<String>,
-    /// The text of the statement.
-    pub statement: Vec<u8>,
-    /// Whether it has a `DATA DIRECTORY`.
-    pub has_data_directory: bool,
-    /// Whether it gains a foreign key that changes or deletes its rows.
-    pub gains_cascade: bool,
-    /// How many such keys it will have. An `ALTER TABLE` lists those that it keeps too, which also sets `gains_cascade`.
-    pub cascades: usize,
-    /// The variables that the statement [overrides](Thread::overridden_variables). Only a rehearsal lists them.
-    overrides: Vec<String>,
-    /// Whether InnoDB can make the change without reading the rows.
-    pub is_instant: bool,
-    /// Whether InnoDB is about to make it as a new table. For an `ALTER TABLE`, that is a copy which replaces the original.
-    pub is_made_anew: bool,
-}
-
-/// How a column of a [`NewTable`] differs from the one that its values come from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ColumnChange {
-    /// There is no such column.
-    pub is_new: bool,
-    /// It is `NOT NULL`, and was not.
-    pub loses_nulls: bool,
-    /// It is `AUTO_INCREMENT`, and was not.
-    pub gains_auto_increment: bool,
-}
-
-type Judge = fn(&Thread, Step) -> Result<(), Refusal>;
-
-static JUDGE: OnceLock<Judge> = OnceLock::new();
 /// The server's own function, which InnoDB and the partition engine share.
 static DROP_TABLE: OnceLock<DropTable> = OnceLock::new();
 
@@ -166,17 +64,9 @@ thread_local! {
     static REBUILDER: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
-pub(crate) fn listen(judge: Judge) {
-    let _ = JUDGE.set(judge);
-}
-
-pub(crate) fn allows(step: Step) -> bool {
-    JUDGE.get().is_none_or(|judge| judge(&Thread::current(), step).is_ok())
-}
-
 /// Some thread is about to open this file.
 pub(crate) fn before_open(path: &[u8]) {
-    if path.ends_with(b".TRG") && JUDGE.get().is_some() && Thread::current_if_any().is_some() {
+    if path.ends_with(b".TRG") && has_provider() && Thread::current_if_any().is_some() {
         guarded(|| allows(Step::ReadingTriggers));
     }
 }

@@ -9,13 +9,14 @@
 use std::cell::Cell;
 use std::sync::{OnceLock, RwLock};
 
-use crate::Thread;
-use crate::schema::definition::{Step, allows, field, path_of};
+use crate::schema::definition::{field, path_of};
 use crate::server::fields::Fields;
+use crate::server::provider::allows;
 use crate::sys::abi::{Opaque, OpenTable, StorageEngine};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::{Step, Thread};
 
 /// The partition engine passes no call on to InnoDB for a table that was never locked, so its tables need a subclass too.
 struct Partitions {

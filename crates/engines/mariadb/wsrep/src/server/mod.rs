@@ -6,6 +6,7 @@ pub(crate) mod fields;
 pub(crate) mod overrides;
 pub(crate) mod provider;
 pub(crate) mod sql;
+pub(crate) mod step;
 pub(crate) mod thread;
 pub(crate) mod variable;
 pub(crate) mod waits;

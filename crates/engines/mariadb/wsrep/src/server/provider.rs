@@ -1,5 +1,7 @@
 //! What the server asks of a provider.
 
+use std::sync::OnceLock;
+
 use crate::{Applier, Server, Step, Thread};
 
 /// A transaction's name and place. InnoDB stores both fields in the same atomic write as its rows, and gives
@@ -206,6 +208,46 @@ pub trait Provider: Sized + Send + Sync + 'static {
 
     /// Something has happened to a session.
     fn observe(&self, thread: &Thread, event: Event);
+}
+
+/// The methods of the [`Provider`] that the hooks call. The wsrep interface has no entry for these.
+pub(crate) struct Calls {
+    pub check_step: fn(&Thread, Step) -> Result<(), Refusal>,
+    pub observe: fn(&Thread, Event),
+    pub take_snapshot: fn(&Thread, &mut dyn FnMut()) -> u64,
+    pub log_sequence_step: LogSequenceStep,
+    pub may_answer: fn(&Thread) -> bool,
+    pub may_send: fn(&Thread, bool) -> bool,
+    pub greet: fn(&Thread) -> bool,
+    pub check_login: fn(&Thread, bool) -> Result<(), Refusal>,
+}
+
+type LogSequenceStep = fn(&Thread, &[u8], &[u8], &mut dyn FnMut()) -> Result<(), Refusal>;
+
+static CALLS: OnceLock<Calls> = OnceLock::new();
+
+/// Leads the hooks to the provider, which has been loaded.
+pub(crate) fn connect_hooks(calls: Calls) {
+    let _ = CALLS.set(calls);
+}
+
+/// Whether there is a provider. Some runs of the server load this library and no provider.
+pub(crate) fn has_provider() -> bool {
+    CALLS.get().is_some()
+}
+
+pub(crate) fn calls() -> &'static Calls {
+    CALLS.get().expect("the provider is loaded first")
+}
+
+/// Asks whether the current thread's statement may take a step. If not, the provider has told the client why.
+pub(crate) fn allows(step: Step) -> bool {
+    CALLS.get().is_none_or(|it| (it.check_step)(&Thread::current(), step).is_ok())
+}
+
+/// Tells the provider what has happened to a session.
+pub(crate) fn tell(thread: &Thread, event: Event) {
+    (calls().observe)(thread, event);
 }
 
 /// Makes the library a wsrep provider and an audit plugin, with this [`Provider`] behind both.

@@ -4,11 +4,10 @@
 //! one function pointer in its `Vio`, with or without TLS, and this module puts itself there.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::plugin::audit;
+use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
 use crate::sys::abi::Opaque;
 use crate::sys::process::guarded;
@@ -25,11 +24,6 @@ const NUMBER_OFFSET: usize = 8;
 const MESSAGE_OFFSET: usize = 26;
 /// Where it says how the statement has ended, which is 0 until then.
 const STATUS_OFFSET: usize = 564;
-
-/// The provider's [`may_answer`](crate::Provider::may_answer).
-pub(crate) static JUDGE: OnceLock<fn(&Thread) -> bool> = OnceLock::new();
-/// The provider's [`may_send`](crate::Provider::may_send).
-pub(crate) static GATE: OnceLock<fn(&Thread, bool) -> bool> = OnceLock::new();
 
 thread_local! {
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
@@ -110,8 +104,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // A preparation commits nothing. It is answered while the statement is the current one, which would seem to have run.
     let is_last = thread.has_answered() && !thread.is_in_prepare_request();
     IS_ANSWERED.set(IS_ANSWERED.get() || thread.has_answered());
-    let (gate, judge) = GATE.get().zip(JUDGE.get()).expect("the provider is loaded first");
-    let may_send = gate(&thread, is_last) && (!is_last || judge(&thread));
+    let may_send = (calls().may_send)(&thread, is_last) && (!is_last || (calls().may_answer)(&thread));
     let stand_in = STAND_IN.take();
     // SAFETY: the length is the packet's own.
     let write_whole =
@@ -125,7 +118,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // The server reports the end of any other request itself.
     if is_last && (thread.error() != 0 || thread.is_interrupted()) {
         let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
-        audit::tell(&thread, Event::StatementEnded { failed: thread.error() != 0, ends_request: true });
+        tell(&thread, Event::StatementEnded { failed: thread.error() != 0, ends_request: true });
         set_errno(errno);
     }
     written

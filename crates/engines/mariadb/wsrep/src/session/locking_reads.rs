@@ -5,8 +5,8 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::schema::definition;
 use crate::server::fields::Fields;
+use crate::server::provider::allows;
 use crate::server::thread::Isolation;
 use crate::{Step, Thread};
 
@@ -59,5 +59,5 @@ pub(crate) fn note_lock(thread: &Thread, wanted: c_int) {
 
 /// Whether the statement may begin to use its tables.
 pub(crate) fn is_allowed(thread: &Thread) -> bool {
-    LOCKER.take().is_none_or(|it| it != thread.statement()) || definition::allows(Step::LockingRows)
+    LOCKER.take().is_none_or(|it| it != thread.statement()) || allows(Step::LockingRows)
 }

@@ -8,10 +8,11 @@ use std::ffi::{CStr, c_char, c_int};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use crate::Thread;
+use crate::server::provider::calls;
 use crate::sys::abi::{Opaque, Plugin};
 use crate::sys::process::guarded;
 use crate::sys::symbols::{address, symbols};
-use crate::{Refusal, Thread};
 
 const RIGHT: c_int = -1;
 const FAILED: c_int = 0;
@@ -22,7 +23,6 @@ const LOGIN_REQUESTS: [c_int; 2] = [11, 17];
 const LONGEST_LOGIN: Duration = Duration::from_secs(10);
 
 type Authenticate = unsafe extern "C" fn(Opaque, Opaque) -> c_int;
-type Judge = fn(&Thread, bool) -> Result<(), Refusal>;
 
 /// The beginning of the server's `st_mysql_auth`.
 #[repr(C)]
@@ -32,10 +32,6 @@ struct Method {
     authenticate: Authenticate,
 }
 
-/// The provider's [`check_login`](crate::Provider::check_login).
-pub(crate) static JUDGE: OnceLock<Judge> = OnceLock::new();
-/// The provider's [`greet`](crate::Provider::greet).
-pub(crate) static GREETER: OnceLock<fn(&Thread) -> bool> = OnceLock::new();
 static OWN: OnceLock<Authenticate> = OnceLock::new();
 /// When each login that is under way began, and its socket.
 static PENDING: Mutex<BTreeMap<u64, (Instant, c_int)>> = Mutex::new(BTreeMap::new());
@@ -71,7 +67,7 @@ unsafe extern "C" fn authenticate(channel: Opaque, account: Opaque) -> c_int {
         let thread = Thread::current();
         let Some(network) = thread.network().filter(|_| thread.is_remote()) else { return own() };
         pending().insert(thread.connection(), (Instant::now(), network.socket));
-        if thread.login_began().is_none() && !GREETER.get().expect("the provider is loaded first")(&thread) {
+        if thread.login_began().is_none() && !(calls().greet)(&thread) {
             // SAFETY: that is the session's `Vio`.
             unsafe { crate::session::answers::greet_as_read_only(network.transport) };
         }
@@ -80,8 +76,7 @@ unsafe extern "C" fn authenticate(channel: Opaque, account: Opaque) -> c_int {
             BEGAN.set(Some((thread.connection(), Instant::now())));
         }
         let result = own();
-        let judge = JUDGE.get().expect("the provider is loaded first");
-        let is_refused = result != NO_PASSWORD && judge(&thread, result == RIGHT).is_err();
+        let is_refused = result != NO_PASSWORD && (calls().check_login)(&thread, result == RIGHT).is_err();
         pending().remove(&thread.connection());
         if is_refused { FAILED } else { result }
     })
