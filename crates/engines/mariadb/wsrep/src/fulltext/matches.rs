@@ -8,32 +8,13 @@ use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::fulltext::{PartSearch, WholeSearch};
+use crate::sys::layout::{HANDLER_WORDS, outer_handler, table_of};
 use crate::sys::symbols::address;
-
-/// How many words of a handler are searched.
-const WORDS: usize = 256;
 
 /// The word in which a handler has the search whose rows it returns.
 static PLACE: OnceLock<usize> = OnceLock::new();
-
-/// The server's `st_partition_ft_info`.
-#[repr(C)]
-struct Whole {
-    other: [usize; 2],
-    handler: Opaque,
-    /// One for each partition, or null if that is not read.
-    parts: *const *mut Part,
-}
-
-/// The beginning of InnoDB's `NEW_FT_INFO`.
-#[repr(C)]
-struct Part {
-    other: [usize; 2],
-    /// The `row_prebuilt_t` of its handler.
-    owner: Opaque,
-}
 
 /// Finds that word. Aria's `ft_init` does nothing but call a method of the search there, so it gets a handler with one in each word.
 pub(crate) fn install() -> Result<(), String> {
@@ -42,7 +23,7 @@ pub(crate) fn install() -> Result<(), String> {
         CALLED.set(search.addr());
     }
     let methods = [note as extern "C" fn(Opaque); 5];
-    let searches = [&raw const methods; WORDS];
+    let searches = [&raw const methods; HANDLER_WORDS];
     let mut handler = searches.each_ref();
     // SAFETY: the mangled name vouches for the arguments.
     unsafe {
@@ -59,10 +40,11 @@ pub(crate) fn install() -> Result<(), String> {
 /// `handler` must be an open table of InnoDB's that is about to return a row of a search.
 pub(crate) unsafe fn before_read(handler: Opaque) {
     let place = *PLACE.get().expect("nothing leads here before it is set");
-    // SAFETY: a `TABLE` has its handler in its second word. If that is the partitions', its search has a part for each that is read.
+    // SAFETY: if the table's own handler is the partitions', its search has a part for each that is read.
     unsafe {
-        let outer = *Fields::table_of(handler).cast::<Opaque>().add(1);
-        let (whole, own) = (*outer.cast::<*const Whole>().add(place), handler.cast::<*mut Part>().add(place));
+        let outer = outer_handler(table_of(handler));
+        let (whole, own) =
+            (*outer.cast::<*const WholeSearch>().add(place), handler.cast::<*mut PartSearch>().add(place));
         if outer == handler || whole.is_null() || (*whole).handler != outer || (*own).is_null() {
             return;
         }

@@ -19,78 +19,18 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::innodb::changes::Change;
-use crate::innodb::generated::TABLE_RECORDS;
-use crate::schema::definition::field;
 use crate::server::fields::Fields;
 use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::{engine, innodb};
+use crate::sys::fulltext::{Document, Node, Pending, Savepoints, Table, Tree};
+use crate::sys::layout::{TABLE_RECORDS, field};
 use crate::{ChangingRow, Step, Thread};
 
 // The values of `fts_row_state`.
 const ADDED: u32 = 0;
 const REPLACED: u32 = 1;
 const REMOVED: u32 = 2;
-
-/// InnoDB's `fts_trx_t`.
-#[repr(C)]
-pub(crate) struct Pending {
-    pub transaction: Opaque,
-    whole: *mut Savepoints,
-    last_statement: *mut Savepoints,
-}
-
-/// The beginning of an `ib_vector_t`.
-#[repr(C)]
-struct Savepoints {
-    allocator: Opaque,
-    first: *mut Savepoint,
-    count: usize,
-}
-
-/// `fts_savepoint_t`.
-#[repr(C)]
-struct Savepoint {
-    name: Opaque,
-    tables: *mut Tree<*mut Table>,
-}
-
-/// `fts_trx_table_t`.
-#[repr(C)]
-struct Table {
-    table: Opaque,
-    pending: *mut Pending,
-    documents: *mut Tree<Document>,
-    for_commit: [usize; 2],
-}
-
-/// `fts_trx_row_t`.
-#[repr(C)]
-#[derive(Clone, Copy)]
-struct Document {
-    id: u64,
-    state: u32,
-    /// InnoDB never names any, which stands for all.
-    indexes: usize,
-}
-
-/// The beginning of an `ib_rbt_t`. Its root is the left child of `head`.
-#[repr(C)]
-struct Tree<T> {
-    nil: *mut Node<T>,
-    head: *mut Node<T>,
-    count: usize,
-}
-
-/// `ib_rbt_node_t`.
-#[repr(C)]
-struct Node<T> {
-    color: u32,
-    left: *mut Self,
-    right: *mut Self,
-    parent: *mut Self,
-    value: MaybeUninit<T>,
-}
 
 /// An entry that InnoDB has made for a change which began at `undo`.
 struct Note {

@@ -17,13 +17,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{OnceLock, RwLock};
 
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{COUNTER_WORDS, NEXT_AFTER_SYNC, PREBUILT_TABLE_WORD};
 
 /// A `row_prebuilt_t` begins with this, and then points to its `dict_table_t`, which begins with its number.
 const PREBUILT: usize = 78_540_783;
-/// How many words are searched of an `ha_innobase`, a `dict_table_t`, an `fts_t` and an `fts_cache_t`.
-const WORDS: [usize; 4] = [256, 128, 8, 64];
-/// `fts_cache_t::sync`, whose second word points to the table, is followed by two heaps, `next_doc_id` and two more numbers.
-const NEXT_AFTER_SYNC: usize = 3;
 
 /// A search takes some milliseconds, so no more than this many may fail.
 const MOST_FAILURES: usize = 32;
@@ -72,7 +69,7 @@ pub(crate) fn opening(handler: Opaque, open: impl FnOnce() -> c_int) -> c_int {
 /// whose `row_prebuilt_t` lay just where the new one does.
 fn watch_opening(handler: usize, open: impl FnOnce() -> c_int) -> (c_int, Option<usize>) {
     let Ok(memory) = std::io::pipe().map(Memory) else { return (open(), None) };
-    let empty = Vec::from_iter((0..WORDS[0]).filter(|&at| memory.word(handler, at) == Some(0)));
+    let empty = Vec::from_iter((0..COUNTER_WORDS[0]).filter(|&at| memory.word(handler, at) == Some(0)));
     let error = open();
     let is_prebuilt =
         |&at: &usize| memory.word(handler, at).and_then(|it| memory.word(it, 0)) == Some(PREBUILT);
@@ -90,7 +87,7 @@ pub(crate) unsafe fn raise(handler: Opaque) {
     let Some(&place) = PREBUILT_PLACE.get() else { return };
     // SAFETY: the search has shown the way, and these objects last while the table is open.
     unsafe {
-        if let Some(table) = follow(handler, place).and_then(|it| follow(it, 1)) {
+        if let Some(table) = follow(handler, place).and_then(|it| follow(it, PREBUILT_TABLE_WORD)) {
             raise_table(table);
         }
     }
@@ -115,7 +112,7 @@ pub(crate) unsafe fn note_deletion(table: Opaque, highest: u64) {
 pub(crate) unsafe fn cache_of(handler: Opaque) -> Option<(Opaque, *mut u64)> {
     // SAFETY: the searches have shown the way, and these objects last while the table is open.
     unsafe {
-        let table = follow(follow(handler, *PREBUILT_PLACE.get()?)?, 1)?;
+        let table = follow(follow(handler, *PREBUILT_PLACE.get()?)?, PREBUILT_TABLE_WORD)?;
         let places = find(&PLACES, |memory| search(memory, table.addr()))?;
         let cache = follow(follow(table, places.fulltext)?, places.cache)?;
         Some((cache, cache.cast::<u64>().add(places.size_at_saving?)))
@@ -160,10 +157,10 @@ fn search(memory: &Memory, table: usize) -> Option<Places> {
     let words =
         |object, count| Vec::from_iter((0..count).filter_map(|at| Some((at, memory.word(object, at)?))));
     let mut found = Vec::new();
-    for (fulltext, object) in words(table, WORDS[1]) {
-        for (cache, object) in words(object, WORDS[2]) {
+    for (fulltext, object) in words(table, COUNTER_WORDS[1]) {
+        for (cache, object) in words(object, COUNTER_WORDS[2]) {
             for (sync, saving) in
-                words(object, WORDS[3]).into_iter().filter(|it| memory.word(it.1, 1) == Some(table))
+                words(object, COUNTER_WORDS[3]).into_iter().filter(|it| memory.word(it.1, 1) == Some(table))
             {
                 let next = sync + NEXT_AFTER_SYNC;
                 let is_heap = |at| memory.word(object, at).and_then(|it| memory.word(it, 0)).is_some();
@@ -199,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_word_that_is_left_from_an_earlier_handler_is_not_taken_for_the_way() {
-        let (prebuilt, handler) = (AtomicUsize::new(0), [const { AtomicUsize::new(0) }; WORDS[0]]);
+        let (prebuilt, handler) = (AtomicUsize::new(0), [const { AtomicUsize::new(0) }; COUNTER_WORDS[0]]);
         let address = prebuilt.as_ptr().expose_provenance();
         handler[3].store(address, SeqCst);
         let open = || {

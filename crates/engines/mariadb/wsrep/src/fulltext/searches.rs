@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use crate::sys::abi::Opaque;
+use crate::sys::fulltext::{Saving, SearchMethods};
 
 /// After so many tries a search lets no saving begin until it is done, or it might never find a time between two.
 const HOPEFUL_TRIES: usize = 2;
@@ -18,28 +19,11 @@ const HELD: i64 = 1;
 
 static LAST_MARK: AtomicI64 = AtomicI64::new(0);
 
-/// InnoDB's `fts_sync_t`, which the cache's lock guards.
-#[repr(C)]
-struct Saving {
-    other: [usize; 9],
-    /// Each saving sets this to the time, which InnoDB only prints. So a negative mark of ours lasts until the next begins.
-    began: i64,
-    is_running: bool,
-    ended: libc::pthread_cond_t,
-}
-
 impl Saving {
     /// Whether InnoDB itself is saving.
     fn is_real(&self) -> bool {
         self.is_running && !(self.began < 0 && self.began & HELD != 0)
     }
-}
-
-/// The beginning of an `FT_INFO`'s methods.
-#[repr(C)]
-struct Methods {
-    other: [usize; 2],
-    close: unsafe extern "C" fn(Opaque),
 }
 
 /// Whether these words can be those of a [`Saving`]. It has a second flag.
@@ -104,7 +88,7 @@ pub(crate) unsafe fn run(handler: Opaque, own: impl Fn() -> Opaque) -> Opaque {
             if is_whole || found.is_null() {
                 return found;
             }
-            ((**found.cast::<*const Methods>()).close)(found);
+            ((**found.cast::<*const SearchMethods>()).close)(found);
             tries += 1;
         }
     }

@@ -24,6 +24,7 @@ use crate::server::thread::{BEGUN, Isolation};
 use crate::session::{cleared, interruptions};
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::{engine, innodb};
+use crate::sys::layout::{outer_handler, table_of};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::workarounds::skip_locked;
@@ -336,7 +337,7 @@ pub(crate) fn unlock_table(thread: Thread, own: impl FnOnce() -> c_int) -> c_int
 /// `handler` must be an open table of InnoDB's, and the records those that the server has passed to it.
 pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Change) -> c_int) -> c_int {
     // SAFETY: the caller vouches for the handler.
-    let table = unsafe { Fields::table_of(handler) };
+    let table = unsafe { table_of(handler) };
     // SAFETY: and for the records.
     let Some(disguised) = (unsafe { fulltext::disguised_record(&Thread::current(), table, change) }) else {
         return FAILED;
@@ -551,16 +552,10 @@ impl Row<'_> {
         });
     }
 
-    /// A `TABLE` has its share and then its handler, which for a sequence is an `ha_sequence` around InnoDB's.
-    unsafe fn outer_handler(&self) -> Opaque {
-        // SAFETY: the table is open.
-        unsafe { *self.table.cast::<Opaque>().add(1) }
-    }
-
     unsafe fn is_of_sequence(&self) -> bool {
         // SAFETY: the word before a C++ object's methods leads to its `type_info`, whose second word is the class's name.
         unsafe {
-            let class = *(*self.outer_handler().cast::<*const *const *const c_char>()).sub(1);
+            let class = *(*outer_handler(self.table).cast::<*const *const *const c_char>()).sub(1);
             CStr::from_ptr(*class.add(1)) == c"11ha_sequence"
         }
     }
@@ -581,7 +576,7 @@ impl Row<'_> {
                 cleared::note(thread, thread.error(), thread.message());
                 return FAILED;
             }
-            (symbols().reset_handler)(self.outer_handler());
+            (symbols().reset_handler)(outer_handler(self.table));
         }
         0
     }

@@ -13,7 +13,8 @@ use std::ffi::c_uint;
 use std::sync::RwLock;
 
 use crate::server::provider::allows;
-use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::abi::Opaque;
+use crate::sys::structures::ForeignKeys;
 use crate::{Step, Thread};
 
 // Of the server's `enum_fk_option`. The last two and the one between them change the child.
@@ -31,29 +32,6 @@ pub fn set_opened_children(is_opened: Option<Box<IsOpened>>) {
     *OPENED.write().expect("a panic ends the process") = is_opened;
 }
 
-/// The server's `List<FOREIGN_KEY_INFO>`.
-#[repr(C)]
-struct List {
-    first: *const Node,
-    last: Opaque,
-    count: c_uint,
-}
-
-#[repr(C)]
-struct Node {
-    next: *const Self,
-    key: *mut ForeignKey,
-}
-
-/// The start of a `FOREIGN_KEY_INFO`.
-#[repr(C)]
-struct ForeignKey {
-    name: Opaque,
-    child: [*const Buffer; 2],
-    parent: [Opaque; 2],
-    on_update_and_delete: [c_uint; 2],
-}
-
 /// # Safety
 /// `keys` must be a list of foreign keys that InnoDB has just made for this thread.
 pub(crate) unsafe fn adjust(thread: &Thread, keys: Opaque) {
@@ -64,7 +42,7 @@ pub(crate) unsafe fn adjust(thread: &Thread, keys: Opaque) {
     let opened = OPENED.read().expect("a panic ends the process");
     // SAFETY: the caller vouches for the list, which has as many nodes as it says.
     unsafe {
-        let list = &*keys.cast::<List>();
+        let list = &*keys.cast::<ForeignKeys>();
         let mut node = list.first;
         for _ in 0..list.count {
             let actions = &mut (*(*node).key).on_update_and_delete;

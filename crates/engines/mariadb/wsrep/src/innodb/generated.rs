@@ -22,22 +22,16 @@ use std::sync::{Mutex, OnceLock};
 use crate::innodb::changes::Change;
 use crate::innodb::defaults::{self, Replaced};
 use crate::innodb::images;
-use crate::schema::definition::{FIELD_FLAGS, SHARE_PATH, field};
 use crate::server::fields::Fields;
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::layout::{
+    FIELD_FLAGS, FIELD_GENERATOR, FIELD_TABLE, FIELD_VALUE, GENERATOR_EXPRESSION, GENERATOR_IS_STORED,
+    SHARE_PATH, STRING_WORDS, TABLE_GENERATED_COLUMNS, TABLE_RECORDS, field, outer_handler, table_of,
+};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{HEADER, place_in, words_of};
 use crate::{Sql, Thread};
-
-// The places of fields in the server's classes. `prove_generated_columns` tries them out.
-pub(crate) const TABLE_RECORDS: usize = 72;
-pub(crate) const TABLE_GENERATED_COLUMNS: usize = 176;
-pub(crate) const FIELD_VALUE: usize = 8;
-pub(crate) const FIELD_TABLE: usize = 24;
-const FIELD_GENERATOR: usize = 176;
-const GENERATOR_IS_STORED: usize = 13;
-const GENERATOR_EXPRESSION: usize = 24;
 
 // The flags of a column.
 const BLOB: u32 = 1 << 4;
@@ -45,9 +39,6 @@ const IN_KEY: u32 = 1 << 14;
 const IN_PARTITION_FUNCTION: u32 = 1 << 19;
 const BEHIND_VIRTUAL_KEY: u32 = 1 << 20;
 const HASH_OF_KEY: u32 = 1 << 30;
-
-/// The words in the server's `String`, with room to spare.
-const STRING_WORDS: usize = 8;
 
 type Save = unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int;
 
@@ -263,13 +254,13 @@ pub(crate) unsafe fn refresh(fields: &Fields, table: Opaque, change: Change) -> 
 /// # Safety
 /// `handler` must be an open table of InnoDB's, and the records those that the server has passed to it.
 pub(crate) unsafe fn is_stale(fields: &Fields, thread: &Thread, handler: Opaque, change: Change) -> bool {
-    // SAFETY: the caller vouches for the handler and the record. A `TABLE` has its share and then its handler.
+    // SAFETY: the caller vouches for the handler and the record.
     unsafe {
-        let table = Fields::table_of(handler);
+        let table = table_of(handler);
         let new = match change {
             Change::Update { new, .. } => new,
             // A row moves to another partition by an insert.
-            Change::Insert(new) if *table.cast::<Opaque>().add(1) != handler => new,
+            Change::Insert(new) if outer_handler(table) != handler => new,
             _ => return false,
         };
         let columns = Column::all_of(table);
@@ -341,7 +332,7 @@ impl Column {
     }
 
     fn flags(&self) -> u32 {
-        // SAFETY: the column is alive, and has the fields that are named above.
+        // SAFETY: the column is alive, and has the fields that `layout` names.
         unsafe { field(self.0, FIELD_FLAGS) }
     }
 

@@ -17,10 +17,10 @@ use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
 use crate::innodb::{cascades, children, generated, old_rows};
 use crate::schema::alarm;
 use crate::schema::table_cache::release;
-use crate::server::fields::Fields;
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::innodb;
+use crate::sys::layout::table_of;
 use crate::sys::process::guarded;
 use crate::sys::vtable::{HEADER, place_in, words_of};
 use crate::workarounds::skip_locked;
@@ -191,7 +191,7 @@ unsafe extern "C" fn open(table: Opaque, path: *const c_char, mode: c_int, flags
     // SAFETY: see above. The server has told the handler its `TABLE`.
     guarded(|| unsafe {
         generated::end_opening();
-        generated::watch(Fields::table_of(table));
+        generated::watch(table_of(table));
         if !crate::schema::table_cache::may_open(table) {
             return FAILED;
         }
@@ -454,7 +454,7 @@ unsafe fn change_row(table: Opaque, change: Change) -> c_int {
 unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: bool) -> c_int {
     // SAFETY: see above.
     if !guarded(|| unsafe {
-        let open = Fields::table_of(table);
+        let open = table_of(table);
         changes::may_search(open) && crate::workarounds::unsound_keys::may_read(open, index)
     }) {
         return FAILED;
@@ -467,7 +467,7 @@ unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: b
 unsafe extern "C" fn start_scan(table: Opaque, is_sequential: bool) -> c_int {
     Table(table.cast()).prepare_read();
     // SAFETY: see above.
-    guarded(|| unsafe { crate::schema::definition::before_scan(Fields::table_of(table)) });
+    guarded(|| unsafe { crate::schema::definition::before_scan(table_of(table)) });
     // SAFETY: see above.
     unsafe { (subclass().own.start_scan)(table, is_sequential) }
 }

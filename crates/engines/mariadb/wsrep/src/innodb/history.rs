@@ -9,13 +9,10 @@ use std::cell::{Cell, RefCell};
 
 use crate::Thread;
 use crate::innodb::changes::Change;
-use crate::innodb::generated::{FIELD_TABLE, FIELD_VALUE, TABLE_GENERATED_COLUMNS, TABLE_RECORDS};
-use crate::schema::definition::{FIELD_FLAGS, field};
 use crate::session::clock;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{FIELD_FLAGS, FIELD_TABLE, FIELD_VALUE, TABLE_COLUMNS, TABLE_RECORDS, field};
 
-/// A `TABLE` has the list of all its columns just before that of the generated ones.
-const TABLE_COLUMNS: usize = TABLE_GENERATED_COLUMNS - size_of::<usize>();
 /// The flags of the columns `ROW START` and `ROW END`. Both are a `TIMESTAMP(6)`, since no table is versioned by transaction IDs.
 const ROW_START: u32 = 1 << 27;
 const ROW_END: u32 = 1 << 28;

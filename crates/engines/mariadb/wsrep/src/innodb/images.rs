@@ -11,6 +11,7 @@ use std::ptr::NonNull;
 use crate::Sql;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::table_of;
 
 /// `HA_ERR_KEY_NOT_FOUND`, on which an applier rolls its transaction back.
 const NO_SUCH_ROW: c_int = 120;
@@ -78,7 +79,7 @@ pub(crate) unsafe fn after_fetch(handler: Opaque, record: *const u8) -> c_int {
     // else can borrow that. The caller vouches for the row.
     let is_expected = unsafe {
         let Checker { is_expected, buffer } = pointer.cast::<Checker<'_>>().as_mut();
-        is_expected(fields.pack(Fields::table_of(handler), record, buffer))
+        is_expected(fields.pack(table_of(handler), record, buffer))
     };
     CHECKER.set(Some(pointer));
     if is_expected { 0 } else { NO_SUCH_ROW }

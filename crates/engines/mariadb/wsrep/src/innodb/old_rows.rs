@@ -6,11 +6,10 @@
 
 use std::cell::RefCell;
 
-use crate::innodb::generated::TABLE_RECORDS;
-use crate::schema::definition::field;
 use crate::server::fields::Fields;
 use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{TABLE_RECORDS, field, table_of};
 use crate::{Step, Thread};
 
 /// The error of a storage engine that has no more to say. The provider has told the client why.
@@ -46,7 +45,7 @@ pub(crate) unsafe fn read(handler: Opaque, record: Opaque, own: impl FnOnce() ->
     let error = own();
     // SAFETY: the caller vouches for the handler.
     unsafe {
-        let table = Fields::table_of(handler);
+        let table = table_of(handler);
         if error != 0 {
             return error;
         }
@@ -85,7 +84,7 @@ pub(crate) unsafe fn note_computed(table: Opaque) {
 pub(crate) unsafe fn is_spoiled(handler: Opaque, old: Opaque) -> bool {
     let read = READS.with_borrow_mut(|reads| reads.extract_if(.., |read| read.handler == handler).last());
     // SAFETY: the caller vouches for the handler.
-    let record = unsafe { second_record(Fields::table_of(handler)) };
+    let record = unsafe { second_record(table_of(handler)) };
     read.is_some_and(|read| record.as_ptr() == old.cast() && record != read.record)
 }
 

@@ -14,10 +14,8 @@ use crate::Thread;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::{engine, innodb};
 use crate::sys::process::guarded;
+use crate::sys::structures::StoredPosition;
 use crate::sys::symbols::symbols;
-
-/// The server's `XID`: three numbers and 128 bytes.
-type StoredPosition = [u64; 19];
 
 thread_local! {
     static DEFERRED: Cell<Option<StoredPosition>> = const { Cell::new(None) };

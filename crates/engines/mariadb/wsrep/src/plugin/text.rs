@@ -12,16 +12,17 @@
 //! first runs. `CREATE FUNCTION` refuses the name of a built-in function, so they get their builder only after the
 //! server's `init_file` has run.
 
-use std::ffi::{OsStr, c_ulonglong};
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::ptr::{from_ref, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 use crate::innodb::generated;
-use crate::schema::definition::{SHARE_PATH, field};
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::layout::{SHARE_PATH, field};
 use crate::sys::process::guarded;
+use crate::sys::structures::{Builder, Cast, NativeFunction};
 use crate::sys::symbols::symbols;
 use crate::{Sql, Thread};
 
@@ -30,41 +31,15 @@ const ER_FUNCTION_NOT_DEFINED: u32 = 1128;
 /// One would do. But earlier builds have no limit, and members must give a table the same definition during an upgrade.
 const MOST_CASTS: usize = 200;
 
-/// The server's `Native_func_registry`. The parser passes over one that has no builder.
-#[repr(C)]
-struct Entry {
-    name: Buffer,
-    builder: AtomicPtr<Builder>,
-}
-
-// SAFETY: its name is a static string.
-unsafe impl Send for Entry {}
-// SAFETY: the same.
-unsafe impl Sync for Entry {}
-
-/// The server's `Create_func`: a C++ object that has no fields, and of whose methods only the first is ever called.
-#[repr(C)]
-struct Builder {
-    methods: &'static [unsafe extern "C" fn(Opaque, Opaque, &Buffer, Opaque) -> Opaque; 1],
-}
-
-/// The server's `Type_cast_attributes`.
-#[repr(C)]
-pub(crate) struct Cast {
-    character_set: Opaque,
-    _length_and_decimals: [c_ulonglong; 2],
-    _are_specified: [bool; 2],
-}
-
 static BUILDER: Builder = Builder { methods: &[build] };
-static ENTRIES: OnceLock<Vec<Entry>> = OnceLock::new();
+static ENTRIES: OnceLock<Vec<NativeFunction>> = OnceLock::new();
 
 /// The first step.
 ///
 /// # Safety
 /// No thread may be parsing SQL.
 pub(crate) unsafe fn reserve(names: &[&'static str]) {
-    let entry = |name: &&str| Entry {
+    let entry = |name: &&str| NativeFunction {
         name: Buffer { start: name.as_ptr(), length: name.len() },
         builder: AtomicPtr::new(null_mut()),
     };

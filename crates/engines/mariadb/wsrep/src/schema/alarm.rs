@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{TIMER_FUNCTION_WORD, TIMER_WORDS};
 use crate::sys::symbols::symbols;
 
 /// A way in which a schema change goes through a table's rows.
@@ -96,10 +97,6 @@ thread_local! {
     static LIMIT: RefCell<Option<Limit>> = const { RefCell::new(None) };
 }
 
-/// How many words of a session are searched for its timer, and how many a `thr_timer_t` has before its function.
-const SESSION_WORDS: usize = 4096;
-const WORDS_BEFORE_FUNCTION: usize = 4;
-
 const KILL_QUERY: c_int = 4;
 
 /// The place of `THD::query_timer`, in words.
@@ -112,8 +109,8 @@ pub(crate) fn find_timer(thread: &Thread) -> Option<usize> {
     // SAFETY: the session has these two words, and the search ends at them. No word is followed as a pointer.
     let is_there =
         |place: &usize| unsafe { thread.0.cast::<usize>().add(*place).cast::<[usize; 2]>().read() == wanted };
-    let place = (WORDS_BEFORE_FUNCTION..SESSION_WORDS).find(is_there)?;
-    Some(*TIMER.get_or_init(|| place - WORDS_BEFORE_FUNCTION))
+    let place = (TIMER_FUNCTION_WORD..TIMER_WORDS).find(is_there)?;
+    Some(*TIMER.get_or_init(|| place - TIMER_FUNCTION_WORD))
 }
 
 impl Thread {

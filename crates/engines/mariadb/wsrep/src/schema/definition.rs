@@ -6,33 +6,20 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::OnceLock;
 
 use crate::server::provider::{allows, has_provider};
 use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
+use crate::sys::layout::{
+    ALTER_INFO_COLUMNS, ALTER_INFO_DROPS, ALTER_INFO_KEYS, ALTER_INFO_NAME, ALTER_INFO_ORIGINAL_TABLE,
+    CREATE_FIELD_FLAGS, CREATE_FIELD_ORIGINAL, CREATE_INFO_ALTER_INFO, CREATE_INFO_DATA_DIRECTORY, DROP_NAME,
+    DROP_TYPE, FIELD_FLAGS, FIELD_NAME, FOREIGN_KEY_ACTIONS, INPLACE_INFO_CREATE_INFO,
+    INPLACE_INFO_OPERATIONS, KEY_TYPE, field, list, path_of,
+};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::{ColumnChange, NewTable, Sql, SqlError, Step, Thread};
-
-// The places of fields in the server's classes. `prove_definitions` tries them out.
-const TABLE_SHARE: usize = 0;
-pub(crate) const SHARE_PATH: usize = 640;
-const CREATE_INFO_DATA_DIRECTORY: usize = 136;
-const CREATE_INFO_ALTER_INFO: usize = 568;
-const ALTER_INFO_NAME: usize = 0;
-const ALTER_INFO_DROPS: usize = 32;
-const ALTER_INFO_KEYS: usize = 80;
-const ALTER_INFO_COLUMNS: usize = 128;
-const ALTER_INFO_ORIGINAL_TABLE: usize = 224;
-const CREATE_FIELD_FLAGS: usize = 104;
-const CREATE_FIELD_ORIGINAL: usize = 224;
-const DROP_TYPE: usize = 8;
-const FIELD_NAME: usize = 48;
-pub(crate) const FIELD_FLAGS: usize = 136;
-const INPLACE_INFO_OPERATIONS: usize = 64;
-const KEY_TYPE: usize = 12;
-const FOREIGN_KEY_ACTIONS: usize = 224;
 
 const NOT_NULL: u32 = 1;
 const AUTO_INCREMENT: u32 = 512;
@@ -192,7 +179,7 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl F
         }
         let (asked, answer) = (*operations, own());
         WANTS_REBUILD.set(false);
-        if !may_define(table, field(inplace_info, 0), Some(answer)) {
+        if !may_define(table, field(inplace_info, INPLACE_INFO_CREATE_INFO), Some(answer)) {
             return ALTER_ERROR;
         }
         if is_rebuilding || (WANTS_REBUILD.get() && answer == ALTER_NO_REBUILD_WITH_LOCK) {
@@ -250,7 +237,7 @@ pub(crate) unsafe fn before_scan(table: Opaque) {
 }
 
 unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) -> bool {
-    // SAFETY: the server passes these objects, and they have the fields that are named above.
+    // SAFETY: the server passes these objects, and they have the fields that `layout` names.
     let (path, alter_info) =
         unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
     let is_rehearsal = is_rehearsing();
@@ -294,30 +281,6 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) ->
 
 // Each of the rest is safe for an object of the server's that has the fields which it reads.
 
-pub(crate) unsafe fn field<T>(object: Opaque, place: usize) -> T {
-    // SAFETY: see above.
-    unsafe { object.byte_add(place).cast::<T>().read() }
-}
-
-/// The items of a `List`, which has its first node, its last, and its length. A node has the next, and its item.
-unsafe fn list(object: Opaque, place: usize) -> Vec<Opaque> {
-    let mut items = Vec::new();
-    // SAFETY: see above.
-    unsafe {
-        let mut node = field::<Opaque>(object, place);
-        for _ in 0..field::<u32>(object, place + 16) {
-            items.push(field(node, 8));
-            node = field(node, 0);
-        }
-    }
-    items
-}
-
-pub(crate) unsafe fn path_of(table: Opaque) -> PathBuf {
-    // SAFETY: see above.
-    unsafe { OsStr::from_bytes(field::<Buffer>(field(table, TABLE_SHARE), SHARE_PATH).bytes()).into() }
-}
-
 unsafe fn column_change(column: Opaque) -> ColumnChange {
     // SAFETY: see above.
     let (original, gained) = unsafe {
@@ -345,7 +308,7 @@ unsafe fn dropped_key(drop: Opaque) -> Option<String> {
     // SAFETY: see above. An `Alter_drop` begins with a name, which a foreign key always has.
     unsafe {
         let is_key = field::<u32>(drop, DROP_TYPE) == DROPPED_FOREIGN_KEY;
-        is_key.then(|| CStr::from_ptr(field(drop, 0)).to_string_lossy().into())
+        is_key.then(|| CStr::from_ptr(field(drop, DROP_NAME)).to_string_lossy().into())
     }
 }
 

@@ -15,15 +15,13 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::ENTRY_WORDS;
 use crate::sys::process::guarded;
 use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 const NOT_SUPPORTED: u32 = 1235;
 const REFUSAL: &str = "a DEFAULT from a sequence can corrupt the server's memory in a prepared or stored statement; \
     send it as plain text, or drop that default and call NEXTVAL() in a trigger";
-
-/// A `TABLE_LIST` has more words than this, and the address of its open table is among these.
-const ENTRY_WORDS: usize = 96;
 
 /// The server's `handle_table`, which adds the tables that a write or a `DEFAULT()` needs besides. It gives true for an error.
 type AddTables = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, Opaque) -> bool;

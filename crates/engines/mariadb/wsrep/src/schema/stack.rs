@@ -10,11 +10,10 @@ use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 
 use crate::Thread;
+use crate::sys::layout::SESSION_WORDS;
 
 /// The server's default is 292 KiB in all.
 const RESERVE: usize = 64 << 10;
-/// A session is larger than this.
-const SESSION_WORDS: usize = 2048;
 
 thread_local! {
     /// The word that has been moved, and what it was.

@@ -9,10 +9,9 @@
 use std::cell::Cell;
 use std::sync::{OnceLock, RwLock};
 
-use crate::schema::definition::{field, path_of};
-use crate::server::fields::Fields;
 use crate::server::provider::allows;
 use crate::sys::abi::{Opaque, OpenTable, StorageEngine};
+use crate::sys::layout::{TABLE_DEFAULTS, field, path_of, table_of};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{HEADER, place_in, words_of};
@@ -29,9 +28,6 @@ struct Partitions {
 }
 
 static PARTITIONS: OnceLock<Partitions> = OnceLock::new();
-
-/// Where a `TABLE` lists the columns whose defaults are expressions, just after the generated ones.
-const TABLE_DEFAULTS: usize = crate::innodb::generated::TABLE_GENERATED_COLUMNS + 8;
 
 /// The addresses of the open tables that no other statement may get.
 static TIED: RwLock<Vec<usize>> = RwLock::new(Vec::new());
@@ -54,7 +50,7 @@ pub(crate) fn note_error(thread: &Thread) {
 /// `handler` must be InnoDB's for a `TABLE` of this thread's.
 pub(crate) unsafe fn may_open(handler: Opaque) -> bool {
     // SAFETY: the caller vouches for the handler.
-    let table = unsafe { Fields::table_of(handler) };
+    let table = unsafe { table_of(handler) };
     // SAFETY: and for the table.
     if unsafe { field::<Opaque>(table, TABLE_DEFAULTS) }.is_null() || Thread::current_if_any().is_none() {
         return true;
@@ -95,8 +91,8 @@ pub(crate) unsafe extern "C" fn release(handler: Opaque) {
         });
         // SAFETY: the server passes an open table, which this thread is still using.
         unsafe {
-            if untie(Fields::table_of(handler)) || must_close {
-                (symbols().close_after_use)(Fields::table_of(handler));
+            if untie(table_of(handler)) || must_close {
+                (symbols().close_after_use)(table_of(handler));
             }
             (symbols().release_table)(handler)
         }

@@ -9,16 +9,11 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::Thread;
-use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{
+    ENTRY_NEXT, ENTRY_TABLE, LOCKED_TABLES_FIRST, THREAD_DATABASE_COLLATION, THREAD_LOCKED_TABLES, field,
+};
 use crate::sys::symbols::symbols;
-
-// The places of fields in the server's classes. `prove` tries them out.
-const THREAD_DATABASE_COLLATION: usize = 15288;
-const THREAD_LOCKED_TABLES: usize = 16672;
-const LOCKED_TABLES_FIRST: usize = 64;
-const ENTRY_NEXT: usize = 8;
-const ENTRY_TABLE: usize = 264;
 
 /// How many [`Uncached`] there are, and the size that the cache had before the first.
 static HOLDERS: Mutex<(usize, u64)> = Mutex::new((0, 0));
@@ -114,7 +109,7 @@ impl Thread {
     }
 }
 
-/// Tries out the places above, by showing made-up objects to the server's functions that use them.
+/// Tries out the places of a session's locked tables and collation, by showing made-up objects to the server's functions that use them.
 pub(crate) fn prove() -> Result<(), String> {
     const WORDS: usize = 8192;
     let mut objects = [(); 5].map(|()| vec![0usize; WORDS]);

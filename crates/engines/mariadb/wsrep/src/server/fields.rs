@@ -7,10 +7,15 @@ use std::cell::RefCell;
 use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
 
-use crate::fulltext::Pending;
 use crate::schema::alarm;
 use crate::server::thread::{Isolation, SELECT};
 use crate::sys::abi::Opaque;
+use crate::sys::fulltext::Pending;
+use crate::sys::layout::{
+    ARENA_STATE_WORD, BITMAP_WORDS, CLIENT_FLAG_BYTES, CLIENT_STATE_WORDS, COMMAND_HALVES,
+    DOCUMENTS_AFTER_LOCKS, OWN_ARENA_BYTES, PARSED_WORDS, QUERY_WORDS, SESSION_WORDS, SHARE_WORDS,
+    TRANSACTION_WORDS, share_of,
+};
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::HEADER;
 use crate::{Sql, Thread};
@@ -43,36 +48,14 @@ const LEVELS: [&str; 8] = [
 /// The bits of its byte that `trx_t::isolation_level` takes.
 const LEVEL_BITS: u8 = 3;
 
-/// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
-const TRANSACTION_WORDS: usize = 1024;
-const SESSION_WORDS: usize = 2048;
-/// This search ends at its first match, which is near the session's end.
-const CLIENT_STATE_WORDS: usize = 8192;
-/// `THD::wsrep_client_thread` lies this near before that.
-const CLIENT_FLAG_BYTES: usize = 2048;
-/// `THD::db` lies this near after the statement's text.
-const QUERY_WORDS: usize = 10;
-/// `THD::lex` is among the session's first words, and `LEX::sql_command` among the first halves of words of what it points to.
-const PARSED_WORDS: usize = 32;
-const COMMAND_HALVES: usize = 8;
-const SHARE_WORDS: usize = 160;
-
-/// `trx_t::fts_trx` is this many words after `autoinc_locks`, a vector whose first word points to its own third, and whose
-/// second says that it is empty and has room for four.
-const DOCUMENTS_AFTER_LOCKS: usize = 7;
 const NO_LOCKS_OF_FOUR: u64 = 4 << 32;
-
-/// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
-const BITMAP_WORDS: usize = 4;
 
 /// The option that `unique_checks = 0` sets.
 pub(crate) const NO_UNIQUE_CHECKS: i64 = 1 << 27;
 
 const SIMULTANEOUS_ASSIGNMENT: u64 = 1 << 33;
 
-/// The word of an arena that points to its `MEM_ROOT`.
-const ARENA_MEMORY: usize = 2;
-/// The next one begins with its state, which is this until a statement has been prepared.
+/// An arena's state until a statement has been prepared.
 const UNPREPARED: i32 = 0;
 
 /// Each is a number of words from the object's start.
@@ -238,7 +221,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
                 words == [locks.add(2) as u64, NO_LOCKS_OF_FOUR, 0]
             });
             search.database.retain(|&place| (*after_query(thread, place))[1] == DATABASE.len());
-            let share = *table.cast::<*const usize>();
+            let share = share_of(table).cast::<usize>();
             search.names.retain(|&place| {
                 let [key, _, database, database_bytes, name, name_bytes] = *share.add(place).cast();
                 let are_in_key = database == key && name == usize::wrapping_add(key, DATABASE.len() + 1);
@@ -388,7 +371,7 @@ impl Thread {
         // SAFETY: the search has shown where the arena is.
         unsafe {
             let statement = Fields::get().and_then(|fields| prepared_statement(self, fields.arena));
-            statement.is_some_and(|it| *it.add(ARENA_MEMORY + 1).cast::<i32>() == UNPREPARED)
+            statement.is_some_and(|it| *it.add(ARENA_STATE_WORD).cast::<i32>() == UNPREPARED)
         }
     }
 
@@ -401,10 +384,9 @@ impl Thread {
 
 /// Whether the session's word at `place` points into the session's own beginning, where its arena is.
 unsafe fn is_own_arena(thread: &Thread, place: usize) -> bool {
-    const BEGINNING_BYTES: usize = 128;
     // SAFETY: the caller vouches for the place.
     let word = unsafe { thread.0.cast::<usize>().add(place).read_volatile() };
-    word.wrapping_sub(thread.0 as usize) < BEGINNING_BYTES
+    word.wrapping_sub(thread.0 as usize) < OWN_ARENA_BYTES
 }
 
 /// InnoDB's transaction for the thread, or null if it has never used InnoDB.
@@ -544,16 +526,7 @@ impl Fields {
     /// `table` must be an open `TABLE`.
     pub unsafe fn indexes(&self, table: Opaque) -> u32 {
         // SAFETY: a `TABLE` begins with its share, and the search has shown where that has this number.
-        unsafe { *table.cast::<*const u32>().read().add(self.indexes) }
-    }
-
-    /// The `TABLE` of an open handler, which begins with its method table, its share and that.
-    ///
-    /// # Safety
-    /// `handler` must be an open table of InnoDB's.
-    pub unsafe fn table_of(handler: Opaque) -> Opaque {
-        // SAFETY: the caller vouches for it.
-        unsafe { *handler.cast::<Opaque>().add(2) }
+        unsafe { *share_of(table).cast::<u32>().add(self.indexes) }
     }
 
     /// Packs a row into `buffer` as a rows event would have it, with all of its columns.
@@ -564,7 +537,7 @@ impl Fields {
         // SAFETY: the search has shown where the share has its set of all columns. `max_row_length` is the server's own
         // bound on what `pack_row` writes.
         let length = unsafe {
-            let columns = (*table.cast::<*const usize>()).add(self.names - BITMAP_WORDS).cast();
+            let columns = share_of(table).cast::<usize>().add(self.names - BITMAP_WORDS).cast();
             let room = (symbols().max_row_length)(table, columns, record);
             buffer.resize(room.max(buffer.len()), 0);
             (symbols().pack_row)(table, columns, buffer.as_mut_ptr(), record)
@@ -579,7 +552,7 @@ impl Fields {
     pub unsafe fn pack_column(&self, table: Opaque, record: *const u8, column: usize) -> Option<Vec<u8>> {
         // SAFETY: as above. The server makes a set in the room that it is given, and keeps its bits in the order of the bytes.
         unsafe {
-            let all = (*table.cast::<*const usize>()).add(self.names - BITMAP_WORDS);
+            let all = share_of(table).cast::<usize>().add(self.names - BITMAP_WORDS);
             let count = *all.add(BITMAP_WORDS - 1).cast::<u32>();
             let (mut set, mut bits) = ([0usize; BITMAP_WORDS], vec![0u64; count as usize / 64 + 1]);
             (symbols().my_bitmap_init)(set.as_mut_ptr().cast(), bits.as_mut_ptr(), count, 0);
@@ -597,7 +570,7 @@ impl Fields {
     pub unsafe fn name<'a>(&self, table: Opaque) -> Option<&'a [u8]> {
         // SAFETY: the search has shown where the share has its key and those names.
         unsafe {
-            let share = *table.cast::<*const usize>();
+            let share = share_of(table).cast::<usize>();
             let [key, key_bytes, _, database_bytes, _, name_bytes]: [usize; 6] =
                 *share.add(self.names).cast();
             // A temporary table's key goes on with the number of its session.

@@ -1,28 +1,21 @@
 //! Lists the variables in which a session differs from the server.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_int};
 use std::ptr::{null, null_mut};
 
 use crate::Thread;
 use crate::server::variable::{GLOBAL, SESSION};
-use crate::sys::abi::{Opaque, slice};
+use crate::sys::abi::slice;
+use crate::sys::layout::VARIABLE_FLAGS;
+use crate::sys::structures::Listed;
 use crate::sys::symbols::symbols;
 
-/// Where a `sys_var` has its flags, the bits of those that give its scope, and the scopes of one that a session has.
-const FLAGS: usize = 176;
+/// The bits of a variable's flags that give its scope, and the scopes of one that a session has.
 const SCOPE: u32 = 1023;
 const SESSION_AND_GLOBAL: u32 = 1;
 const SESSION_ALONE: u32 = 2;
 /// The server's `SHOW_VAR_FUNC_BUFF_SIZE`, with room to spare.
 const VALUE_BYTES: usize = 4096;
-
-/// The server's `SHOW_VAR`.
-#[repr(C)]
-pub(crate) struct Listed {
-    name: *const c_char,
-    variable: Opaque,
-    kind: c_int,
-}
 
 impl Thread {
     /// The names of the variables whose value for the current statement is not the global one, in lower case. That
@@ -39,7 +32,7 @@ impl Thread {
             let mut entry = (server.list_variables)(self.0, false, SESSION);
             assert!(!entry.is_null(), "out of memory");
             while let Some(listed) = entry.as_ref().filter(|it| !it.name.is_null()) {
-                let scope = listed.variable.byte_add(FLAGS).cast::<u32>().read() & SCOPE;
+                let scope = listed.variable.byte_add(VARIABLE_FLAGS).cast::<u32>().read() & SCOPE;
                 let mut differs = scope == SESSION_ALONE;
                 if scope == SESSION_AND_GLOBAL {
                     libc::pthread_mutex_lock(values_lock);

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use crate::sys::abi;
 use crate::{Applier, Server, Step, Thread};
 
 /// A transaction's name and place. InnoDB stores both fields in the same atomic write as its rows, and gives
@@ -12,6 +13,12 @@ pub struct Gtid {
     pub uuid: [u8; 16],
     /// The place in the commit order.
     pub seqno: u64,
+}
+
+impl From<Gtid> for abi::Gtid {
+    fn from(gtid: Gtid) -> Self {
+        Self { uuid: gtid.uuid, seqno: gtid.seqno as i64 }
+    }
 }
 
 /// What kind of write set this is.

@@ -1,31 +1,11 @@
 //! Running SQL inside the server, from a thread of our own.
 
-use std::ffi::{CStr, c_char, c_int, c_uint, c_ulong};
+use std::ffi::{CStr, c_ulong};
 use std::ptr::null_mut;
 
 use crate::Server;
 use crate::sys::abi::{Opaque, slice};
 use crate::sys::symbols::symbols;
-
-/// The start of the server's table of client functions.
-#[repr(C)]
-pub(crate) struct Service {
-    init: unsafe extern "C" fn(Opaque) -> Opaque,
-    connect_locally: unsafe extern "C" fn(Opaque) -> Opaque,
-    _connect: usize,
-    error_number: unsafe extern "C" fn(Opaque) -> c_uint,
-    error_text: unsafe extern "C" fn(Opaque) -> *const c_char,
-    query: unsafe extern "C" fn(Opaque, *const u8, c_ulong) -> c_int,
-    _counts: [usize; 2],
-    store_result: unsafe extern "C" fn(Opaque) -> Opaque,
-    free_result: unsafe extern "C" fn(Opaque),
-    next_row: unsafe extern "C" fn(Opaque) -> *const *const u8,
-    close: unsafe extern "C" fn(Opaque),
-    _options: usize,
-    lengths: unsafe extern "C" fn(Opaque) -> *const c_ulong,
-    _set_character_set: usize,
-    columns: unsafe extern "C" fn(Opaque) -> c_uint,
-}
 
 /// A statement failed.
 #[derive(Clone, Debug, thiserror::Error)]

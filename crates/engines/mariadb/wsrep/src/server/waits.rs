@@ -8,12 +8,9 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{CONTEXT_BYTES, TICKET_CONTEXT_WORD};
 use crate::sys::symbols::symbols;
 
-/// The word of an `MDL_ticket` that points to its owner's `MDL_context`.
-const TICKET_CONTEXT: usize = 7;
-/// A session's `MDL_context` begins within so many of its first bytes.
-const NEAR: usize = 4096;
 /// `MDL_wait::TIMEOUT`, for which the waiter raises 1205.
 const TIMED_OUT: c_int = 3;
 
@@ -47,8 +44,8 @@ pub(crate) fn find_context(thread: &Thread) {
     unsafe extern "C" fn visit(ticket: Opaque, thread: Opaque, _is_granted: bool) -> c_int {
         // SAFETY: the server keeps the ticket alive, which has more words than this. The word is not followed.
         let offset =
-            unsafe { ticket.cast::<usize>().add(TICKET_CONTEXT).read() }.wrapping_sub(thread as usize);
-        if offset < NEAR {
+            unsafe { ticket.cast::<usize>().add(TICKET_CONTEXT_WORD).read() }.wrapping_sub(thread as usize);
+        if offset < CONTEXT_BYTES {
             let _ = CONTEXT.set(offset);
         }
         0
@@ -65,7 +62,7 @@ pub fn prove_waits() -> Result<(), String> {
 /// An `MDL_wait_for_graph_visitor`, which looks at one waiter and at those that are directly in its way.
 #[repr(C)]
 struct Visitor {
-    methods: &'static Methods,
+    methods: &'static VisitorMethods,
     /// `m_lock_open_count`, in the releases that have it.
     _count: usize,
     waiter: Opaque,
@@ -74,7 +71,7 @@ struct Visitor {
 }
 
 #[repr(C)]
-struct Methods {
+struct VisitorMethods {
     enter_node: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
     leave_node: unsafe extern "C" fn(&mut Visitor, Opaque),
     inspect_edge: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
@@ -103,7 +100,7 @@ impl Watched {
     fn visit(&self, ends_wait: bool) -> Vec<u64> {
         let Some(offset) = CONTEXT.get() else { return Vec::new() };
         let (methods, waiter) =
-            (&Methods { enter_node, leave_node, inspect_edge }, (self.thread + offset) as Opaque);
+            (&VisitorMethods { enter_node, leave_node, inspect_edge }, (self.thread + offset) as Opaque);
         let mut visitor = Visitor { methods, _count: 0, waiter, ends_wait, blockers: Vec::new() };
         // SAFETY: the thread lives while it is listed, and any thread may search from any context.
         unsafe { (symbols().visit_waits)(waiter, (&raw mut visitor).cast()) };

@@ -10,20 +10,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATUS, TRANSPORT_WORDS};
 use crate::sys::process::guarded;
+use crate::sys::structures::Write;
 use crate::sys::symbols::symbols;
 use crate::{Event, Sql, Thread};
-
-pub(crate) type Write = unsafe extern "C" fn(Opaque, *const u8, usize) -> isize;
-
-/// A `Vio` has more words than this, and `write` is among these.
-const TRANSPORT_WORDS: usize = 48;
-
-/// Where a `Diagnostics_area` has its error's number, and its message.
-const NUMBER_OFFSET: usize = 8;
-const MESSAGE_OFFSET: usize = 26;
-/// Where it says how the statement has ended, which is 0 until then.
-const STATUS_OFFSET: usize = 564;
 
 thread_local! {
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
@@ -217,8 +208,8 @@ impl Thread {
     pub fn progress(&self) -> Progress {
         // SAFETY: the word lies in the session's `Diagnostics_area`, and the server writes it whole.
         unsafe {
-            let area = (symbols().thd_get_error_message)(self.0).byte_sub(MESSAGE_OFFSET);
-            Progress(AtomicU32::from_ptr(area.byte_add(STATUS_OFFSET).cast()))
+            let area = (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE);
+            Progress(AtomicU32::from_ptr(area.byte_add(OUTCOME_STATUS).cast()))
         }
     }
 
@@ -229,8 +220,8 @@ impl Thread {
         }
         // SAFETY: the message lies in the `Diagnostics_area`, whose start is checked by the error's number.
         unsafe {
-            let area = (symbols().thd_get_error_message)(self.0).byte_sub(MESSAGE_OFFSET);
-            let number = area.byte_add(NUMBER_OFFSET).cast::<u32>().read_unaligned();
+            let area = (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE);
+            let number = area.byte_add(OUTCOME_NUMBER).cast::<u32>().read_unaligned();
             assert_eq!(number, self.error(), "a statement's outcome is kept as in MariaDB 10.11");
             (symbols().reset_outcome)(area);
         }

@@ -7,9 +7,9 @@ use std::sync::OnceLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::Thread;
+use crate::sys::layout::SESSION_WORDS;
 use crate::sys::symbols::symbols;
 
-const SESSION_WORDS: usize = 2048;
 pub(crate) const MILLION: u64 = 1_000_000;
 
 /// The place of `THD::start_time` in words. Its microseconds follow, and then the time that `SET timestamp` has fixed, or 0.

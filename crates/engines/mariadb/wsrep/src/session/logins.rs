@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_int};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use crate::Thread;
 use crate::server::provider::calls;
 use crate::sys::abi::{Opaque, Plugin};
 use crate::sys::process::guarded;
+use crate::sys::structures::{Authenticate, LoginMethod};
 use crate::sys::symbols::{address, symbols};
 
 const RIGHT: c_int = -1;
@@ -21,16 +22,6 @@ const NO_PASSWORD: c_int = 2;
 
 const LOGIN_REQUESTS: [c_int; 2] = [11, 17];
 const LONGEST_LOGIN: Duration = Duration::from_secs(10);
-
-type Authenticate = unsafe extern "C" fn(Opaque, Opaque) -> c_int;
-
-/// The beginning of the server's `st_mysql_auth`.
-#[repr(C)]
-struct Method {
-    _interface: c_int,
-    name: *const c_char,
-    authenticate: Authenticate,
-}
 
 static OWN: OnceLock<Authenticate> = OnceLock::new();
 /// When each login that is under way began, and its socket.
@@ -49,9 +40,9 @@ fn pending() -> MutexGuard<'static, BTreeMap<u64, (Instant, c_int)>> {
 /// The server must not take connections yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
     let plugins = address("builtin_maria_mysql_password_plugin")?.cast::<Plugin>();
-    // SAFETY: that is a list of plugins for logins, whose descriptions are writable and begin as `Method` says.
+    // SAFETY: that is a list of plugins for logins, whose descriptions are writable and begin as `LoginMethod` says.
     unsafe {
-        let method = &mut *(*plugins).description.cast::<Method>().cast_mut();
+        let method = &mut *(*plugins).description.cast::<LoginMethod>().cast_mut();
         if CStr::from_ptr(method.name) != c"mysql_native_password" {
             return Err("it checks passwords otherwise than MariaDB 10.11".into());
         }

@@ -34,12 +34,6 @@ impl Gtid {
     pub const NONE: Self = Self { uuid: [0; 16], seqno: -1 };
 }
 
-impl From<crate::Gtid> for Gtid {
-    fn from(gtid: crate::Gtid) -> Self {
-        Self { uuid: gtid.uuid, seqno: gtid.seqno as i64 }
-    }
-}
-
 /// A transaction's place in the order, and where it came from.
 #[repr(C)]
 pub struct Placement {

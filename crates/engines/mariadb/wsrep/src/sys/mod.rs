@@ -2,6 +2,9 @@
 
 pub(crate) mod abi;
 pub(crate) mod engines;
+pub(crate) mod fulltext;
+pub(crate) mod layout;
 pub(crate) mod process;
+pub(crate) mod structures;
 pub(crate) mod symbols;
 pub(crate) mod vtable;

@@ -8,11 +8,8 @@ use std::ffi::{CString, c_char, c_int, c_uint, c_ulong, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU8, AtomicU64};
 
-use crate::plugin::text::Cast;
-use crate::server::overrides::Listed;
-use crate::server::sql::Service;
-use crate::session::answers::Write;
 use crate::sys::abi::{Buffer, Opaque, StorageEngine};
+use crate::sys::structures::{Cast, Listed, Service, Write};
 
 macro_rules! symbols {
     ($($name:ident $(= $symbol:literal)?: $type:ty,)*) => {

@@ -17,8 +17,8 @@ use std::sync::OnceLock;
 use std::thread::LocalKey;
 
 use crate::Thread;
-use crate::schema::definition::{FIELD_FLAGS, field};
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{FIELD_FLAGS, FIELD_NULL_BYTE, FIELD_VALUE, field};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{HEADER, Wrapped, place_in, words_of};
@@ -36,10 +36,7 @@ const COMPARISONS: [&str; 8] = [
     "Item_equal",
 ];
 
-// Where a `Field` points to its value, and to the byte with its flag for `NULL`.
-const FIELD_VALUE: usize = 8;
-const FIELD_NULL_BYTE: usize = 16;
-// Two of its flags.
+// Two flags of a column.
 const BLOB: u32 = 1 << 4;
 const PART_OF_KEY: u32 = 1 << 14;
 

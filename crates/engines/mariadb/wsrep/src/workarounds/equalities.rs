@@ -15,6 +15,7 @@ use std::sync::OnceLock;
 
 use crate::Sql;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::NAME_WORDS;
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{Wrapped, bytes_of, place_in, replace_method, words_of};
@@ -24,9 +25,6 @@ use crate::workarounds::plans::column_classes;
 /// The addresses of the server's `test_if_ref`, which decides whether an equality can be dropped.
 static ASKER: OnceLock<Range<usize>> = OnceLock::new();
 static ADD_CONDITION: Wrapped = Wrapped::new();
-
-/// A condition has more words than this, and its name is among these.
-const NAME_WORDS: usize = 16;
 
 /// # Safety
 /// The server must have no thread that runs statements yet.

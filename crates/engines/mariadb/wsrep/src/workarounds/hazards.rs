@@ -5,9 +5,9 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::innodb::generated;
-use crate::schema::definition::field;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{THREAD_TABLE_FLAGS, field, table_of};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{place_in, replace_method, words_of};
@@ -15,8 +15,7 @@ use crate::{Subject, Thread};
 
 const NOT_SUPPORTED: u32 = 1235;
 
-/// The place of a session's `state_flags`, which `install` tries out, and the flag that says that its tables are put aside.
-const THREAD_TABLE_FLAGS: usize = 304;
+/// The flag of a session that says that its tables are put aside.
 const PUT_ASIDE: u32 = 1;
 
 /// The server's `check_vcol_func_processor`, which it calls for each part of an expression in a table's definition.
@@ -94,7 +93,7 @@ pub(crate) unsafe fn refuse_lock(thread: &Thread, handler: Opaque) -> bool {
     };
     let may_lock = thread.is_locking_tables() || thread.is_reading_handler() || thread.subject().is_some();
     // SAFETY: the caller vouches for the handler.
-    let name = unsafe { fields.name(Fields::table_of(handler)) };
+    let name = unsafe { fields.name(table_of(handler)) };
     if may_lock
         || CLONER.get() == Some(thread.statement())
         || name.is_none_or(|it| it.starts_with(b"mysql\0"))

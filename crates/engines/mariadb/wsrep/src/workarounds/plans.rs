@@ -11,13 +11,12 @@ use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{COLLATION_FLAGS, field};
 use crate::sys::symbols::address;
 use crate::sys::vtable::{constant_data, place_in, replace_method, words_of};
 
-/// The place of a `CHARSET_INFO`'s flags, which `install` tries out, and one of them.
-const COLLATION_FLAGS: usize = 12;
+/// A flag of a collation.
 const NOPAD: c_uint = 0x20000;
 
 /// The last of the two values of `scalar_comparison_op` that stand for `=` and `<=>`.

@@ -15,33 +15,17 @@ use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::methods_of_engine;
+use crate::sys::layout::{
+    INTERVAL_ENDS, INTERVAL_IS_NULLABLE, INTERVAL_KIND, INTERVAL_NEIGHBOURS, INTERVAL_NEXT_PART,
+    INTERVAL_OPEN_ENDS, INTERVAL_PART, LOOSE_START, PART_BYTES, PART_FLAGS, PART_LENGTH, PLAN_INDEX,
+    PLAN_START, SEARCH_INDEXES, WALK_START, WALKER_STEP, field,
+};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{place_in, replace_method, words_of};
 use crate::{Sql, Thread};
-
-// The places of fields in `RANGE_SEQ_IF`, `SEL_ARG_RANGE_SEQ` and `SEL_ARG`. `prove_ranges` tries them out.
-const WALKER_STEP: usize = 16;
-const WALK_START: usize = 24;
-const OPEN_ENDS: usize = 0;
-const PART: usize = 3;
-const IS_NULLABLE: usize = 4;
-const ENDS: usize = 32;
-const NEIGHBOURS: [usize; 2] = [64, 72];
-const NEXT_PART: usize = 88;
-const KIND: usize = 100;
-// The same for `TRP_RANGE`, `PARAM` and `KEY_PART`.
-const PLAN_START: usize = 32;
-const PLAN_INDEX: usize = 40;
-const SEARCH_INDEXES: usize = 368;
-const PART_BYTES: usize = 32;
-const PART_LENGTH: usize = 4;
-const PART_FLAGS: usize = 9;
-/// The same for `TRP_GROUP_MIN_MAX`.
-const LOOSE_START: usize = 3248;
 
 const DESCENDING: u8 = 128;
 const NO_UPPER_END: u8 = 2;
@@ -129,22 +113,22 @@ pub fn prove_ranges(sql: &mut Sql) -> Result<(), String> {
 /// `start` must be a `SEL_ARG` of this thread's.
 unsafe fn links_beyond(start: Opaque, parts: u8) -> Vec<[Opaque; 2]> {
     // SAFETY: the caller vouches for it.
-    unsafe { first_links(start, |_, next| field::<u8>(next, PART) >= parts) }
+    unsafe { first_links(start, |_, next| field::<u8>(next, INTERVAL_PART) >= parts) }
 }
 
 /// The same for the first link on each way that is wanted.
 unsafe fn first_links(start: Opaque, is_wanted: impl Fn(Opaque, Opaque) -> bool) -> Vec<[Opaque; 2]> {
     // SAFETY: the caller vouches for the first. The links of an interval are null, or lead to another `SEL_ARG`.
     unsafe {
-        let is_interval = |it: &Opaque| !it.is_null() && field::<c_int>(*it, KIND) == KEY_RANGE;
+        let is_interval = |it: &Opaque| !it.is_null() && field::<c_int>(*it, INTERVAL_KIND) == KEY_RANGE;
         let (mut found, mut trees) = (Vec::new(), Vec::from_iter(Some(start).filter(is_interval)));
         while !trees.is_empty() {
             for root in std::mem::take(&mut trees) {
-                let [after, before] = NEIGHBOURS.map(|way| {
+                let [after, before] = INTERVAL_NEIGHBOURS.map(|way| {
                     std::iter::successors(Some(root), move |&it| Some(field(it, way)).filter(is_interval))
                 });
                 for interval in after.chain(before.skip(1)) {
-                    match Some(field(interval, NEXT_PART)).filter(is_interval) {
+                    match Some(field(interval, INTERVAL_NEXT_PART)).filter(is_interval) {
                         Some(next) if is_wanted(interval, next) => found.push([interval, next]),
                         next => trees.extend(next),
                     }
@@ -194,7 +178,7 @@ unsafe extern "C" fn estimate<const ENGINE: usize>(
 
 unsafe fn link(from: Opaque, to: Opaque) {
     // SAFETY: the caller vouches that the first is an interval of this thread's.
-    unsafe { from.byte_add(NEXT_PART).cast::<Opaque>().write(to) }
+    unsafe { from.byte_add(INTERVAL_NEXT_PART).cast::<Opaque>().write(to) }
 }
 
 /// Whether an interval has one value, by the server's own test. It relies on the order of the rows in a range of such intervals.
@@ -202,14 +186,14 @@ unsafe fn is_point(interval: Opaque, length: u16) -> bool {
     // SAFETY: the caller vouches for the interval, and that its ends have that length unless they are open or `NULL`.
     unsafe {
         let value = |end| (!is_null(interval, end)).then(|| std::slice::from_raw_parts(end, length.into()));
-        let [least, most] = field::<[*const u8; 2]>(interval, ENDS);
-        field::<[u8; 2]>(interval, OPEN_ENDS) == [0; 2] && value(least) == value(most)
+        let [least, most] = field::<[*const u8; 2]>(interval, INTERVAL_ENDS);
+        field::<[u8; 2]>(interval, INTERVAL_OPEN_ENDS) == [0; 2] && value(least) == value(most)
     }
 }
 
 unsafe fn is_null(interval: Opaque, end: *const u8) -> bool {
     // SAFETY: the caller vouches that this is an end which the interval has.
-    unsafe { field::<u8>(interval, IS_NULLABLE) != 0 && *end != 0 }
+    unsafe { field::<u8>(interval, INTERVAL_IS_NULLABLE) != 0 && *end != 0 }
 }
 
 unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory: Opaque) -> Opaque {
@@ -217,7 +201,7 @@ unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory
     guarded(|| unsafe {
         let (start, index) = (field(plan, PLAN_START), field::<c_uint>(plan, PLAN_INDEX) as usize);
         let parts = field(search, SEARCH_INDEXES + index * size_of::<Opaque>());
-        let place = |it| usize::from(field::<u8>(it, PART)) * PART_BYTES;
+        let place = |it| usize::from(field::<u8>(it, INTERVAL_PART)) * PART_BYTES;
         let direction = |it| field::<u8>(parts, place(it) + PART_FLAGS) & DESCENDING;
         let mut links = first_links(start, |interval, next| direction(interval) != direction(next));
         if !links.is_empty() {
@@ -235,9 +219,9 @@ unsafe extern "C" fn list_loosely(plan: Opaque, search: Opaque, reads_rows: bool
     // SAFETY: the server's own method gets the server's arguments. A plan has an interval there, or null.
     guarded(|| unsafe {
         let has_all = |it: Opaque| {
-            field::<c_int>(it, KIND) == KEY_RANGE
-                && field::<[u8; 2]>(it, OPEN_ENDS) == [0, NO_UPPER_END]
-                && is_null(it, field(it, ENDS))
+            field::<c_int>(it, INTERVAL_KIND) == KEY_RANGE
+                && field::<[u8; 2]>(it, INTERVAL_OPEN_ENDS) == [0, NO_UPPER_END]
+                && is_null(it, field(it, INTERVAL_ENDS))
         };
         if crate::workarounds::bounds::has_rounded() {
             return null_mut();

@@ -9,13 +9,10 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::Thread;
-use crate::schema::definition::field;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{STRATEGY_IS_DONE, field};
 use crate::sys::process::guarded;
 use crate::sys::vtable::{place_in, replace_method, words_of};
-
-/// Where the server's `Multiupdate_prelocking_strategy` notes that it has resolved them. Starting over clears that.
-const IS_DONE: usize = 8;
 
 /// The server's error for a statement that did nothing, and may be sent again.
 const TIMED_OUT: u32 = 1205;
@@ -52,7 +49,7 @@ unsafe extern "C" fn resolve(strategy: Opaque, thread: Opaque) -> bool {
     guarded(|| unsafe {
         let thread = Thread::new(thread);
         let now = Some((thread.statement(), strategy));
-        if !field::<bool>(strategy, IS_DONE) && RESOLVED.replace(now) == now {
+        if !field::<bool>(strategy, STRATEGY_IS_DONE) && RESOLVED.replace(now) == now {
             thread
                 .raise(TIMED_OUT, "the UPDATE had to give way to a table lock or a schema change; try again");
             return true;

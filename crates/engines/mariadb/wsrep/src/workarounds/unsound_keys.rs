@@ -9,16 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{SHARE_KEYS_IN_USE_WORD, share_of};
 use crate::sys::symbols::symbols;
 
-/// The word in which a `TABLE_SHARE` has a bit for each key that is in use.
-const KEYS_IN_USE: usize = 86;
 const NOT_SUPPORTED: u32 = 1235;
 
 /// Tries that place out.
 pub(crate) fn prove() -> Result<(), String> {
-    let mut share = [0_u64; 4 * KEYS_IN_USE];
-    share[KEYS_IN_USE] = 5;
+    let mut share = [0_u64; 4 * SHARE_KEYS_IN_USE_WORD];
+    share[SHARE_KEYS_IN_USE_WORD] = 5;
     // SAFETY: this only reads two sets of keys from the share.
     let usable = unsafe { (symbols().usable_keys)(share.as_mut_ptr().cast(), null_mut()) };
     if usable == 5 {
@@ -32,7 +31,7 @@ pub(crate) fn prove() -> Result<(), String> {
 /// `table` must be a `TABLE`, which begins with its share, and must outlive the result.
 unsafe fn keys_in_use<'a>(table: Opaque) -> &'a AtomicU64 {
     // SAFETY: the caller vouches for it.
-    unsafe { AtomicU64::from_ptr((*table.cast::<*mut u64>()).add(KEYS_IN_USE)) }
+    unsafe { AtomicU64::from_ptr(share_of(table).cast::<u64>().add(SHARE_KEYS_IN_USE_WORD)) }
 }
 
 /// # Safety
