@@ -19,7 +19,7 @@ use libc::AT_FDCWD;
 use crate::files::unread;
 use crate::sys::abi::Opaque;
 use crate::sys::process::exit;
-use crate::sys::symbols::address;
+use crate::sys::symbols::{PREPARE_SHUTDOWN, address};
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
 
@@ -100,7 +100,7 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
 /// purge before that. In any other run, a purge that needs a table with a virtual key would try for ever to open it.
 fn stop_the_purge() {
     // Another program has no such function.
-    if let Ok(stop) = address("_Z15ha_pre_shutdownv") {
+    if let Ok(stop) = address(PREPARE_SHUTDOWN) {
         // SAFETY: it takes and gives nothing, and InnoDB heeds only the first call.
         unsafe { std::mem::transmute::<Opaque, unsafe extern "C" fn()>(stop)() }
     }

@@ -4,14 +4,12 @@
 //! rank of a row which it has not come to, and crashes. So a partition is given the search that is meant before it is read.
 
 use std::cell::Cell;
-use std::ffi::c_int;
-use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::sys::abi::Opaque;
 use crate::sys::fulltext::{PartSearch, WholeSearch};
 use crate::sys::layout::{HANDLER_WORDS, outer_handler, table_of};
-use crate::sys::symbols::address;
+use crate::sys::symbols::symbols;
 
 /// The word in which a handler has the search whose rows it returns.
 static PLACE: OnceLock<usize> = OnceLock::new();
@@ -25,12 +23,8 @@ pub(crate) fn install() -> Result<(), String> {
     let methods = [note as extern "C" fn(Opaque); 5];
     let searches = [&raw const methods; HANDLER_WORDS];
     let mut handler = searches.each_ref();
-    // SAFETY: the mangled name vouches for the arguments.
-    unsafe {
-        let start =
-            transmute::<Opaque, unsafe extern "C" fn(Opaque) -> c_int>(address("_ZN8ha_maria7ft_initEv")?);
-        start(handler.as_mut_ptr().cast());
-    }
+    // SAFETY: each word that it may follow leads to `note`.
+    unsafe { (symbols().start_aria_search)(handler.as_mut_ptr().cast()) };
     let place = searches.iter().position(|it| std::ptr::from_ref(it).addr() == CALLED.get());
     let place = place.ok_or("it keeps a search otherwise than the releases that Synod knows")?;
     PLACE.set(place).map_err(|_| "it is loaded already".into())

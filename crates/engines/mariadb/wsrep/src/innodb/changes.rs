@@ -8,7 +8,7 @@
 //! Its state is thread-local, and so goes with a [loan](crate::Loan).
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,7 @@ use crate::sys::engines::{engine, innodb};
 use crate::sys::layout::{outer_handler, table_of};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
+use crate::sys::vtable::is_sequence_handler;
 use crate::workarounds::skip_locked;
 use crate::{ChangingRow, Event, Step, Thread, fulltext};
 
@@ -411,7 +412,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     let row = Row { session: &session, table, name };
     if let Change::Update { new, .. } = change
         // SAFETY: the caller vouches for the table.
-        && unsafe { row.is_of_sequence() }
+        && unsafe { is_sequence_handler(outer_handler(table)) }
     {
         // SAFETY: the caller vouches for the record.
         return unsafe { row.take_step(new, || own(change)) };
@@ -550,14 +551,6 @@ impl Row<'_> {
                 Change::Delete(old) => digest.vanish(version(old)),
             });
         });
-    }
-
-    unsafe fn is_of_sequence(&self) -> bool {
-        // SAFETY: the word before a C++ object's methods leads to its `type_info`, whose second word is the class's name.
-        unsafe {
-            let class = *(*outer_handler(self.table).cast::<*const *const *const c_char>()).sub(1);
-            CStr::from_ptr(*class.add(1)) == c"11ha_sequence"
-        }
     }
 
     /// Has the provider log a sequence's new row, and then InnoDB write it, which is what `own` does. Nothing can undo that,

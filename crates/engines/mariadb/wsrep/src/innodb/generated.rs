@@ -13,24 +13,24 @@
 //! For the first two, each expression gets a copy of its C++ method table, in which `save_in_field` leads here.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::ffi::c_int;
-use std::mem::transmute;
-use std::ptr::null;
-use std::sync::{Mutex, OnceLock};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
 
 use crate::innodb::changes::Change;
 use crate::innodb::defaults::{self, Replaced};
 use crate::innodb::images;
 use crate::server::fields::Fields;
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::hook::ObjectHook;
 use crate::sys::layout::{
     FIELD_FLAGS, FIELD_GENERATOR, FIELD_TABLE, FIELD_VALUE, GENERATOR_EXPRESSION, GENERATOR_IS_STORED,
     SHARE_PATH, STRING_WORDS, TABLE_GENERATED_COLUMNS, TABLE_RECORDS, field, outer_handler, table_of,
 };
+use crate::sys::methods::{self, Save};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::sys::vtable::start_of;
 use crate::{Sql, Thread};
 
 // The flags of a column.
@@ -40,19 +40,7 @@ const IN_PARTITION_FUNCTION: u32 = 1 << 19;
 const BEHIND_VIRTUAL_KEY: u32 = 1 << 20;
 const HASH_OF_KEY: u32 = 1 << 30;
 
-type Save = unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int;
-
-/// The method tables of expressions.
-struct Methods {
-    /// Where they have `save_in_field`, after the header.
-    save: usize,
-    /// How many words are copied. Not every class exports its table, so this is more than any has.
-    length: usize,
-    /// Each copy, by the address of its original. It has the class's own `save_in_field` before its header.
-    copies: Mutex<BTreeMap<usize, &'static [usize]>>,
-}
-
-static METHODS: OnceLock<Methods> = OnceLock::new();
+static SAVE: OnceLock<ObjectHook<Save>> = OnceLock::new();
 
 thread_local! {
     /// The session's own settings while the server opens a table for it, and that table's share.
@@ -63,10 +51,8 @@ thread_local! {
 
 pub(crate) fn install() -> Result<(), String> {
     defaults::find()?;
-    let item = words_of("_ZTV4Item")?;
-    let save = place_in(item, "_ZN4Item13save_in_fieldEP5Fieldb")? - HEADER;
-    let methods = Methods { save, length: 2 * item.len(), copies: Mutex::default() };
-    METHODS.set(methods).map_err(|_| "it is loaded already".into())
+    SAVE.set(ObjectHook::new(methods::SAVE_IN_FIELD, save_in_field)?)
+        .map_err(|_| "it is loaded already".into())
 }
 
 /// Tries out that a locator is computed under the server's settings, and a stored column only by its row's writer.
@@ -145,32 +131,15 @@ pub(crate) fn is_opening() -> bool {
 /// # Safety
 /// `table` must be a `TABLE` of this thread's.
 pub(crate) unsafe fn watch(table: Opaque) {
-    let Methods { save, length, copies } = METHODS.get().expect("nothing leads here before it is set");
-    let ours = save_in_field as Save as usize;
-    // SAFETY: the caller vouches for the table. An expression's first word points past the header of its method table,
-    // and the server's other constants follow that table.
-    unsafe {
-        for column in Column::all_of(table) {
-            let methods = column.expression().cast::<*const usize>();
-            let original = *methods;
-            if *original.add(*save) != ours {
-                let mut copies = copies.lock().expect("a panic ends the process");
-                let copy = copies.entry(original.addr()).or_insert_with(|| {
-                    let mut copy = vec![*original.add(*save)];
-                    copy.extend(std::slice::from_raw_parts(original.sub(HEADER), *length));
-                    copy[1 + HEADER + save] = ours;
-                    copy.leak()
-                });
-                *methods = copy[1 + HEADER..].as_ptr();
-            }
-        }
-    }
+    let hook = SAVE.get().expect("nothing leads here before it is set");
+    // SAFETY: the caller vouches for the table, and so for its expressions.
+    unsafe { Column::all_of(table).iter().for_each(|column| hook.attach(column.expression())) }
 }
 
 unsafe extern "C" fn save_in_field(expression: Opaque, column: Opaque, is_exact: bool) -> c_int {
     // SAFETY: the expression has a copy that `watch` has made, and the server passes the column that it belongs to.
     guarded(|| unsafe {
-        let own = transmute::<usize, Save>(*expression.cast::<*const usize>().read().sub(1 + HEADER));
+        let own = ObjectHook::<Save>::own(expression);
         let (thread, target) = (Thread::current(), Column(column));
         if target.is_stored() && !IS_CHECKING.get() && !is_for_new_row(&thread, &target) {
             return 0;
@@ -193,12 +162,12 @@ fn is_for_new_row(thread: &Thread, column: &Column) -> bool {
     let server = symbols();
     // The server does not pass its reason on. But for a deletion and for InnoDB it sets up a handler of errors first.
     let for_old_rows = [server.forgiving_handler, server.counting_handler, server.silencing_handler];
-    let mut ours: [*const *const usize; 2] = [null(); 2];
+    let mut ours: [Opaque; 2] = [null_mut(); 2];
     // SAFETY: a handler has its method table, and then the handler before it, which the server sets. Nothing calls ours.
     let class = unsafe {
         (server.push_error_handler)(thread.0, ours.as_mut_ptr().cast());
         (server.pop_error_handler)(thread.0);
-        ours[1].as_ref().map(|methods| methods.sub(HEADER))
+        (!ours[1].is_null()).then(|| start_of(ours[1]))
     };
     let is_for_old_row = for_old_rows.into_iter().any(|it| class == Some(it));
     !is_for_old_row && !column.is_in_second_record() && !images::is_applying()

@@ -9,7 +9,6 @@
 //! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
 
 use std::ffi::{c_char, c_int, c_uint, c_ulong};
-use std::mem::transmute;
 use std::sync::OnceLock;
 
 use crate::innodb::changes::{self, Change};
@@ -20,9 +19,10 @@ use crate::schema::table_cache::release;
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::innodb;
+use crate::sys::handler::{Methods, derive};
 use crate::sys::layout::table_of;
 use crate::sys::process::guarded;
-use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::sys::vtable::{set_methods, start_of};
 use crate::workarounds::skip_locked;
 use crate::{Pass, Thread};
 
@@ -48,63 +48,39 @@ enum Mode {
     Plain,
 }
 
-/// Lists the methods that lead here, each with the name of the same method of the Aria engine. InnoDB's own are not
-/// exported, but a method has the same place in every engine's table. One that Aria lacks is so many places after another.
-macro_rules! methods {
-    ($($name:ident = $aria:literal $(+ $after:literal)?: fn($($argument:ty),*) -> $result:ty,)*) => {
-        /// InnoDB's own.
-        #[expect(dead_code, reason = "`table_cache` calls the one that all engines share")]
-        struct Methods {
-            $($name: unsafe extern "C" fn(Opaque, $($argument),*) -> $result,)*
-        }
-
-        const ARIA_METHODS: &[(&str, usize)] = &[$(($aria, 0 $(+ $after)?)),*];
-
-        /// Puts ours into `table` at `places`, which are in the order above, and returns those that were there.
-        unsafe fn exchange(table: &mut [usize], places: &[usize]) -> Methods {
-            let mut places = places.iter();
-            Methods { $($name: {
-                let ours: unsafe extern "C" fn(Opaque, $($argument),*) -> $result = $name;
-                let own = std::mem::replace(&mut table[*places.next().expect("each has one")], ours as usize);
-                // SAFETY: the mangled name of Aria's method vouches for the arguments.
-                unsafe { transmute::<usize, unsafe extern "C" fn(Opaque, $($argument),*) -> $result>(own) }
-            },)* }
-        }
-    };
-}
-
-methods! {
-    open = "_ZN8ha_maria4openEPKcij": fn(*const c_char, c_int, c_uint) -> c_int,
-    destroy = "_ZN8ha_mariaD0Ev": fn() -> (),
-    store_lock = "_ZN8ha_maria10store_lockEP3THDPP16st_thr_lock_data13thr_lock_type": fn(Opaque, Opaque, c_int) -> Opaque,
-    external_lock = "_ZN8ha_maria13external_lockEP3THDi": fn(Opaque, c_int) -> c_int,
-    start_statement = "_ZN8ha_maria10start_stmtEP3THD13thr_lock_type": fn(Opaque, c_int) -> c_int,
-    clone = "_ZN8ha_maria5cloneEPKcP11st_mem_root": fn(*const c_char, Opaque) -> Opaque,
-    fetch_row = "_ZN8ha_maria7rnd_posEPhS0_": fn(*mut u8, Opaque) -> c_int,
-    start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
-    start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
-    scan_next = "_ZN8ha_maria8rnd_nextEPh": fn(Opaque) -> c_int,
-    seek = "_ZN8ha_maria14index_read_mapEPhPKhm16ha_rkey_function": fn(Opaque, Opaque, c_ulong, c_int) -> c_int,
-    seek_last = "_ZN8ha_maria19index_read_last_mapEPhPKhm": fn(Opaque, Opaque, c_ulong) -> c_int,
-    read_first = "_ZN8ha_maria11index_firstEPh": fn(Opaque) -> c_int,
-    read_last = "_ZN8ha_maria10index_lastEPh": fn(Opaque) -> c_int,
-    read_next = "_ZN8ha_maria10index_nextEPh": fn(Opaque) -> c_int,
-    read_previous = "_ZN8ha_maria10index_prevEPh": fn(Opaque) -> c_int,
-    read_same = "_ZN8ha_maria15index_next_sameEPhPKhj": fn(Opaque, Opaque, c_uint) -> c_int,
-    search = "_ZN8ha_maria11ft_init_extEjjP6String": fn(c_uint, c_uint, Opaque) -> Opaque,
-    read_match = "_ZN8ha_maria7ft_readEPh": fn(Opaque) -> c_int,
-    insert_row = "_ZN8ha_maria9write_rowEPKh": fn(Opaque) -> c_int,
-    update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
-    delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
-    create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
-    rename = "_ZN8ha_maria12rename_tableEPKcS1_": fn(*const c_char, *const c_char) -> c_int,
-    hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
-    list_children = "_ZN8ha_maria20indexes_are_disabledEv" + 7: fn(Opaque, Opaque) -> c_int,
-    release = "_ZN7handler10unbind_psiEv": fn() -> (),
-    plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
-}
+const OURS: Methods = Methods {
+    open,
+    destroy,
+    store_lock,
+    external_lock,
+    start_statement,
+    clone,
+    fetch_row,
+    start_index_read,
+    start_scan,
+    scan_next,
+    seek,
+    seek_last,
+    read_first,
+    read_last,
+    read_next,
+    read_previous,
+    read_same,
+    search,
+    read_match,
+    insert_row,
+    update_row,
+    delete_row,
+    create,
+    rename,
+    hint,
+    list_children,
+    release,
+    plan_alter,
+};
 
 struct Subclass {
+    /// InnoDB's own.
     own: Methods,
     /// By [`Mode`].
     tables: [Vec<usize>; 3],
@@ -117,20 +93,20 @@ fn subclass() -> &'static Subclass {
     SUBCLASS.get().expect("nothing leads here before it is set")
 }
 
-/// An open table of InnoDB's, lent for one call. Its first word points to its methods.
-struct Table(*mut *const usize);
+/// An open table of InnoDB's, lent for one call.
+struct Table(Opaque);
 
 impl Table {
     fn mode(&self) -> Mode {
         // SAFETY: the table is alive, and this thread's.
-        let methods = unsafe { *self.0 };
-        let is_current = |&mode: &Mode| subclass().tables[mode as usize][HEADER..].as_ptr() == methods;
+        let methods = unsafe { start_of(self.0) };
+        let is_current = |&mode: &Mode| subclass().tables[mode as usize].as_ptr() == methods;
         [Mode::Plain, Mode::PlainForNow].into_iter().find(is_current).unwrap_or(Mode::Locking)
     }
 
     fn set_mode(&self, mode: Mode) {
         // SAFETY: as above, and each copy has all of InnoDB's methods.
-        unsafe { *self.0 = subclass().tables[mode as usize][HEADER..].as_ptr() }
+        unsafe { set_methods(self.0, &subclass().tables[mode as usize]) }
     }
 
     fn prepare_read(&self) {
@@ -138,23 +114,6 @@ impl Table {
             guarded(|| ensure_snapshot(&Thread::current()));
         }
     }
-}
-
-/// Where InnoDB's method table has those methods, and how many words it has.
-static PLACES: OnceLock<(Vec<usize>, usize)> = OnceLock::new();
-
-/// Call it before any of Aria's methods is replaced.
-pub(crate) fn find_places() -> Result<(), String> {
-    let aria = words_of("_ZTV8ha_maria")?;
-    let places = ARIA_METHODS.iter().map(|(name, after)| Ok(place_in(aria, name)? + after));
-    let places = places.collect::<Result<_, String>>()?;
-    // `list_children` lies between these two, so it is where it was while they are as far apart.
-    let before = place_in(aria, "_ZN8ha_maria20indexes_are_disabledEv")?;
-    if place_in(aria, "_ZNK8ha_maria11index_flagsEjjb")? != before + 18 {
-        return Err("its engines have other methods for foreign keys than those of MariaDB 10.11".into());
-    }
-    // InnoDB's class adds no virtual methods to those of all engines.
-    PLACES.set((places, words_of("_ZTV7handler")?.len())).map_err(|_| "it is loaded already".into())
 }
 
 /// Has each table that InnoDB opens from now on lead here.
@@ -167,17 +126,15 @@ pub(crate) fn install(innodb: &mut StorageEngine) {
 
 unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memory: Opaque) -> Opaque {
     guarded(|| {
-        let (places, length) = PLACES.get().expect("nothing leads here before it is set");
         // SAFETY: see above.
         let table = unsafe { innodb().open_table.expect("it was checked")(engine, share, memory) };
         if !table.is_null() {
-            // SAFETY: a new table points past the header of InnoDB's method table, which has this length at least.
-            SUBCLASS.get_or_init(|| unsafe {
-                let start = table.cast::<*const usize>().read().sub(HEADER);
-                let mut copy = std::slice::from_raw_parts(start, *length).to_vec();
-                Subclass { own: exchange(&mut copy, places), tables: [copy.clone(), copy.clone(), copy] }
+            SUBCLASS.get_or_init(|| {
+                // SAFETY: InnoDB has just made it.
+                let (copy, own) = unsafe { derive(table, OURS) };
+                Subclass { own, tables: [copy.clone(), copy.clone(), copy] }
             });
-            Table(table.cast()).set_mode(Mode::Locking);
+            Table(table).set_mode(Mode::Locking);
             if !share.is_null() {
                 // SAFETY: see above.
                 unsafe { generated::begin_opening(share) };
@@ -221,7 +178,7 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
                 true => [READ, READ_HIGH_PRIORITY].contains(&wanted) && !thread.is_locking_tables(),
                 false => [READ, READ_NO_INSERT].contains(&wanted) && thread.reads_sources_without_locks(),
             };
-            Table(table.cast()).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
+            Table(table).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
             // With `innodb_snapshot_isolation`, InnoDB takes the snapshot already here. `FLUSH` may wait here.
             let is_guarded = thread.isolation() == Isolation::Serializable && !thread.is_flushing();
             let (rest, position) = if is_guarded { under_guard(own) } else { (own(), 0) };
@@ -270,11 +227,11 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         } else if !is_reading
             || (thread.isolation() == Isolation::Serializable && !thread.is_autocommitting())
         {
-            Table(table.cast()).set_mode(Mode::Locking);
+            Table(table).set_mode(Mode::Locking);
         }
         if lock == libc::F_UNLCK {
             snapshot::expect_no_read();
-        } else if Table(table.cast()).mode() == Mode::Plain {
+        } else if Table(table).mode() == Mode::Plain {
             snapshot::expect_read();
         }
         error
@@ -290,7 +247,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         if crate::schema::sequence_defaults::refuse_use(&thread, table) {
             return FAILED;
         }
-        let table = Table(table.cast());
+        let table = Table(table);
         // InnoDB takes a snapshot here if a write to a temporary table follows a plain `SELECT` from it.
         let error =
             if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own).0 } else { own() };
@@ -342,7 +299,7 @@ unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -
     // SAFETY: see above.
     let second = unsafe { (subclass().own.clone)(table, name, memory) };
     if !second.is_null() {
-        Table(second.cast()).set_mode(Table(table.cast()).mode());
+        Table(second).set_mode(Table(table).mode());
         guarded(|| crate::workarounds::hazards::note_clone(&Thread::current()));
     }
     second
@@ -459,13 +416,13 @@ unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: b
     }) {
         return FAILED;
     }
-    Table(table.cast()).prepare_read();
+    Table(table).prepare_read();
     // SAFETY: see above.
     unsafe { (subclass().own.start_index_read)(table, index, is_sorted) }
 }
 
 unsafe extern "C" fn start_scan(table: Opaque, is_sequential: bool) -> c_int {
-    Table(table.cast()).prepare_read();
+    Table(table).prepare_read();
     // SAFETY: see above.
     guarded(|| unsafe { crate::schema::definition::before_scan(table_of(table)) });
     // SAFETY: see above.

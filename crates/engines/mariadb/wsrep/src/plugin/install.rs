@@ -35,7 +35,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
     // SAFETY: no thread runs a statement before tables can be opened, and the order meets each function's other needs.
     unsafe {
         // These only look things up, and need the method tables as the server has made them.
-        handler::find_places()?;
+        crate::sys::handler::find_places()?;
         generated::install()?;
         matches::install()?;
         uncached::prove()?;

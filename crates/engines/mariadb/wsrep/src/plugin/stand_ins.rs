@@ -9,19 +9,14 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::sys::abi::{Buffer, Opaque};
+use crate::sys::layout::BUILDER_METHODS;
 use crate::sys::process::guarded;
-use crate::sys::symbols::address;
+use crate::sys::symbols::{FALLBACK_BUILDER, FIND_BUILDER, address};
+use crate::sys::vtable::{first_method, replace_first_method};
 
 /// The first method of a `Create_func`, which builds the expression for a call.
 type Build = unsafe extern "C" fn(Opaque, Opaque, &Buffer, Opaque) -> Opaque;
 type Find = unsafe extern "C" fn(Opaque, Opaque, &Buffer) -> Opaque;
-
-/// The parser gives this builder each name that it does not know.
-const FALLBACK: &str = "_ZN14Create_sp_func11s_singletonE";
-const FIND: &str = "_ZNK21Native_functions_hash4findEP3THDRK25st_mysql_const_lex_string";
-/// Its method table has two words of header, `Build`, two destructors and one more method.
-const HEADER: usize = 2;
-const METHODS: usize = 4;
 
 static OWN: OnceLock<Build> = OnceLock::new();
 
@@ -32,14 +27,11 @@ static ON_LOADING: extern "C" fn() = install;
 
 extern "C" fn install() {
     // Another program has no such builder.
-    let Ok(builder) = address(FALLBACK) else { return };
+    let Ok(builder) = address(FALLBACK_BUILDER) else { return };
     // SAFETY: the builder is a writable object that has only its method table, and the server has no threads yet.
     unsafe {
-        let methods = builder.cast::<*const usize>();
-        let copy = std::slice::from_raw_parts(methods.read().sub(HEADER), HEADER + METHODS).to_vec().leak();
-        OWN.get_or_init(|| methods.read().cast::<Build>().read());
-        copy[HEADER] = build as Build as usize;
-        methods.write(copy.as_ptr().add(HEADER));
+        OWN.get_or_init(|| first_method(builder));
+        replace_first_method(builder, BUILDER_METHODS, build as Build);
     }
 }
 
@@ -50,11 +42,11 @@ unsafe extern "C" fn build(builder: Opaque, thread: Opaque, name: &Buffer, argum
         let is_ours = name.bytes().starts_with(b"synod_");
         if is_ours
             && (is_set("wsrep_recovery") || is_set("opt_bootstrap"))
-            && let (Ok(find), Ok(functions)) = (address(FIND), address("native_functions_hash"))
+            && let (Ok(find), Ok(functions)) = (address(FIND_BUILDER), address("native_functions_hash"))
         {
             let name = Buffer { start: b"PI".as_ptr(), length: 2 };
             let builder = std::mem::transmute::<Opaque, Find>(find)(functions, thread, &name);
-            return builder.cast::<*const Build>().read().read()(builder, thread, &name, null_mut());
+            return first_method::<Build>(builder)(builder, thread, &name, null_mut());
         }
         OWN.get().expect("nothing leads here before it is set")(builder, thread, name, arguments)
     })

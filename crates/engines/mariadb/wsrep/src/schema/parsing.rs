@@ -7,16 +7,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::mem::transmute;
-use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::innodb::defaults;
 use crate::server::fields;
 use crate::sys::abi::{Opaque, slice};
+use crate::sys::hook::Hook;
+use crate::sys::methods::{self, CleanUpPrepared};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// `BEGIN NOT ATOMIC`, or an `IF` or a loop outside of a stored program.
 const BLOCK: i32 = 142;
@@ -102,26 +101,19 @@ thread_local! {
     static CURRENT: Cell<Option<Run>> = const { Cell::new(None) };
 }
 
-type CleanUp = unsafe extern "C" fn(Opaque, bool) -> bool;
-
-static OWN: OnceLock<CleanUp> = OnceLock::new();
+static CLEAN_UP: Hook<CleanUpPrepared> = Hook::new(methods::CLEAN_UP_PREPARED);
 
 /// # Safety
 /// No thread may be running a prepared statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV18Prepared_statement")?;
-    let place = place_in(table, "_ZN18Prepared_statement12cleanup_stmtEb")?;
-    // SAFETY: the entry is that method, whose mangled name vouches for its argument.
-    unsafe {
-        OWN.set(transmute::<usize, CleanUp>(table[place])).map_err(|_| "it is loaded already")?;
-        replace_method(table, place, clean_up as CleanUp as usize)
-    }
+    // SAFETY: the caller vouches for the threads.
+    unsafe { CLEAN_UP.install(clean_up) }
 }
 
 unsafe extern "C" fn clean_up(statement: Opaque, restores_settings: bool) -> bool {
     guarded(|| Thread::current_if_any().map(|thread| note_prepared(&thread)));
     // SAFETY: the server's own method gets the server's arguments.
-    unsafe { OWN.get().expect("it was set first")(statement, restores_settings) }
+    unsafe { CLEAN_UP.own()(statement, restores_settings) }
 }
 
 fn note_prepared(thread: &Thread) {

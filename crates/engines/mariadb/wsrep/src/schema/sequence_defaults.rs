@@ -8,25 +8,22 @@
 //! next time. Such lists belong to a session. So one that was refused gets such a table for no prepared or stored statement again.
 
 use std::cell::Cell;
-use std::mem::transmute;
 use std::sync::RwLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Wrapped;
 use crate::sys::layout::ENTRY_WORDS;
+use crate::sys::methods::{self, AddTables};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 const NOT_SUPPORTED: u32 = 1235;
 const REFUSAL: &str = "a DEFAULT from a sequence can corrupt the server's memory in a prepared or stored statement; \
     send it as plain text, or drop that default and call NEXTVAL() in a trigger";
 
-/// The server's `handle_table`, which adds the tables that a write or a `DEFAULT()` needs besides. It gives true for an error.
-type AddTables = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, Opaque) -> bool;
-
-static ADD_TABLES: Wrapped = Wrapped::new();
+static ADD_TABLES: Wrapped<AddTables> = Wrapped::new(methods::ADD_TABLES);
 
 /// The address of each open handler of such a table, and that of its `TABLE`.
 static OPEN: RwLock<Vec<[usize; 2]>> = RwLock::new(Vec::new());
@@ -41,12 +38,10 @@ thread_local! {
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let name = "_ZN23DML_prelocking_strategy12handle_tableEP3THDP17Query_tables_listP10TABLE_LISTPb";
-    let place = place_in(words_of("_ZTV23DML_prelocking_strategy")?, name)?;
     let classes =
         ["DML_prelocking_strategy", "Lock_tables_prelocking_strategy", "Multiupdate_prelocking_strategy"];
-    // SAFETY: these classes have that method from one base, and its mangled name vouches for its arguments.
-    unsafe { ADD_TABLES.install(&classes, place, add_tables as AddTables as usize) }
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
+    unsafe { ADD_TABLES.install(&classes, add_tables) }
 }
 
 /// The server is opening such a table.
@@ -92,8 +87,6 @@ unsafe extern "C" fn add_tables(
             Thread::new(thread).raise(NOT_SUPPORTED, REFUSAL);
             return true;
         }
-        transmute::<usize, AddTables>(ADD_TABLES.own(strategy))(
-            strategy, thread, statement, entry, needs_more,
-        )
+        ADD_TABLES.own(strategy)(strategy, thread, statement, entry, needs_more)
     })
 }

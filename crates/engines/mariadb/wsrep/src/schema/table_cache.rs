@@ -12,17 +12,17 @@ use std::sync::{OnceLock, RwLock};
 use crate::server::provider::allows;
 use crate::sys::abi::{Opaque, OpenTable, StorageEngine};
 use crate::sys::layout::{TABLE_DEFAULTS, field, path_of, table_of};
+use crate::sys::methods::{self, Ask};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{HEADER, place_in, words_of};
+use crate::sys::vtable::{Slot, copy_methods, set_methods};
 use crate::{Step, Thread};
 
 /// The partition engine passes no call on to InnoDB for a table that was never locked, so its tables need a subclass too.
 struct Partitions {
     open_table: OpenTable,
-    /// The words in a method table, and the place of the one that leads to [`release`].
-    length: usize,
-    place: usize,
+    /// The method that leads to [`release`]. That engine's class adds no virtual methods to those of all engines.
+    slot: Slot<Ask<()>>,
     /// Made from the first table that is opened.
     methods: OnceLock<Vec<usize>>,
 }
@@ -101,26 +101,24 @@ pub(crate) unsafe extern "C" fn release(handler: Opaque) {
 
 /// Puts this module between the server and the partition engine.
 pub(crate) fn install(engine: &mut StorageEngine) -> Result<(), String> {
-    // That engine's class adds no virtual methods to those of all engines.
-    let base = words_of("_ZTV7handler")?;
-    let place = place_in(base, "_ZN7handler10unbind_psiEv")?;
+    let slot = methods::RELEASE_TABLE.find()?;
     let own = engine.open_table.replace(open_table).ok_or("its partition engine cannot open tables")?;
-    let partitions = Partitions { open_table: own, length: base.len(), place, methods: OnceLock::new() };
+    let partitions = Partitions { open_table: own, slot, methods: OnceLock::new() };
     PARTITIONS.set(partitions).map_err(|_| "it is loaded already".into())
 }
 
 unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memory: Opaque) -> Opaque {
-    // SAFETY: the server's arguments are passed on. A new table points past the header of its method table.
+    // SAFETY: the server's arguments are passed on. A new table is this thread's alone.
     guarded(|| unsafe {
         let partitions = PARTITIONS.get().expect("nothing leads here before it is set");
         let table = (partitions.open_table)(engine, share, memory);
-        if let Some(pointer) = table.cast::<*const usize>().as_mut() {
+        if !table.is_null() {
             let methods = partitions.methods.get_or_init(|| {
-                let mut copy = std::slice::from_raw_parts(pointer.sub(HEADER), partitions.length).to_vec();
-                copy[partitions.place] = release as *const () as usize;
+                let mut copy = copy_methods(table, partitions.slot.table.len());
+                partitions.slot.replace_in_copy(&mut copy, release);
                 copy
             });
-            *pointer = methods[HEADER..].as_ptr();
+            set_methods(table, methods);
         }
         table
     })

@@ -6,40 +6,27 @@
 //! The server makes its own tables for sorting and grouping in another way, so those are not affected.
 
 use std::ffi::{c_char, c_int};
-use std::mem::transmute;
-use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::innodb::changes::FAILED;
 use crate::sys::abi::Opaque;
-use crate::sys::engines::methods_of_engine;
+use crate::sys::hook::EngineHook;
+use crate::sys::methods::{self, Create};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 
 const NOT_SUPPORTED: u32 = 1235;
-
-/// The server's `handler::create`.
-type Create = unsafe extern "C" fn(Opaque, *const c_char, Opaque, Opaque) -> c_int;
 
 /// The numbers of `MEMORY`, MyISAM, `MERGE`, `CSV` and Aria, each with what stands in for its method.
 const ENGINES: [(c_int, Create); 5] =
     [(6, create::<0>), (9, create::<1>), (10, create::<2>), (17, create::<3>), (42, create::<4>)];
 
-static OWN: [OnceLock<Create>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
+static CREATE: EngineHook<Create, { ENGINES.len() }> = EngineHook::new(methods::CREATE_TABLE);
 
 /// # Safety
-/// The server must have started its engines, and have no thread that opens tables yet.
+/// The server must have started its engines, and have no thread that opens tables yet. Nothing may stand in for an engine yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let place = place_in(words_of("_ZTV8ha_maria")?, "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO")?;
-    for ((number, ours), own) in ENGINES.into_iter().zip(&OWN) {
-        // SAFETY: the caller vouches for the engines and the threads, and the mangled name for the method's arguments.
-        unsafe {
-            let Some(table) = methods_of_engine(number)? else { continue };
-            own.set(transmute::<usize, Create>(table[place])).map_err(|_| "it is loaded already")?;
-            replace_method(table, place, ours as usize)?;
-        }
-    }
-    Ok(())
+    // SAFETY: the caller vouches for the engines and the threads.
+    unsafe { CREATE.install(ENGINES) }
 }
 
 unsafe extern "C" fn create<const ENGINE: usize>(
@@ -60,6 +47,6 @@ unsafe extern "C" fn create<const ENGINE: usize>(
             );
             return FAILED;
         }
-        OWN[ENGINE].get().expect("it was set first")(handler, path, table, options)
+        CREATE.own(ENGINE)(handler, path, table, options)
     })
 }

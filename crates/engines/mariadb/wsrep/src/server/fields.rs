@@ -17,7 +17,7 @@ use crate::sys::layout::{
     TRANSACTION_WORDS, share_of,
 };
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::HEADER;
+use crate::sys::vtable::{class_of, first_word};
 use crate::{Sql, Thread};
 
 const DATABASE: &str = "mysql";
@@ -234,7 +234,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
             let pair_at = |place| share.cast::<u32>().add(place).cast::<[u32; 2]>().read_volatile();
             search.indexes.retain(|&place| pair_at(place) == INDEXES_AND_PARTS);
             search.arena.retain(|&place| is_own_arena(thread, place) == (rows <= PLAIN_ROWS));
-            let methods = std::ptr::from_ref(symbols().client_state_methods).wrapping_add(HEADER) as usize;
+            let methods = first_word(symbols().client_state_methods);
             let begins_client_state = |&place: &usize| *thread.0.cast::<usize>().add(place) == methods;
             search.client_state = (0..CLIENT_STATE_WORDS).find(begins_client_state);
             search.command = search.command.or_else(|| find_command(thread, search.client_state?));
@@ -320,11 +320,11 @@ fn after_query(thread: &Thread, place: usize) -> *const [usize; 2] {
 /// # Safety
 /// The session must point to its arena at that place.
 unsafe fn prepared_statement(thread: &Thread, arena: usize) -> Option<*const usize> {
-    // SAFETY: an arena begins with its table of methods, before which lies the address of its class's description.
+    // SAFETY: the caller vouches for the place, and an arena has virtual methods.
     unsafe {
-        let arena = *thread.0.cast::<*const *const usize>().add(arena);
-        let class = *(*arena).sub(1);
-        (class == symbols().prepared_statement_class.as_ptr() as usize).then_some(arena.cast())
+        let arena = *thread.0.cast::<Opaque>().add(arena);
+        (class_of(arena) == symbols().prepared_statement_class.as_ptr() as usize)
+            .then_some(arena.cast_const().cast())
     }
 }
 

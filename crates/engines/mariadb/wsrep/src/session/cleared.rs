@@ -4,13 +4,13 @@
 //! server cleans up the call of the function, which is before it answers, or else as a program's statement ends.
 
 use std::cell::RefCell;
-use std::mem::transmute;
 
 use crate::Thread;
 use crate::session::interruptions::SUBQUERIES;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Wrapped;
+use crate::sys::methods::{self, Ask};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 #[derive(Clone)]
 struct Error {
@@ -24,22 +24,19 @@ thread_local! {
     static OWED: RefCell<Option<Error>> = const { RefCell::new(None) };
 }
 
-type CleanUp = unsafe extern "C" fn(Opaque);
-
-static CLEAN_UP: Wrapped = Wrapped::new();
+static CLEAN_UP: Wrapped<Ask<()>> = Wrapped::new(methods::CLEAN_UP_CALL);
 
 /// # Safety
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let place = place_in(words_of("_ZTV12Item_func_sp")?, "_ZN12Item_func_sp7cleanupEv")?;
     let classes = [&["Item_func_sp", "Item_func_nextval", "Item_func_setval"][..], &SUBQUERIES].concat();
-    // SAFETY: all expressions have that method, whose mangled name vouches for its arguments.
-    unsafe { CLEAN_UP.install(&classes, place, clean_up as CleanUp as usize) }
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
+    unsafe { CLEAN_UP.install(&classes, clean_up) }
 }
 
 unsafe extern "C" fn clean_up(call: Opaque) {
     // SAFETY: the server's own method gets the server's argument.
-    guarded(|| unsafe { transmute::<usize, CleanUp>(CLEAN_UP.own(call))(call) });
+    guarded(|| unsafe { CLEAN_UP.own(call)(call) });
     end_call();
 }
 

@@ -7,15 +7,15 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
-use std::mem::transmute;
 use std::sync::{Mutex, MutexGuard};
 
 use crate::Thread;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::innodb;
+use crate::sys::hook::Wrapped;
+use crate::sys::methods::{self, Ask};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 const INTERRUPTED: u32 = 1317;
 const MESSAGE: &str = "the statement was interrupted";
@@ -102,24 +102,20 @@ pub(crate) const SUBQUERIES: [&str; 5] = [
     "Item_allany_subselect",
 ];
 
-/// It returns true for a failure.
-type Method = unsafe extern "C" fn(Opaque) -> bool;
-
-static END_RESULT: Wrapped = Wrapped::new();
-static RUN_SUBQUERY: Wrapped = Wrapped::new();
+// Both methods return true for a failure.
+static END_RESULT: Wrapped<Ask<bool>> = Wrapped::new(methods::END_RESULT);
+static RUN_SUBQUERY: Wrapped<Ask<bool>> = Wrapped::new(methods::RUN_SUBQUERY);
 
 /// # Safety
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
     innodb.interrupt = Some(interrupt);
     innodb.abort = Some(abort);
-    let end = place_in(words_of("_ZTV11select_send")?, "_ZN11select_send8send_eofEv")?;
-    let run = place_in(words_of("_ZTV14Item_subselect")?, "_ZN14Item_subselect4execEv")?;
     let results = ["select_send", "select_dumpvar", "select_insert", "select_create"];
-    // SAFETY: each list's classes have that method from one base, and its mangled name vouches for its arguments.
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
     unsafe {
-        END_RESULT.install(&results, end, end_result as Method as usize)?;
-        RUN_SUBQUERY.install(&SUBQUERIES, run, run_subquery as Method as usize)
+        END_RESULT.install(&results, end_result)?;
+        RUN_SUBQUERY.install(&SUBQUERIES, run_subquery)
     }
 }
 
@@ -137,7 +133,7 @@ fn fail_if_interrupted() -> bool {
 /// InnoDB hears nothing of a query that uses only other tables, such as those of `information_schema`, or temporary ones.
 unsafe extern "C" fn end_result(sender: Opaque) -> bool {
     // SAFETY: the server's own method gets the server's argument.
-    guarded(|| unsafe { fail_if_interrupted() || transmute::<usize, Method>(END_RESULT.own(sender))(sender) })
+    guarded(|| unsafe { fail_if_interrupted() || END_RESULT.own(sender)(sender) })
 }
 
 /// The error comes before the false value can be assigned, or be taken for a duplicate key or the like.
@@ -145,7 +141,7 @@ unsafe extern "C" fn run_subquery(subquery: Opaque) -> bool {
     // SAFETY: the server's own method gets the server's argument.
     guarded(|| unsafe {
         crate::workarounds::lookups::begin_subquery();
-        let has_failed = transmute::<usize, Method>(RUN_SUBQUERY.own(subquery))(subquery);
+        let has_failed = RUN_SUBQUERY.own(subquery)(subquery);
         fail_if_interrupted() || has_failed
     })
 }

@@ -4,30 +4,26 @@
 //! its last row it then believes that it has succeeded, and clears the error on its way to the binlog's code.
 
 use std::ffi::c_int;
-use std::mem::transmute;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Wrapped;
+use crate::sys::methods::{self, SendRow};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{Wrapped, place_in, words_of};
 
-type SendRow = unsafe extern "C" fn(Opaque, Opaque) -> c_int;
-
-static SEND_ROW: Wrapped = Wrapped::new();
+static SEND_ROW: Wrapped<SendRow> = Wrapped::new(methods::SEND_ROW);
 
 /// # Safety
 /// No thread may be running a statement yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV11select_send")?;
-    let place = place_in(table, "_ZN11select_send9send_dataER4ListI4ItemE")?;
-    // SAFETY: the class for `ANALYZE` inherits that method, whose mangled name vouches for its argument.
-    unsafe { SEND_ROW.install(&["select_send", "select_send_analyze"], place, send_row as SendRow as usize) }
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
+    unsafe { SEND_ROW.install(&["select_send", "select_send_analyze"], send_row) }
 }
 
 unsafe extern "C" fn send_row(sender: Opaque, values: Opaque) -> c_int {
     guarded(|| {
         // SAFETY: the server's own method gets the server's arguments.
-        let result = unsafe { transmute::<usize, SendRow>(SEND_ROW.own(sender))(sender, values) };
+        let result = unsafe { SEND_ROW.own(sender)(sender, values) };
         // For a query, a negative number means only that the row was left out.
         let fails_insert = |thread: Thread| thread.is_inserting_values() && thread.error() != 0;
         if result > 0 && fails_insert(Thread::current()) { -1 } else { result }

@@ -1,14 +1,14 @@
 //! The descriptions of the server's storage engines, whose function pointers this library replaces.
 
 use std::ffi::c_int;
-use std::ptr::null_mut;
+use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{HEADER, words_of};
+use crate::sys::vtable::{methods_of, start_of};
 
 const INNODB: c_int = 12;
 const PARTITIONS: c_int = 20;
@@ -56,16 +56,17 @@ pub(crate) fn innodb() -> &'static StorageEngine {
 ///
 /// # Safety
 /// The server must have started its engines, and nothing may stand in for that one yet.
-pub(crate) unsafe fn methods_of_engine(number: c_int) -> Result<Option<&'static [usize]>, String> {
+pub(super) unsafe fn methods_of_engine(number: c_int) -> Result<Option<&'static [usize]>, String> {
     // This is more than a `MEM_ROOT` takes. It keeps one handler, which is made only to show its methods.
     let memory: Opaque = vec![0usize; 64].leak().as_mut_ptr().cast();
-    // SAFETY: the server makes a handler without a table in the same way. Its first word points past the header of its method table.
+    // SAFETY: the server makes a handler without a table in the same way.
     unsafe {
         (symbols().init_alloc_root)(0, memory, 4096, 0, 0);
         let engine = (symbols().find_engine)(null_mut(), number);
         let Some(make) = engine.as_ref().and_then(|it| it.open_table) else { return Ok(None) };
-        let handler = make(engine, null_mut(), memory).cast::<*const usize>();
-        let methods = handler.as_ref().ok_or("one of its engines cannot open tables")?.sub(HEADER);
-        Ok(Some(std::slice::from_raw_parts(methods, words_of("_ZTV7handler")?.len())))
+        let handler =
+            NonNull::new(make(engine, null_mut(), memory)).ok_or("one of its engines cannot open tables")?;
+        let methods = start_of(handler.as_ptr());
+        Ok(Some(std::slice::from_raw_parts(methods, methods_of("handler")?.len())))
     }
 }

@@ -100,6 +100,9 @@ pub(crate) const PART_BYTES: usize = 32;
 pub(crate) const PART_LENGTH: usize = 4;
 pub(crate) const PART_FLAGS: usize = 9;
 
+/// A `Create_func` has the method that builds an expression, two destructors and one more. Nothing tries that out.
+pub(crate) const BUILDER_METHODS: usize = 4;
+
 // How far apart some fields are that are searched for.
 /// `trx_t::fts_trx` is this many words after `autoinc_locks`, a vector whose first word points to its own third, and whose
 /// second says that it is empty and has room for four.

@@ -3,7 +3,10 @@
 pub(crate) mod abi;
 pub(crate) mod engines;
 pub(crate) mod fulltext;
+pub(crate) mod handler;
+pub(crate) mod hook;
 pub(crate) mod layout;
+pub(crate) mod methods;
 pub(crate) mod process;
 pub(crate) mod structures;
 pub(crate) mod symbols;

@@ -155,6 +155,10 @@ symbols! {
     split_comparison = "_Z11simple_predP9Item_funcPP4ItemPb": unsafe extern "C" fn(Opaque, &mut [Opaque; 3], &mut bool) -> bool,
     store_in_column = "_ZN4Item25save_in_field_no_warningsEP5Fieldb": unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int,
     compare_with_stored = "_Z24stored_field_cmp_to_itemP3THDP5FieldP4Item": unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int,
+    type_of_extreme = "_ZNK16Item_sum_min_max17real_type_handlerEv": unsafe extern "C" fn(Opaque) -> Opaque,
+    collation_of_text = "_ZNK26Type_handler_string_result20charset_for_protocolEPK4Item": unsafe extern "C" fn(Opaque, Opaque) -> Opaque,
+    kind_of_bit_aggregate = "_ZNK12Item_sum_bit8sum_funcEv": unsafe extern "C" fn(Opaque) -> c_int,
+    start_aria_search = "_ZN8ha_maria7ft_initEv": unsafe extern "C" fn(Opaque) -> c_int,
     // The first word of a `LEX_CSTRING`, which points to its text.
     name_of_added_condition = "in_additional_cond": &'static usize,
     init_alloc_root: unsafe extern "C" fn(c_uint, Opaque, usize, usize, c_ulong),
@@ -181,6 +185,16 @@ symbols! {
     abort_loop: &'static AtomicU8,
     mysqld_server_started: &'static AtomicI32,
 }
+
+/// The function that decides whether an equality can be dropped. Only the extent of its code is used.
+pub(crate) const TEST_IF_REF: &str = "_Z11test_if_refP4ItemP10Item_fieldS0_";
+
+// These three are looked up one by one, since they serve the runs of the server that load no provider.
+/// A function that takes and gives nothing, and stops InnoDB's purge.
+pub(crate) const PREPARE_SHUTDOWN: &str = "_Z15ha_pre_shutdownv";
+/// The parser gives this builder each name that it does not know.
+pub(crate) const FALLBACK_BUILDER: &str = "_ZN14Create_sp_func11s_singletonE";
+pub(crate) const FIND_BUILDER: &str = "_ZNK21Native_functions_hash4findEP3THDRK25st_mysql_const_lex_string";
 
 static SYMBOLS: OnceLock<Symbols> = OnceLock::new();
 

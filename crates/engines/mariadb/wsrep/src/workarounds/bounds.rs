@@ -11,18 +11,19 @@
 
 use std::cell::Cell;
 use std::ffi::c_uint;
-use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::thread::LocalKey;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::{Hook, Wrapped};
 use crate::sys::layout::{FIELD_FLAGS, FIELD_NULL_BYTE, FIELD_VALUE, field};
+use crate::sys::methods::{self, Ask, CanSearch, Interval, Narrow};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{HEADER, Wrapped, place_in, words_of};
-use crate::workarounds::plans::{Interval, LAST_EQUALITY};
+use crate::sys::vtable::{Slot, methods_of};
+use crate::workarounds::plans::LAST_EQUALITY;
 
 /// Those that the shortcut understands. The last stands for several equalities.
 const COMPARISONS: [&str; 8] = [
@@ -40,24 +41,18 @@ const COMPARISONS: [&str; 8] = [
 const BLOB: u32 = 1 << 4;
 const PART_OF_KEY: u32 = 1 << 14;
 
-type Ask<T> = unsafe extern "C" fn(Opaque) -> T;
-/// The server's `get_mm_tree`, which gives the ranges that meet a condition.
-type Narrow = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> Opaque;
-/// The server's `can_optimize_range`. It gives a `bool` in early releases, and an `enum` in later ones.
-type CanSearch = unsafe extern "C" fn(Opaque, Opaque, Opaque, bool) -> u8;
-
 /// The places of three methods, and what the last of them gives for yes.
 struct Known {
-    column_of: usize,
-    length: usize,
-    can_search: usize,
+    column_of: Slot<Ask<Opaque>>,
+    length: Slot<Ask<u32>>,
+    can_search: Slot<CanSearch>,
     yes: u8,
 }
 
 static KNOWN: OnceLock<Known> = OnceLock::new();
-static NARROW: Wrapped = Wrapped::new();
-static NARROW_YEARS: Wrapped = Wrapped::new();
-static IS_EXPENSIVE: Wrapped = Wrapped::new();
+static NARROW: Hook<Narrow> = Hook::new(methods::RANGES_OF_EQUALITY);
+static NARROW_YEARS: Wrapped<Interval> = Wrapped::new(methods::INTERVAL_OF_BITS);
+static IS_EXPENSIVE: Wrapped<Ask<bool>> = Wrapped::new(methods::IS_EXPENSIVE);
 
 thread_local! {
     /// The last statement that has a `MIN()` or a `MAX()`, or else 0.
@@ -69,28 +64,20 @@ thread_local! {
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let (columns, times) = (words_of("_ZTV5Field")?, words_of("_ZTV14Field_temporal")?);
-    let can_search = place_in(columns, "_ZNK5Field18can_optimize_rangeEPK14Item_bool_funcPK4Itemb")?;
+    let (can_search, times) = (methods::CAN_SEARCH.find()?, methods_of("Field_temporal")?);
     let known = Known {
-        column_of: place_in(words_of("_ZTV8Item_ref")?, "_ZN8Item_ref19get_tmp_table_fieldEv")?,
-        length: place_in(columns, "_ZNK5Field11pack_lengthEv")?,
+        column_of: methods::COLUMN_OF.find()?,
+        length: methods::PACKED_LENGTH.find()?,
         can_search,
         // SAFETY: a column of times says yes without looking at any argument.
-        yes: unsafe {
-            transmute::<usize, CanSearch>(times[can_search])(null_mut(), null_mut(), null_mut(), false)
-        },
+        yes: unsafe { can_search.read(times)(null_mut(), null_mut(), null_mut(), false) },
     };
     KNOWN.set(known).map_err(|_| "it is loaded already")?;
-    let narrowing =
-        place_in(words_of("_ZTV10Item_equal")?, "_ZN10Item_equal11get_mm_treeEP15RANGE_OPT_PARAMPP4Item")?;
-    let name = "_ZN9Field_bit11get_mm_leafEP15RANGE_OPT_PARAMP8KEY_PARTPK14Item_bool_func20scalar_comparison_opP4Item";
-    let intervals = place_in(words_of("_ZTV9Field_bit")?, name)?;
-    let expenses = place_in(words_of("_ZTV12Item_func_sp")?, "_ZN12Item_func_sp12is_expensiveEv")?;
-    // SAFETY: each list's classes have that method from one base, and its mangled name vouches for its arguments.
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
     unsafe {
-        NARROW.install(&["Item_equal"], narrowing, narrow as Narrow as usize)?;
-        NARROW_YEARS.install(&["Field_year"], intervals, narrow_years as Interval as usize)?;
-        IS_EXPENSIVE.install(&COMPARISONS, expenses, is_expensive as Ask<bool> as usize)
+        NARROW.install(narrow)?;
+        NARROW_YEARS.install(&["Field_year"], narrow_years)?;
+        IS_EXPENSIVE.install(&COMPARISONS, is_expensive)
     }
 }
 
@@ -113,11 +100,11 @@ fn noted_in(note: &'static LocalKey<Cell<u64>>) -> Option<Thread> {
 unsafe extern "C" fn narrow(equality: Opaque, search: Opaque, holder: Opaque) -> Opaque {
     // SAFETY: the server's own method gets the server's arguments. It too works out no expensive constant.
     guarded(|| unsafe {
-        let is_cheap = || !transmute::<usize, Ask<bool>>(IS_EXPENSIVE.own(equality))(equality);
+        let is_cheap = || !IS_EXPENSIVE.own(equality)(equality);
         if let Some(thread) = noted_in(&EXTREME).filter(|it| is_cheap() && loses_bound(it, equality)) {
             ROUNDED.set(thread.statement());
         }
-        transmute::<usize, Narrow>(NARROW.own(equality))(equality, search, holder)
+        NARROW.own()(equality, search, holder)
     })
 }
 
@@ -135,16 +122,14 @@ unsafe extern "C" fn narrow_years(
         if operator > LAST_EQUALITY && !survives(&Thread::current(), column, value) {
             return null_mut();
         }
-        transmute::<usize, Interval>(NARROW_YEARS.own(column))(
-            column, search, part, comparison, operator, value,
-        )
+        NARROW_YEARS.own(column)(column, search, part, comparison, operator, value)
     })
 }
 
 unsafe extern "C" fn is_expensive(comparison: Opaque) -> bool {
     // SAFETY: the server's own method gets the server's argument. No expensive constant is worked out here.
     guarded(|| unsafe {
-        transmute::<usize, Ask<bool>>(IS_EXPENSIVE.own(comparison))(comparison)
+        IS_EXPENSIVE.own(comparison)(comparison)
             || noted_in(&EXTREME).is_some_and(|thread| loses_bound(&thread, comparison))
     })
 }
@@ -163,12 +148,12 @@ unsafe fn loses_bound(thread: &Thread, comparison: Opaque) -> bool {
             return false;
         }
         let [name, bounds @ ..] = parts;
-        let column = transmute::<usize, Ask<Opaque>>(method(name, known.column_of))(name);
+        let column = known.column_of.of(name)(name);
         if column.is_null() || field::<u32>(column, FIELD_FLAGS) & (PART_OF_KEY | BLOB) != PART_OF_KEY {
             return false;
         }
-        let can_search = transmute::<usize, CanSearch>(method(column, known.can_search));
-        let length = transmute::<usize, Ask<u32>>(method(column, known.length))(column) as usize;
+        let can_search = known.can_search.of(column);
+        let length = known.length.of(column)(column) as usize;
         let (value, null_byte) =
             (field::<*mut u8>(column, FIELD_VALUE), field::<*mut u8>(column, FIELD_NULL_BYTE));
         let (kept_value, kept_nulls) =
@@ -193,11 +178,4 @@ unsafe fn survives(thread: &Thread, column: Opaque, value: Opaque) -> bool {
         (symbols().store_in_column)(value, column, true) == 0
             && (symbols().compare_with_stored)(thread.0, column, value) == 0
     }
-}
-
-/// # Safety
-/// `object` must have a virtual method at `place`, which counts the header of its table.
-unsafe fn method(object: Opaque, place: usize) -> usize {
-    // SAFETY: the caller vouches for it.
-    unsafe { *field::<*const usize>(object, 0).add(place - HEADER) }
 }

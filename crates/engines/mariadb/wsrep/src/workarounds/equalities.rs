@@ -9,41 +9,36 @@
 //! For `x IN (SELECT v ...)`, where `v` may be `NULL`, the server adds the comparison itself and later finds it by its name to drop
 //! it. So that condition loses the name.
 
-use std::mem::transmute;
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use crate::Sql;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Wrapped;
 use crate::sys::layout::NAME_WORDS;
+use crate::sys::methods::{self, AddKeys};
 use crate::sys::process::guarded;
-use crate::sys::symbols::symbols;
-use crate::sys::vtable::{Wrapped, bytes_of, place_in, replace_method, words_of};
-use crate::workarounds::between::AddKeys;
+use crate::sys::symbols::{TEST_IF_REF, symbols};
+use crate::sys::vtable::{bytes_of, methods_of};
 use crate::workarounds::plans::column_classes;
 
 /// The addresses of the server's `test_if_ref`, which decides whether an equality can be dropped.
 static ASKER: OnceLock<Range<usize>> = OnceLock::new();
-static ADD_CONDITION: Wrapped = Wrapped::new();
+static ADD_CONDITION: Wrapped<AddKeys> = Wrapped::new(methods::ADD_KEYS_OF_CONDITION);
 
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let (base, times) = (words_of("_ZTV5Field")?, words_of("_ZTV14Field_temporal")?);
-    let place = place_in(base, "_ZNK5Field6binaryEv")?;
-    let code = bytes_of("_Z11test_if_refP4ItemP10Item_fieldS0_")?.as_ptr_range();
+    let (asking, times) = (methods::IS_BINARY.find()?, methods_of("Field_temporal")?);
+    let code = bytes_of(TEST_IF_REF)?.as_ptr_range();
     ASKER.set(code.start.addr()..code.end.addr()).map_err(|_| "it is loaded already")?;
-    let name = "_ZN9Item_cond14add_key_fieldsEP4JOINPP9KEY_FIELDPjyPP14SARGABLE_PARAM";
-    let adding = place_in(words_of("_ZTV12Item_cond_or")?, name)?;
-    // SAFETY: all conditions have that method, whose mangled name vouches for its arguments.
-    unsafe {
-        ADD_CONDITION.install(&["Item_cond_or", "Item_func_trig_cond"], adding, add_keys as AddKeys as usize)
-    }?;
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
+    unsafe { ADD_CONDITION.install(&["Item_cond_or", "Item_func_trig_cond"], add_keys) }?;
     // These two methods always say yes.
-    let own = [base[place], times[place]];
-    let mut classes = column_classes()?.into_iter().filter(|table| own.contains(&table[place]));
-    // SAFETY: ours takes the same argument, and the caller vouches for the threads.
-    classes.try_for_each(|table| unsafe { replace_method(table, place, is_binary as *const () as usize) })
+    let own = [asking.table[asking.place], times[asking.place]];
+    let mut classes = column_classes()?.into_iter().filter(|table| own.contains(&table[asking.place]));
+    // SAFETY: these are classes of column, and the caller vouches for the threads.
+    classes.try_for_each(|table| unsafe { asking.replace(table, is_binary) })
 }
 
 /// Tries out that an index matches no rounded value, and that `MAX()` passes over none.
@@ -95,6 +90,6 @@ unsafe extern "C" fn add_keys(
         if let Some(name) = words.find(|&word| *word == *symbols().name_of_added_condition) {
             name.write(OTHER_NAME.as_ptr().expose_provenance());
         }
-        transmute::<usize, AddKeys>(ADD_CONDITION.own(condition))(condition, join, keys, level, tables, later)
+        ADD_CONDITION.own(condition)(condition, join, keys, level, tables, later)
     })
 }

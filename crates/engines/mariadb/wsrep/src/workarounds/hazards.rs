@@ -1,16 +1,15 @@
 //! Refuses three things on which a stock server crashes.
 
 use std::cell::Cell;
-use std::mem::transmute;
-use std::sync::OnceLock;
 
 use crate::innodb::generated;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Wrapped;
 use crate::sys::layout::{THREAD_TABLE_FLAGS, field, table_of};
+use crate::sys::methods::{self, Check};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 use crate::{Subject, Thread};
 
 const NOT_SUPPORTED: u32 = 1235;
@@ -18,11 +17,8 @@ const NOT_SUPPORTED: u32 = 1235;
 /// The flag of a session that says that its tables are put aside.
 const PUT_ASIDE: u32 = 1;
 
-/// The server's `check_vcol_func_processor`, which it calls for each part of an expression in a table's definition.
-type Check = unsafe extern "C" fn(Opaque, Opaque) -> bool;
-
-/// That of the three functions of sequences, which share it.
-static OWN: OnceLock<Check> = OnceLock::new();
+/// The three functions of sequences lead here.
+static CHECK: Wrapped<Check> = Wrapped::new(methods::CHECK_IN_DEFINITION);
 
 thread_local! {
     /// The last statement that has opened a second cursor on a table.
@@ -43,23 +39,15 @@ pub(crate) unsafe fn install() -> Result<(), String> {
             "its sessions put their tables aside otherwise than in the releases that Synod knows".into()
         );
     }
-    for class in ["_ZTV17Item_func_nextval", "_ZTV17Item_func_lastval", "_ZTV16Item_func_setval"] {
-        let table = words_of(class)?;
-        let place = place_in(table, "_ZN17Item_func_nextval25check_vcol_func_processorEPv")?;
-        // SAFETY: the entry is that method, whose mangled name vouches for its argument.
-        unsafe {
-            OWN.get_or_init(|| transmute::<usize, Check>(table[place]));
-            replace_method(table, place, check_sequence as Check as usize)?;
-        }
-    }
-    Ok(())
+    // SAFETY: these classes have that method from one base, and the caller vouches for the threads.
+    unsafe { CHECK.install(&["Item_func_nextval", "Item_func_lastval", "Item_func_setval"], check_sequence) }
 }
 
 /// Fails a temporary table's default from a sequence, whatever the engine. A function that makes such a table and inserts into it
 /// has not opened the sequence. The server asks as it parses, so this meets most lasting tables too, and programs that would make one.
 unsafe extern "C" fn check_sequence(function: Opaque, findings: Opaque) -> bool {
     // SAFETY: the server's own method gets the server's arguments.
-    let has_failed = unsafe { OWN.get().expect("it was set first")(function, findings) };
+    let has_failed = unsafe { CHECK.own(function)(function, findings) };
     guarded(|| {
         let defines_own_table = |thread: &Thread| {
             thread.connection() != 0

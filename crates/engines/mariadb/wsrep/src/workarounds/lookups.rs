@@ -5,21 +5,19 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::mem::transmute;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Hook;
+use crate::sys::methods::{self, Ask};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{Wrapped, place_in, words_of};
 
 // Two values of `store_key_result`.
 const NOT_STORED: c_int = 1;
 const ROUNDED: c_int = 2;
 
-type Method = unsafe extern "C" fn(Opaque) -> c_int;
-
-static SEARCH: Wrapped = Wrapped::new();
-static STORE: Wrapped = Wrapped::new();
+static SEARCH: Hook<Ask<c_int>> = Hook::new(methods::SEARCH_FOR_SUBQUERY);
+static STORE: Hook<Ask<c_int>> = Hook::new(methods::STORE_KEY);
 
 thread_local! {
     /// The statement that is in such a search, and not in a subquery or a function within that.
@@ -29,15 +27,10 @@ thread_local! {
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let search = place_in(
-        words_of("_ZTV30subselect_indexsubquery_engine")?,
-        "_ZN30subselect_indexsubquery_engine4execEv",
-    )?;
-    let store = place_in(words_of("_ZTV14store_key_item")?, "_ZN14store_key_item10copy_innerEv")?;
-    // SAFETY: the mangled names vouch for the arguments.
+    // SAFETY: the caller vouches for the threads.
     unsafe {
-        SEARCH.install(&["subselect_indexsubquery_engine"], search, search_index as Method as usize)?;
-        STORE.install(&["store_key_item"], store, store_key as Method as usize)
+        SEARCH.install(search_index)?;
+        STORE.install(store_key)
     }
 }
 
@@ -50,7 +43,7 @@ unsafe extern "C" fn search_index(engine: Opaque) -> c_int {
     guarded(|| {
         SEARCHER.set(Some(Thread::current().statement()));
         // SAFETY: the server's own method gets the server's argument.
-        let error = unsafe { transmute::<usize, Method>(SEARCH.own(engine))(engine) };
+        let error = unsafe { SEARCH.own()(engine) };
         SEARCHER.set(None);
         error
     })
@@ -60,7 +53,7 @@ unsafe extern "C" fn store_key(part: Opaque) -> c_int {
     guarded(|| {
         let searcher = SEARCHER.get();
         // SAFETY: as above.
-        let result = unsafe { transmute::<usize, Method>(STORE.own(part))(part) };
+        let result = unsafe { STORE.own()(part) };
         // Working out the value may have run a subquery.
         SEARCHER.set(searcher);
         let goes_on = |thread: Thread| searcher == Some(thread.statement()) && thread.error() == 0;

@@ -7,14 +7,15 @@
 //!   for the least value. The column sees one comparison at a time, so it allows none.
 
 use std::ffi::c_uint;
-use std::mem::transmute;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Hook;
 use crate::sys::layout::{COLLATION_FLAGS, field};
+use crate::sys::methods::{self, Ask, Interval};
 use crate::sys::symbols::address;
-use crate::sys::vtable::{constant_data, place_in, replace_method, words_of};
+use crate::sys::vtable::{Slot, Table, constant_words, methods_of};
 
 /// A flag of a collation.
 const NOPAD: c_uint = 0x20000;
@@ -22,67 +23,51 @@ const NOPAD: c_uint = 0x20000;
 /// The last of the two values of `scalar_comparison_op` that stand for `=` and `<=>`.
 pub(crate) const LAST_EQUALITY: c_uint = 1;
 
-/// The server's `get_mm_leaf`, which gives the interval in which a column meets a comparison, or null for all of its values.
-pub(crate) type Interval = unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque, c_uint, Opaque) -> Opaque;
-
 /// What is known of the class of `CHAR` and `BINARY` columns.
 struct Chars {
-    interval: Interval,
-    collation: unsafe extern "C" fn(Opaque) -> Opaque,
+    collation: Ask<Opaque>,
     /// The address of the collation of `BINARY`, whose values all have the full length.
     binary: usize,
 }
 
+static INTERVAL: Hook<Interval> = Hook::new(methods::INTERVAL_OF_CHARS);
 static CHARS: OnceLock<Chars> = OnceLock::new();
 
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let strings = words_of("_ZTV12Field_string")?;
-    let range = place_in(
-        strings,
-        "_ZN9Field_str11get_mm_leafEP15RANGE_OPT_PARAMP8KEY_PARTPK14Item_bool_func20scalar_comparison_opP4Item",
-    )?;
-    let collation = place_in(words_of("_ZTV10Field_long")?, "_ZNK9Field_num7charsetEv")?;
-    // SAFETY: these symbols are collations. A method has the same place in each class of column, and its mangled name vouches for
-    // its arguments.
+    // SAFETY: these symbols are collations, all columns have one base, and the caller vouches for the threads.
     unsafe {
         if !is_nopad(address("my_charset_utf8mb4_nopad_bin")?) || is_nopad(address("my_charset_utf8mb4_bin")?)
         {
             return Err("it describes a collation otherwise than the releases that Synod knows".into());
         }
         let chars = Chars {
-            interval: transmute::<usize, Interval>(strings[range]),
-            collation: transmute::<usize, unsafe extern "C" fn(Opaque) -> Opaque>(strings[collation]),
+            collation: methods::COLLATION_OF.find()?.read(methods_of("Field_string")?),
             binary: address("my_charset_bin")?.addr(),
         };
         CHARS.set(chars).map_err(|_| "it is loaded already")?;
-        replace_method(strings, range, interval as Interval as usize)?;
+        INTERVAL.install(interval)?;
         forbid_loose_scans()
     }
 }
 
 /// Gives each class of column the answer of an `ENUM`, which is no.
 unsafe fn forbid_loose_scans() -> Result<(), String> {
-    let enums = words_of("_ZTV10Field_enum")?;
-    let place = place_in(enums, "_ZNK10Field_enum26can_optimize_group_min_maxEPK14Item_bool_funcPK4Item")?;
+    let slot = methods::CAN_SCAN_LOOSELY.find()?;
     // SAFETY: the caller vouches that no thread uses those tables.
-    column_classes()?.into_iter().try_for_each(|table| unsafe { replace_method(table, place, enums[place]) })
+    column_classes()?.into_iter().try_for_each(|table| unsafe { slot.replace(table, slot.current()) })
 }
 
 /// The method tables of all columns but `ENUM` and `SET`. Those of `UUID` and its like are not exported, so they are found by what
 /// they inherit.
-pub(crate) fn column_classes() -> Result<Vec<&'static [usize]>, String> {
-    let base = words_of("_ZTV5Field")?;
-    let inherited = place_in(base, "_ZNK5Field14optimize_rangeEjj")?;
-    let (start, bytes) = constant_data().ok_or("its method tables are not where they are expected")?;
+pub(crate) fn column_classes() -> Result<Vec<Table>, String> {
+    let Slot { table: base, place: inherited, .. } = methods::HAS_RANGES.find()?;
     let is_class = |table: &&[usize]| {
         table[inherited] == base[inherited]
             && table.iter().zip(base).filter(|(one, other)| one == other).count() > base.len() / 8
     };
-    // SAFETY: the pages are the executable's own, and change only before any SQL runs.
-    let words = unsafe { std::slice::from_raw_parts(start, bytes / size_of::<usize>()) };
-    Ok(words.windows(base.len()).filter(is_class).collect())
+    Ok(constant_words()?.windows(base.len()).filter(is_class).collect())
 }
 
 pub(crate) unsafe fn is_nopad(collation: Opaque) -> bool {
@@ -105,6 +90,6 @@ unsafe extern "C" fn interval(
         if operator > LAST_EQUALITY && collation.addr() != chars.binary && is_nopad(collation) {
             return null_mut();
         }
-        (chars.interval)(column, search, part, comparison, operator, value)
+        INTERVAL.own()(column, search, part, comparison, operator, value)
     }
 }

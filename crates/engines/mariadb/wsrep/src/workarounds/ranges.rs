@@ -11,20 +11,18 @@
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_uint};
-use std::mem::transmute;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 
 use crate::sys::abi::Opaque;
-use crate::sys::engines::methods_of_engine;
+use crate::sys::hook::{EngineHook, Hook};
 use crate::sys::layout::{
     INTERVAL_ENDS, INTERVAL_IS_NULLABLE, INTERVAL_KIND, INTERVAL_NEIGHBOURS, INTERVAL_NEXT_PART,
     INTERVAL_OPEN_ENDS, INTERVAL_PART, LOOSE_START, PART_BYTES, PART_FLAGS, PART_LENGTH, PLAN_INDEX,
     PLAN_START, SEARCH_INDEXES, WALK_START, WALKER_STEP, field,
 };
+use crate::sys::methods::{self, Estimate, ListRanges};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 use crate::{Sql, Thread};
 
 const DESCENDING: u8 = 128;
@@ -33,12 +31,6 @@ const KEY_RANGE: c_int = 3;
 /// The walk has room for this many.
 const MOST_PARTS: u8 = 31;
 const NOT_SUPPORTED: u32 = 1235;
-
-/// The server's `multi_range_read_info_const`.
-type Estimate = unsafe extern "C" fn(Opaque, c_uint, Opaque, Opaque, c_uint, Opaque, Opaque, Opaque) -> u64;
-
-/// Its `make_quick`, which lists the ranges that a plan reads.
-type List = unsafe extern "C" fn(Opaque, Opaque, bool, Opaque) -> Opaque;
 
 /// The numbers of `MEMORY`, MyISAM, `MERGE`, InnoDB, partitions and Aria, each with what stands in for its method.
 const ENGINES: [(c_int, Estimate); 6] = [
@@ -50,9 +42,9 @@ const ENGINES: [(c_int, Estimate); 6] = [
     (42, estimate::<5>),
 ];
 
-static OWN: [OnceLock<Estimate>; ENGINES.len()] = [const { OnceLock::new() }; ENGINES.len()];
-static OWN_LIST: OnceLock<List> = OnceLock::new();
-static OWN_LOOSE_LIST: OnceLock<List> = OnceLock::new();
+static ESTIMATE: EngineHook<Estimate, { ENGINES.len() }> = EngineHook::new(methods::ESTIMATE_RANGES);
+static LIST: Hook<ListRanges> = Hook::new(methods::LIST_RANGES);
+static LOOSE_LIST: Hook<ListRanges> = Hook::new(methods::LIST_LOOSE_RANGES);
 
 thread_local! {
     /// Is `Some` during [`prove_ranges`], and then counts the intervals that lead to the second part.
@@ -62,25 +54,12 @@ thread_local! {
 /// # Safety
 /// The server must have started its engines, and have no thread that opens tables yet. Nothing may stand in for an engine yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let name = "_ZN7handler27multi_range_read_info_constEjP15st_range_seq_ifPvjPjS3_P13Cost_estimate";
-    let place = place_in(words_of("_ZTV7handler")?, name)?;
-    // SAFETY: the caller vouches for the engines, and the mangled names for the methods' arguments.
+    // SAFETY: the caller vouches for the engines and the threads.
     unsafe {
-        for ((number, ours), own) in ENGINES.into_iter().zip(&OWN) {
-            let Some(table) = methods_of_engine(number)? else { continue };
-            own.set(transmute::<usize, Estimate>(table[place])).map_err(|_| "it is loaded already")?;
-            replace_method(table, place, ours as usize)?;
-        }
-        for (class, own, ours) in
-            [("9TRP_RANGE", &OWN_LIST, list as List), ("17TRP_GROUP_MIN_MAX", &OWN_LOOSE_LIST, list_loosely)]
-        {
-            let plan = words_of(&format!("_ZTV{class}"))?;
-            let place = place_in(plan, &format!("_ZN{class}10make_quickEP5PARAMbP11st_mem_root"))?;
-            own.set(transmute::<usize, List>(plan[place])).map_err(|_| "it is loaded already")?;
-            replace_method(plan, place, ours as usize)?;
-        }
+        ESTIMATE.install(ENGINES)?;
+        LIST.install(list)?;
+        LOOSE_LIST.install(list_loosely)
     }
-    Ok(())
 }
 
 /// Tries out that the intervals of a range are found.
@@ -161,7 +140,7 @@ unsafe extern "C" fn estimate<const ENGINE: usize>(
             links = links_beyond(start, MOST_PARTS);
         }
         links.iter().for_each(|&[from, _]| link(from, null_mut()));
-        let own = OWN[ENGINE].get().expect("it was set first");
+        let own = ESTIMATE.own(ENGINE);
         let rows = own(handler, index, walker, walk, ranges, buffer_size, flags, cost);
         // The optimizer's trace would walk them again by itself. It goes on even if a stored program has turned it off.
         if !links.is_empty()
@@ -208,7 +187,7 @@ unsafe extern "C" fn list(plan: Opaque, search: Opaque, reads_rows: bool, memory
             links = first_links(start, |it, _| !is_point(it, field(parts, place(it) + PART_LENGTH)));
         }
         links.iter().for_each(|&[from, _]| link(from, null_mut()));
-        let ranges = OWN_LIST.get().expect("it was set first")(plan, search, reads_rows, memory);
+        let ranges = LIST.own()(plan, search, reads_rows, memory);
         links.iter().for_each(|&[from, to]| link(from, to));
         ranges
     })
@@ -230,6 +209,6 @@ unsafe extern "C" fn list_loosely(plan: Opaque, search: Opaque, reads_rows: bool
         if !start.is_null() && (has_all(start) || !first_links(start, |_, next| has_all(next)).is_empty()) {
             return null_mut();
         }
-        OWN_LOOSE_LIST.get().expect("it was set first")(plan, search, reads_rows, memory)
+        LOOSE_LIST.own()(plan, search, reads_rows, memory)
     })
 }

@@ -5,21 +5,18 @@
 //! session's, and so crash, or say OK and change nothing. So the method that resolves them leads here, and may run only once.
 
 use std::cell::Cell;
-use std::mem::transmute;
-use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Hook;
 use crate::sys::layout::{STRATEGY_IS_DONE, field};
+use crate::sys::methods::{self, RunStatement};
 use crate::sys::process::guarded;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// The server's error for a statement that did nothing, and may be sent again.
 const TIMED_OUT: u32 = 1205;
 
-type Resolve = unsafe extern "C" fn(Opaque, Opaque) -> bool;
-
-static OWN: OnceLock<Resolve> = OnceLock::new();
+static RESOLVE: Hook<RunStatement> = Hook::new(methods::RESOLVE_UPDATE);
 
 thread_local! {
     /// The last statement that has resolved its columns, and its strategy. One that is prepared anew has another for that.
@@ -29,13 +26,8 @@ thread_local! {
 /// # Safety
 /// The server must have no thread that runs statements yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV31Multiupdate_prelocking_strategy")?;
-    let place = place_in(table, "_ZN31Multiupdate_prelocking_strategy10handle_endEP3THD")?;
-    // SAFETY: the entry is that method, whose mangled name vouches for its argument.
-    unsafe {
-        OWN.set(transmute::<usize, Resolve>(table[place])).map_err(|_| "it is loaded already")?;
-        replace_method(table, place, resolve as Resolve as usize)
-    }
+    // SAFETY: the caller vouches for the threads.
+    unsafe { RESOLVE.install(resolve) }
 }
 
 /// The thread's statement locks a table, which it does once it has opened them all. With a list of parameters it runs again.
@@ -54,6 +46,6 @@ unsafe extern "C" fn resolve(strategy: Opaque, thread: Opaque) -> bool {
                 .raise(TIMED_OUT, "the UPDATE had to give way to a table lock or a schema change; try again");
             return true;
         }
-        OWN.get().expect("it was set first")(strategy, thread.0)
+        RESOLVE.own()(strategy, thread.0)
     })
 }

@@ -8,25 +8,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_uint, c_ulong};
-use std::mem::transmute;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::hook::Hook;
+use crate::sys::methods::{self, Ask, RunInstruction};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::sys::vtable::{place_in, replace_method, words_of};
 
 /// The server's `ME_FATAL`, which marks an error that no handler may take.
 const FATAL: c_ulong = 4096;
 const UNKNOWN_ERROR: u32 = 1105;
 
-type Run = unsafe extern "C" fn(Opaque, Opaque, *mut c_uint) -> c_int;
-type Resume = unsafe extern "C" fn(Opaque) -> c_uint;
-
-/// The server's own methods.
-static OWN: OnceLock<(Run, Resume)> = OnceLock::new();
+static RUN: Hook<RunInstruction> = Hook::new(methods::LEARN_ROW_TYPE);
+static RESUME: Hook<Ask<c_uint>> = Hook::new(methods::RESUME_AFTER_ROW_TYPE);
 
 thread_local! {
     /// The last such step that has run, if it has failed.
@@ -38,27 +34,16 @@ thread_local! {
 /// # Safety
 /// The server must not be running any stored program yet.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let table = words_of("_ZTV27sp_instr_cursor_copy_struct")?;
-    let places = [
-        place_in(table, "_ZN27sp_instr_cursor_copy_struct7executeEP3THDPj")?,
-        place_in(table, "_ZNK8sp_instr13get_cont_destEv")?,
-    ];
-    // SAFETY: the mangled names vouch for the arguments, and ours take the same.
+    // SAFETY: the caller vouches for the threads.
     unsafe {
-        let own = (transmute::<usize, Run>(table[places[0]]), transmute::<usize, Resume>(table[places[1]]));
-        OWN.set(own).map_err(|_| "it is loaded already")?;
-        replace_method(table, places[0], run as Run as usize)?;
-        replace_method(table, places[1], resume as Resume as usize)
+        RUN.install(run)?;
+        RESUME.install(resume)
     }
 }
 
 /// A request begins. A handler of the last one may never have returned.
 pub(crate) fn forget() {
     REPEATED.with_borrow_mut(Vec::clear);
-}
-
-fn own() -> &'static (Run, Resume) {
-    OWN.get().expect("nothing leads here before it is set")
 }
 
 unsafe extern "C" fn run(step: Opaque, thread: Opaque, next: *mut c_uint) -> c_int {
@@ -68,7 +53,7 @@ unsafe extern "C" fn run(step: Opaque, thread: Opaque, next: *mut c_uint) -> c_i
         let is_repeated = REPEATED.with_borrow_mut(|steps| {
             steps.iter().rposition(|it| *it == step).inspect(|&place| steps.truncate(place)).is_some()
         });
-        let result = own().0(step, thread, next);
+        let result = RUN.own()(step, thread, next);
         let error = Thread::new(thread).error();
         let has_failed = result != 0 || error != 0;
         FAILED.set(if has_failed { step } else { null_mut() });
@@ -85,7 +70,7 @@ unsafe extern "C" fn run(step: Opaque, thread: Opaque, next: *mut c_uint) -> c_i
 unsafe extern "C" fn resume(step: Opaque) -> c_uint {
     guarded(|| {
         // SAFETY: the server's argument is passed on.
-        let next = unsafe { own().1(step) };
+        let next = unsafe { RESUME.own()(step) };
         if FAILED.get() != step {
             return next;
         }

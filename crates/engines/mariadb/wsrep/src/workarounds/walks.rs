@@ -9,20 +9,18 @@ use std::sync::OnceLock;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
+use crate::sys::methods::{self, Walk};
 use crate::sys::process::guarded;
 use crate::sys::symbols::address;
-use crate::sys::vtable::{constant_data, place_in, words_of};
-
-/// The two words after the expression are a pointer to a method. It returns true to end the walk.
-type Walk = unsafe extern "C" fn(Opaque, usize, usize, bool, Opaque) -> bool;
+use crate::sys::vtable::{methods_of, replace_everywhere};
 
 /// A class for each `walk` that calls others without bound, and what takes its place. All functions share the first.
 const CLASSES: [(&str, Walk); 5] = [
-    ("_ZTV14Item_func_plus", walk::<0>),
-    ("_ZTV13Item_cond_and", walk::<1>),
-    ("_ZTV8Item_row", walk::<2>),
-    ("_ZTV14Item_func_like", walk::<3>),
-    ("_ZTV16Item_func_nullif", walk::<4>),
+    ("Item_func_plus", walk::<0>),
+    ("Item_cond_and", walk::<1>),
+    ("Item_row", walk::<2>),
+    ("Item_func_like", walk::<3>),
+    ("Item_func_nullif", walk::<4>),
 ];
 
 /// A level may have this many bytes of the stack. Evaluating one takes more, so whatever works is let through.
@@ -42,27 +40,17 @@ thread_local! {
 /// # Safety
 /// No other thread may be running SQL.
 pub(crate) unsafe fn install() -> Result<(), String> {
-    let place = place_in(words_of(CLASSES[1].0)?, "_ZN9Item_cond4walkEM4ItemFbPvEbS1_")?;
-    let mut own = [0; 5];
-    for (own, (class, _)) in own.iter_mut().zip(CLASSES) {
-        *own = *words_of(class)?.get(place).ok_or("an expression has too few methods")?;
-    }
-    let (start, bytes) = constant_data().ok_or("its method tables are not where they are expected")?;
-    // SAFETY: these are methods of one type. The pages are the executable's own, and are left as they were found.
+    let slot = methods::WALK.find()?;
+    let mut own = [slot.current(); CLASSES.len()];
+    // SAFETY: all expressions have one base, that variable is a `ulong`, and the caller vouches for the threads.
     unsafe {
+        for (own, (class, _)) in own.iter_mut().zip(CLASSES) {
+            *own = slot.read(methods_of(class)?);
+        }
         let stack = address("my_thread_stack_size")?.cast::<c_ulong>().read() as usize;
-        let _ = OWN.set((own.map(|it| std::mem::transmute::<usize, Walk>(it)), stack / BYTES_PER_LEVEL));
-        if libc::mprotect(start.cast(), bytes, libc::PROT_READ | libc::PROT_WRITE) != 0 {
-            return Err(format!("cannot write its method tables: {}", std::io::Error::last_os_error()));
-        }
-        for word in (0..bytes / size_of::<usize>()).map(|place| start.add(place)) {
-            if let Some(class) = own.iter().position(|&it| it == word.read()) {
-                word.write(CLASSES[class].1 as usize);
-            }
-        }
-        libc::mprotect(start.cast(), bytes, libc::PROT_READ);
+        let _ = OWN.set((own, stack / BYTES_PER_LEVEL));
+        replace_everywhere(&Vec::from_iter(own.into_iter().zip(CLASSES).map(|(own, (_, ours))| [own, ours])))
     }
-    Ok(())
 }
 
 unsafe extern "C" fn walk<const CLASS: usize>(
