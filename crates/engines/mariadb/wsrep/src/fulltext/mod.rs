@@ -9,16 +9,18 @@
 //! released, which is a way to have it make a list of ours its own.
 
 pub(crate) mod matches;
+pub(crate) mod notes;
 pub(crate) mod numbering;
 pub(crate) mod searches;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::changes::Change;
+use crate::fulltext::notes::{NOTES, Note, REMOVED, drop_notes_from, net_effect};
+use crate::innodb::changing::Change;
 use crate::server::fields::Fields;
 use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
@@ -26,22 +28,6 @@ use crate::sys::engines::{engine, innodb};
 use crate::sys::fulltext::{Document, Node, Pending, Savepoints, Table, Tree};
 use crate::sys::layout::{TABLE_RECORDS, field};
 use crate::{ChangingRow, Step, Thread};
-
-// The values of `fts_row_state`.
-const ADDED: u32 = 0;
-const REPLACED: u32 = 1;
-const REMOVED: u32 = 2;
-
-/// An entry that InnoDB has made for a change which began at `undo`.
-struct Note {
-    undo: u64,
-    table: Opaque,
-    document: Document,
-}
-
-thread_local! {
-    static NOTES: RefCell<Vec<Note>> = const { RefCell::new(Vec::new()) };
-}
 
 /// By InnoDB's number for a table, the documents that it had listed as deleted when the server started.
 static DELETED: OnceLock<BTreeMap<u64, Vec<u64>>> = OnceLock::new();
@@ -118,36 +104,6 @@ pub(crate) fn keeping_in_step<T>(fields: &Fields, thread: &Thread, work: impl Fn
     result
 }
 
-/// Whether the transaction has added a document, and not undone that.
-pub(crate) fn has_added() -> bool {
-    NOTES.with_borrow(|notes| notes.iter().any(|note| note.document.state == ADDED))
-}
-
-/// How many more documents the changes from `undo` on have removed than they have added.
-pub(crate) fn removed_since(undo: u64) -> usize {
-    NOTES.with_borrow(|notes| {
-        let count = |state| {
-            notes
-                .iter()
-                .rev()
-                .take_while(|it| it.undo >= undo)
-                .filter(|it| it.document.state == state)
-                .count()
-        };
-        count(REMOVED).saturating_sub(count(ADDED))
-    })
-}
-
-/// The transaction is over.
-pub(crate) fn forget() {
-    NOTES.take();
-}
-
-/// Returns whether there were any.
-fn drop_notes_from(undo: u64) -> bool {
-    NOTES.with_borrow_mut(|notes| notes.drain(notes.partition_point(|note| note.undo < undo)..).count() > 0)
-}
-
 /// Notes what InnoDB has listed for the current statement. Returns whether there is anything.
 unsafe fn note_last_statement(pending: *mut Pending, undo: u64) -> bool {
     // SAFETY: the caller vouches for the list.
@@ -159,25 +115,6 @@ unsafe fn note_last_statement(pending: *mut Pending, undo: u64) -> bool {
         }
         notes.len() > known
     })
-}
-
-/// What the notes come to, by table. A user who numbers the documents can remove one and add it again.
-fn net_effect(notes: &[Note]) -> BTreeMap<Opaque, Vec<Document>> {
-    let mut first_and_last = BTreeMap::new();
-    for &Note { table, document: Document { id, state, .. }, .. } in notes {
-        first_and_last.entry((table, id)).or_insert((state, state)).1 = state;
-    }
-    let mut tables = BTreeMap::<_, Vec<_>>::new();
-    for ((table, id), states) in first_and_last {
-        let state = match states {
-            (ADDED, REMOVED) => continue,
-            (ADDED, _) => ADDED,
-            (_, REMOVED) => REMOVED,
-            _ => REPLACED,
-        };
-        tables.entry(table).or_default().push(Document { id, state, indexes: 0 });
-    }
-    tables
 }
 
 /// Makes `contents` the contents of `list`, which is one of the two in `pending`.

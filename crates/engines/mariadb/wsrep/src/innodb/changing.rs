@@ -2,9 +2,16 @@
 
 use std::ptr::null_mut;
 
-use crate::innodb::changes::Change;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+
+/// A change of one row, with the server's records for it.
+#[derive(Clone, Copy)]
+pub(crate) enum Change {
+    Insert(Opaque),
+    Update { old: Opaque, new: Opaque },
+    Delete(Opaque),
+}
 
 /// A row that is about to be inserted, updated or deleted. Its columns are numbered as in the table's definition.
 pub struct ChangingRow<'a> {
@@ -51,7 +58,7 @@ impl<'a> ChangingRow<'a> {
 
     /// Whether its transaction has new documents for a `FULLTEXT` index, of whichever table.
     pub fn follows_new_documents(&self) -> bool {
-        crate::fulltext::has_added()
+        crate::fulltext::notes::has_added()
     }
 
     /// Whether the column will have other bytes than it has.

@@ -12,6 +12,7 @@ const STRICTNESS: u64 = 1 << 21 | 1 << 22 | 1 << 26;
 /// Those that bear on the value of a constant: the three on dates, and `TIME_ROUND_FRACTIONAL`. The server puts nothing
 /// in an index that `NO_UNSIGNED_SUBTRACTION` bears on, and the defaults and checks of an `ALTER TABLE` need the session's.
 const VALUES: u64 = 1 << 23 | 1 << 24 | 1 << 25 | 1 << 34;
+const SIMULTANEOUS_ASSIGNMENT: u64 = 1 << 33;
 /// Without this bit of `old_mode`, a `TIME` that is used as a `DATETIME` gets the current date.
 const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
 
@@ -80,6 +81,13 @@ pub(crate) fn find() -> Result<(), String> {
 pub(crate) fn for_parsing(thread: &Thread) -> [u64; 4] {
     // SAFETY: only this thread changes its session's values.
     FOR_PARSING.get().expect("they are found first").map(|it| unsafe { *thread.0.byte_add(it.place).cast() })
+}
+
+impl Thread {
+    /// Whether its `sql_mode` has `SIMULTANEOUS_ASSIGNMENT`.
+    pub(crate) fn assigns_simultaneously(&self) -> bool {
+        for_parsing(self)[0] & SIMULTANEOUS_ASSIGNMENT != 0
+    }
 }
 
 /// The address of the session's time zone.

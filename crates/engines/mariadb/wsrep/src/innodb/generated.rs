@@ -17,7 +17,7 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::changes::Change;
+use crate::innodb::changing::Change;
 use crate::innodb::defaults::{self, Replaced};
 use crate::innodb::images;
 use crate::server::fields::Fields;

@@ -11,14 +11,14 @@
 use std::ffi::{c_char, c_int, c_uint, c_ulong};
 use std::sync::OnceLock;
 
-use crate::innodb::changes::{self, Change};
+use crate::innodb::changing::Change;
 use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
-use crate::innodb::{cascades, children, generated, old_rows};
+use crate::innodb::{cascades, changes, children, generated, old_rows, transaction};
 use crate::schema::alarm;
 use crate::schema::table_cache::release;
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
-use crate::sys::engines::innodb;
+use crate::sys::engines::{FAILED, innodb};
 use crate::sys::handler::{Methods, derive};
 use crate::sys::layout::table_of;
 use crate::sys::process::guarded;
@@ -33,8 +33,6 @@ const READ_HIGH_PRIORITY: c_int = 4;
 const READ_NO_INSERT: c_int = 5;
 
 const END_OF_FILE: c_int = 137;
-/// The provider has told the client why.
-const FAILED: c_int = 168;
 const PREPARE_FOR_RENAME: c_int = 42;
 
 /// How an open table is read.
@@ -212,13 +210,14 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         }
         // SAFETY: see above.
         if lock != libc::F_UNLCK && unsafe { crate::workarounds::hazards::refuse_lock(&thread, table) } {
-            return changes::FAILED;
+            return FAILED;
         }
         if lock != libc::F_UNLCK {
             // SAFETY: see above.
             unsafe { crate::fulltext::numbering::raise(table) };
         }
-        let error = if lock == libc::F_UNLCK { changes::unlock_table(Thread(thread.0), own) } else { own() };
+        let error =
+            if lock == libc::F_UNLCK { transaction::unlock_table(Thread(thread.0), own) } else { own() };
         snapshot::may_be_dropped();
         let is_reading = error == 0 && lock == libc::F_RDLCK;
         if is_reading && thread.is_reading_handler() {

@@ -8,7 +8,7 @@
 use std::cell::{Cell, RefCell};
 
 use crate::Thread;
-use crate::innodb::changes::Change;
+use crate::innodb::changing::Change;
 use crate::session::clock;
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{FIELD_FLAGS, FIELD_TABLE, FIELD_VALUE, TABLE_COLUMNS, TABLE_RECORDS, field};

@@ -9,11 +9,9 @@ use std::cell::RefCell;
 use crate::server::fields::Fields;
 use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
+use crate::sys::engines::FAILED;
 use crate::sys::layout::{TABLE_RECORDS, field, table_of};
 use crate::{Step, Thread};
-
-/// The error of a storage engine that has no more to say. The provider has told the client why.
-const FAILED: i32 = 168;
 
 /// The second record, as a handler's last read has left it.
 struct Read {

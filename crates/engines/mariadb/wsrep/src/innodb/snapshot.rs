@@ -8,19 +8,15 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::server::ARE_SNAPSHOTS_PROVEN;
 use crate::server::provider::calls;
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::{engine, innodb};
 use crate::sys::process::guarded;
 use crate::{Sql, Thread};
-
-/// Whether the server has shown that the function which we take for InnoDB's way to a snapshot is that. Until then we
-/// never call it.
-static IS_PROVEN: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// Whether the thread has asked for a snapshot since it last locked or unlocked a table, or began a statement.
@@ -34,10 +30,6 @@ thread_local! {
     static HAS_TAKEN: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(crate) fn is_proven() -> bool {
-    IS_PROVEN.load(Relaxed)
-}
-
 /// Tries the guard on snapshots, which rests on things that a release of the server may change without notice. Call it
 /// before the server is [ready](crate::Server::set_ready).
 pub fn prove_snapshots(sql: &mut Sql) -> Result<(), String> {
@@ -49,7 +41,7 @@ pub fn prove_snapshots(sql: &mut Sql) -> Result<(), String> {
     };
     expect("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", false)?;
     expect("START TRANSACTION WITH CONSISTENT SNAPSHOT", true)?;
-    IS_PROVEN.store(true, Relaxed);
+    ARE_SNAPSHOTS_PROVEN.store(true, Relaxed);
     expect("COMMIT", false)?;
     expect("SELECT * FROM mysql.wsrep_cluster", true)?;
     expect("SELECT * FROM mysql.wsrep_cluster WHERE cluster_uuid = ''", true)?;
@@ -115,7 +107,10 @@ pub(crate) fn under_guard<T>(call: impl Fn() -> T) -> (T, u64) {
 }
 
 pub(crate) fn ensure_snapshot(thread: &Thread) {
-    if is_proven() && !HAS_SNAPSHOT.replace(true) && thread.isolation() != Isolation::ReadUncommitted {
+    if ARE_SNAPSHOTS_PROVEN.load(Relaxed)
+        && !HAS_SNAPSHOT.replace(true)
+        && thread.isolation() != Isolation::ReadUncommitted
+    {
         // SAFETY: InnoDB gets its own description, and the current thread.
         unsafe { take_noted(engine(), thread.0) };
     }

@@ -106,7 +106,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 // A program's statement has no answer that could have been sent by now.
                 let failed = failed || (thread.is_nested() && cleared::restore(&thread));
                 if event.error == 0 {
-                    crate::innodb::changes::note_success(&thread);
+                    crate::innodb::transaction::note_success(&thread);
                 }
                 let is_outermost = || Fields::get().is_some_and(|it| !it.is_nested(&thread));
                 if !thread.has_answered() && thread.is_in_text_request() && is_outermost() {

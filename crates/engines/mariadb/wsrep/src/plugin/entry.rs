@@ -8,7 +8,7 @@ use std::ffi::{c_char, c_int};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use crate::innodb::{changes, chosen};
+use crate::innodb::{chosen, transaction};
 use crate::plugin::install;
 use crate::server::provider::{Calls, connect_hooks};
 use crate::sys::abi::{self, Buffer, Handle, Key, OK, Opaque, Placement, Status, slice};
@@ -244,7 +244,7 @@ unsafe extern "C" fn certify<P: Provider>(
         let write_set = unsafe { write_set::<P>(handle) };
         let decision = provider::<P>().certify(&Thread::current(), transaction, write_set, Flags(flags));
         if decision.is_ok() {
-            changes::note_certified();
+            transaction::note_certified();
             chosen::expect_commit(&Thread::current());
         }
         place(placement, decision, abi::TRANSACTION_FAILED)

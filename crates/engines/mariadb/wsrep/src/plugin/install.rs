@@ -5,7 +5,7 @@
 
 use crate::files::unread;
 use crate::fulltext::matches;
-use crate::innodb::{changes, generated, handler, retry, snapshot, xa};
+use crate::innodb::{commits, generated, handler, retry, snapshot, xa};
 use crate::schema::{
     creations, definition, parsing, programs, sequence_defaults, table_cache, temporary, uncached,
 };
@@ -66,7 +66,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         let Engines { innodb, binlog, mut partitions } = engines::take()?;
         handler::install(innodb);
         snapshot::install(innodb);
-        changes::install(innodb, binlog);
+        commits::install(innodb, binlog);
         retry::install(innodb);
         xa::install(innodb);
         interruptions::install(innodb)?;

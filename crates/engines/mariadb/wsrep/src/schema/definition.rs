@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 
 use crate::server::provider::{allows, has_provider};
 use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
+use crate::sys::engines::FAILED;
 use crate::sys::layout::{
     ALTER_INFO_COLUMNS, ALTER_INFO_DROPS, ALTER_INFO_KEYS, ALTER_INFO_NAME, ALTER_INFO_ORIGINAL_TABLE,
     CREATE_FIELD_FLAGS, CREATE_FIELD_ORIGINAL, CREATE_INFO_ALTER_INFO, CREATE_INFO_DATA_DIRECTORY, DROP_NAME,
@@ -28,7 +29,6 @@ const DROPPED_FOREIGN_KEY: u32 = 2;
 /// `SET NULL` and `SET DEFAULT` follow it.
 const CASCADE: u32 = 3;
 
-const GENERIC_ERROR: c_int = 168;
 /// The operation that `FORCE` asks for.
 const RECREATE: u64 = 1 << 10;
 // Some of the answers of `check_if_supported_inplace_alter`.
@@ -138,7 +138,7 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
         let name = unsafe { CStr::from_ptr(path) }.to_bytes();
         let is_scratch = name.windows(5).any(|it| it == b"/#sql");
         if !is_scratch && !allows(Step::Dropping) {
-            return GENERIC_ERROR;
+            return FAILED;
         }
         // SAFETY: the server's own function gets the server's arguments.
         unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
@@ -152,7 +152,7 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
 pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -> c_int) -> c_int {
     // SAFETY: the caller vouches for them.
     if !unsafe { may_define(table, create_info, None) } {
-        return GENERIC_ERROR;
+        return FAILED;
     }
     own()
 }
@@ -203,7 +203,7 @@ pub(crate) fn rename(paths: [&CStr; 2], own: impl FnOnce() -> c_int) -> c_int {
     if is_aside || Thread::current_if_any().is_none() || allows(Step::Renaming(paths)) {
         own()
     } else {
-        GENERIC_ERROR
+        FAILED
     }
 }
 

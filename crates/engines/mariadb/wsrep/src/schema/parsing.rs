@@ -10,7 +10,7 @@ use std::collections::HashMap;
 
 use crate::Thread;
 use crate::innodb::defaults;
-use crate::server::fields;
+use crate::server::search;
 use crate::sys::abi::{Opaque, slice};
 use crate::sys::hook::Hook;
 use crate::sys::methods::{self, CleanUpPrepared};
@@ -117,8 +117,8 @@ unsafe extern "C" fn clean_up(statement: Opaque, restores_settings: bool) -> boo
 }
 
 fn note_prepared(thread: &Thread) {
-    if fields::is_searching() {
-        return fields::note_preparation(Dialect::of(thread).mode);
+    if search::is_searching() {
+        return search::note_preparation(Dialect::of(thread).mode);
     }
     let is_block = is_block(thread);
     let may_matter = is_block || thread.subject().is_some();

@@ -10,7 +10,7 @@ use std::ffi::{c_int, c_uint};
 use std::time::Duration;
 
 use crate::schema::parsing;
-use crate::server::fields;
+use crate::server::search;
 use crate::sys::abi::Opaque;
 use crate::sys::hook::Wrapped;
 use crate::sys::methods::{self, RunInstruction};
@@ -48,7 +48,7 @@ fn begin_instruction(thread: &Thread) {
 
 fn may_run_programs(thread: &Thread) -> bool {
     // The search for fields runs a block of its own, and opens nothing of a user's.
-    if thread.connection() == 0 { fields::is_searching() } else { !thread.is_applier() }
+    if thread.connection() == 0 { search::is_searching() } else { !thread.is_applier() }
 }
 
 unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: *mut c_uint) -> c_int {

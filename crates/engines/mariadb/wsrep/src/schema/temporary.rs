@@ -8,8 +8,8 @@
 use std::ffi::{c_char, c_int};
 
 use crate::Thread;
-use crate::innodb::changes::FAILED;
 use crate::sys::abi::Opaque;
+use crate::sys::engines::FAILED;
 use crate::sys::hook::EngineHook;
 use crate::sys::methods::{self, Create};
 use crate::sys::process::guarded;

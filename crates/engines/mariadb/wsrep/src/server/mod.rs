@@ -3,8 +3,10 @@
 pub(crate) mod cache;
 pub(crate) mod command;
 pub(crate) mod fields;
+pub(crate) mod network;
 pub(crate) mod overrides;
 pub(crate) mod provider;
+pub(crate) mod search;
 pub(crate) mod sql;
 pub(crate) mod step;
 pub(crate) mod thread;
@@ -15,13 +17,17 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::ptr::{null, null_mut};
-use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32};
 
 use crate::sys::abi::{self, Buffer, Handle, Opaque, Placement, View, ViewMember};
 use crate::sys::process::exit;
 use crate::sys::symbols::symbols;
 use crate::{Flags, Gtid};
+
+/// Whether the server has shown that the function which we take for InnoDB's way to a snapshot is that. Until then we
+/// never call it.
+pub(crate) static ARE_SNAPSHOTS_PROVEN: AtomicBool = AtomicBool::new(false);
 
 /// The server that has loaded this library.
 #[derive(Clone)]
@@ -110,7 +116,7 @@ impl Server {
 
     /// Lets clients read tables, which until now they could not. Call it after [`Applier::join`].
     pub fn set_ready(&self) {
-        assert!(crate::innodb::snapshot::is_proven(), "snapshots must be guarded before anybody reads");
+        assert!(ARE_SNAPSHOTS_PROVEN.load(SeqCst), "snapshots must be guarded before anybody reads");
         // SAFETY: the callback gets the context that came with it.
         assert_eq!(unsafe { (self.0.synced)(self.0.context) }, 0, "the server refused to become ready");
     }

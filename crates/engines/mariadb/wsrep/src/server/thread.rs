@@ -2,7 +2,6 @@
 
 use std::ffi::{CStr, CString, c_char};
 
-use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
 use crate::sys::symbols::symbols;
 
@@ -51,7 +50,7 @@ const FIELD_LIST_REQUEST: i32 = 4;
 const REFRESH_REQUEST: i32 = 7;
 const KILL_REQUEST: i32 = 12;
 const PREPARATION: i32 = 22;
-const EXECUTION: i32 = 23;
+pub(crate) const EXECUTION: i32 = 23;
 const VALUE_AHEAD: i32 = 24;
 const CLOSING: i32 = 25;
 const FETCH: i32 = 28;
@@ -133,6 +132,11 @@ impl Thread {
         unsafe { (*name).bytes() }.to_vec()
     }
 
+    /// The command of its current request.
+    pub(crate) fn request(&self) -> i32 {
+        ask!(self, thd_current_command)
+    }
+
     /// Whether the current request came as text, and not through the protocol for prepared statements.
     pub fn is_in_text_request(&self) -> bool {
         ask!(self, thd_current_command) == TEXT_REQUEST
@@ -151,29 +155,6 @@ impl Thread {
     /// Whether it waits for its client's next request.
     pub fn is_idle(&self) -> bool {
         ask!(self, thd_current_command) == NO_REQUEST
-    }
-
-    /// Gives `read` the command of the current request, and its text if it has any.
-    ///
-    /// The server drops a request that finds its transaction aborted. That one is known only until its answer is written.
-    pub fn with_request<T>(&self, read: impl FnOnce(u8, &[u8]) -> T) -> T {
-        let Some(network) = self.network().filter(|_| self.is_idle() && !self.has_answered()) else {
-            return self.with_query(|text| read(ask!(self, thd_current_command) as u8, text));
-        };
-        let length = network.buffer_end.addr().saturating_sub(network.request.addr());
-        // SAFETY: both addresses lie in the session's buffer, which only this thread changes. A NUL follows the request.
-        let mut bytes = (0..length).map(|place| unsafe { network.request.add(place).read() });
-        let command = bytes.next().unwrap_or_default();
-        read(command, &Vec::from_iter(bytes.take_while(|&byte| byte != 0)))
-    }
-
-    /// Whether its request executes a prepared statement, and asks for a cursor. It is known until an answer is written.
-    pub fn asks_for_cursor(&self) -> bool {
-        /// After the command and the statement's number.
-        const FLAGS: usize = 5;
-        let is_execution = ask!(self, thd_current_command) == EXECUTION;
-        // SAFETY: the server has checked that the request is longer than that, and only this thread changes its buffer.
-        is_execution && self.network().is_some_and(|it| unsafe { it.request.add(FLAGS).read() } & 1 != 0)
     }
 
     /// Whether the current request sends a value ahead of a prepared statement's execution.
@@ -199,10 +180,9 @@ impl Thread {
         ask!(self, thd_current_command) == PREPARATION
     }
 
-    /// Whether a request has arrived, and none of its statements has been parsed yet.
-    pub fn is_before_first_statement(&self) -> bool {
-        // An `IF` or an assignment in a stored program leaves the same mark.
-        ask!(self, thd_sql_command) == UNPARSED && !Fields::get().is_some_and(|it| it.is_nested(self))
+    /// Whether the server has marked its statement as not parsed yet.
+    pub(crate) fn is_unparsed(&self) -> bool {
+        ask!(self, thd_sql_command) == UNPARSED
     }
 
     /// Whether the current statement is a `SELECT`.

@@ -10,6 +10,9 @@ use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{methods_of, start_of};
 
+/// The error of a storage engine that has no more to say. The client has been told why.
+pub(crate) const FAILED: c_int = 168;
+
 const INNODB: c_int = 12;
 const PARTITIONS: c_int = 20;
 
