@@ -33,6 +33,22 @@ extern "C" fn wsrep_init_allowlist_service_v1(_: Opaque) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn wsrep_deinit_allowlist_service_v1() {}
 
+/// Makes the library a wsrep provider and an audit plugin, with this [`Provider`] behind both.
+#[macro_export]
+macro_rules! export_provider {
+    ($provider:ty) => {
+        /// Fills in the server's table of a provider's functions.
+        ///
+        /// # Safety
+        /// Only the server's loader may call it.
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn wsrep_loader(table: *mut std::ffi::c_void) -> std::ffi::c_int {
+            // SAFETY: the loader passes its table.
+            unsafe { $crate::load::<$provider>(table) }
+        }
+    };
+}
+
 /// # Safety
 /// `table` must be the one that the server's loader passed.
 pub unsafe fn load<P: Provider>(table: Opaque) -> c_int {

@@ -256,19 +256,3 @@ pub(crate) fn allows(step: Step) -> bool {
 pub(crate) fn tell(thread: &Thread, event: Event) {
     (calls().observe)(thread, event);
 }
-
-/// Makes the library a wsrep provider and an audit plugin, with this [`Provider`] behind both.
-#[macro_export]
-macro_rules! export_provider {
-    ($provider:ty) => {
-        /// Fills in the server's table of a provider's functions.
-        ///
-        /// # Safety
-        /// Only the server's loader may call it.
-        #[unsafe(no_mangle)]
-        pub unsafe extern "C" fn wsrep_loader(table: *mut std::ffi::c_void) -> std::ffi::c_int {
-            // SAFETY: the loader passes its table.
-            unsafe { $crate::load::<$provider>(table) }
-        }
-    };
-}

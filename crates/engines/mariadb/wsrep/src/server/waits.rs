@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use crate::Thread;
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{CONTEXT_BYTES, TICKET_CONTEXT_WORD};
+use crate::sys::structures::{Visitor, VisitorMethods};
 use crate::sys::symbols::symbols;
 
 /// `MDL_wait::TIMEOUT`, for which the waiter raises 1205.
@@ -57,24 +58,6 @@ pub(crate) fn find_context(thread: &Thread) {
 /// Checks that waits can be seen. Call it after [`prove_progress`](crate::prove_progress).
 pub fn prove_waits() -> Result<(), String> {
     CONTEXT.get().map(drop).ok_or_else(|| "a session's metadata locks are not where they are expected".into())
-}
-
-/// An `MDL_wait_for_graph_visitor`, which looks at one waiter and at those that are directly in its way.
-#[repr(C)]
-struct Visitor {
-    methods: &'static VisitorMethods,
-    /// `m_lock_open_count`, in the releases that have it.
-    _count: usize,
-    waiter: Opaque,
-    ends_wait: bool,
-    blockers: Vec<u64>,
-}
-
-#[repr(C)]
-struct VisitorMethods {
-    enter_node: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
-    leave_node: unsafe extern "C" fn(&mut Visitor, Opaque),
-    inspect_edge: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
 }
 
 /// The server has shown all edges of a node before it enters another, so the search can stop there.

@@ -97,3 +97,21 @@ pub(crate) struct ForeignKey {
 
 /// The server's `XID`: three numbers and 128 bytes.
 pub(crate) type StoredPosition = [u64; 19];
+
+/// An `MDL_wait_for_graph_visitor`, which looks at one waiter and at those that are directly in its way.
+#[repr(C)]
+pub(crate) struct Visitor {
+    pub methods: &'static VisitorMethods,
+    /// `m_lock_open_count`, in the releases that have it.
+    pub _count: usize,
+    pub waiter: Opaque,
+    pub ends_wait: bool,
+    pub blockers: Vec<u64>,
+}
+
+#[repr(C)]
+pub(crate) struct VisitorMethods {
+    pub enter_node: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
+    pub leave_node: unsafe extern "C" fn(&mut Visitor, Opaque),
+    pub inspect_edge: unsafe extern "C" fn(&mut Visitor, Opaque) -> bool,
+}
