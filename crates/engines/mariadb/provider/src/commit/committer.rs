@@ -1,7 +1,7 @@
 //! Commits the sessions' chosen transactions one after another on one thread, so that the commit order never waits
 //! for a thread to wake. A session is woken once, when its transaction is committed.
 //!
-//! That rests on [loans](Loan). Where those cannot be trusted the committer gets none, and each session commits for itself.
+//! That rests on [loans](ThreadHandoff). Where those cannot be trusted the committer gets none, and each session commits for itself.
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -9,7 +9,7 @@ use std::thread::{Builder, available_parallelism};
 use std::time::Instant;
 
 use synod_net::BusyPoll;
-use wsrep::{Finished, Lending, Loan};
+use wsrep::{Finished, Lending, ThreadHandoff};
 
 /// The server's releases in whose source we have checked that a commit does not depend on its kernel thread.
 const CHECKED_RELEASES: [&str; 1] = ["10.11.19"];
@@ -31,7 +31,7 @@ const CORES_TO_POLL: usize = 8;
 pub struct Committer(Sender<Chosen>);
 
 struct Chosen {
-    sessions: Vec<Loan>,
+    sessions: Vec<ThreadHandoff>,
     has_hot_rows: bool,
 }
 
@@ -45,7 +45,7 @@ impl Committer {
 
     /// Takes sessions whose transactions are chosen, in the order of the log. While rows are hot, the next writer
     /// waits for each commit, so the committer polls for more instead of sleeping.
-    pub fn add(&self, sessions: Vec<Loan>, has_hot_rows: bool) {
+    pub fn add(&self, sessions: Vec<ThreadHandoff>, has_hot_rows: bool) {
         if !sessions.is_empty() {
             self.0.send(Chosen { sessions, has_hot_rows }).expect("the committer never ends");
         }
@@ -61,7 +61,7 @@ fn commit(chosen: Receiver<Chosen>, committed: Sender<Finished>) {
         }
         // Waking a session costs a good part of a commit, so another thread does that while there is more to do.
         let is_alone = sessions.len() == 1;
-        for finished in sessions.into_iter().map(Loan::run) {
+        for finished in sessions.into_iter().map(ThreadHandoff::run) {
             match is_alone {
                 true => drop(finished),
                 false => committed.send(finished).expect("the waker never ends"),

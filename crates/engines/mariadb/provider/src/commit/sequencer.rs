@@ -15,7 +15,7 @@ use synod_mariadb_record::Draft;
 use synod_runtime::{Fault, Term};
 use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
 use tokio::sync::Notify;
-use wsrep::{Flags, Lending, Loan, Thread};
+use wsrep::{Flags, Lending, Thread, ThreadHandoff};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::cascade_conflicts::{CascadeConflicts, Work};
@@ -54,7 +54,7 @@ struct Pending {
     tip: Tip,
     ticket: Option<Arc<Ticket<Verdict>>>,
     /// The session's thread, if it is for the committer to run.
-    loan: Option<Loan>,
+    loan: Option<ThreadHandoff>,
     /// The payload, if an applier commits it, or may have to.
     to_apply: Option<Bytes>,
 }
@@ -308,7 +308,7 @@ impl Sequencer {
         reserved: Option<TxnId>,
         payload: &[u8],
         ticket: Option<Arc<Ticket<Verdict>>>,
-        loan: Option<Loan>,
+        loan: Option<ThreadHandoff>,
         to_apply: Option<Bytes>,
     ) -> Tip {
         if let Some(id) = reserved {

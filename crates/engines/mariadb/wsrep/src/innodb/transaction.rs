@@ -4,7 +4,7 @@
 //! The server builds a write set with its binlog's code, which does not always hear what InnoDB undoes. So this keeps a [`Tally`]
 //! of InnoDB's changes, against which the provider holds the write set.
 //!
-//! Its state is thread-local, and so goes with a [loan](crate::Loan).
+//! Its state is thread-local, and so goes with a [loan](crate::ThreadHandoff).
 
 use std::cell::RefCell;
 use std::ffi::c_int;
@@ -280,7 +280,7 @@ pub(crate) fn note_certified() {
 }
 
 /// Has InnoDB unlock a table, which is what `own` does. With `autocommit`, InnoDB commits when the last one is unlocked,
-/// and that does not lead through [`commit`]. So changes that wait for their commit are made to look like a `BEGIN`'s.
+/// and that does not lead through its `commit`. So changes that wait for their commit are made to look like a `BEGIN`'s.
 pub(crate) fn unlock_table(thread: Thread, own: impl FnOnce() -> c_int) -> c_int {
     if thread.is_calling()
         && let Some(fields) = Fields::get()

@@ -55,7 +55,7 @@ thread_local! {
 pub struct Lender(Arc<Shared>, PhantomData<*const ()>);
 
 /// The right to run a sleeping thread. Dropping it wakes that thread.
-pub struct Loan(Arc<Shared>);
+pub struct ThreadHandoff(Arc<Shared>);
 
 /// Proof that this process can lend threads.
 #[derive(Clone, Copy)]
@@ -68,9 +68,9 @@ impl Lending {
     }
 
     /// Prepares to lend the current thread.
-    pub fn lend(self) -> (Lender, Loan) {
+    pub fn lend(self) -> (Lender, ThreadHandoff) {
         let shared = Arc::<Shared>::default();
-        (Lender(shared.clone(), PhantomData), Loan(shared))
+        (Lender(shared.clone(), PhantomData), ThreadHandoff(shared))
     }
 }
 
@@ -102,7 +102,7 @@ impl Lender {
 /// If a borrower is running the current thread, lets it go, and returns once it has dropped the loan.
 pub fn end_loan() {
     let Some((shared, blocked)) = LENT.take() else { return };
-    // SAFETY: a thread whose loan is not returned can only be running inside `Loan::run`, which saved its context.
+    // SAFETY: a thread whose loan is not returned can only be running inside `ThreadHandoff::run`, which saved its context.
     unsafe {
         if shared.state.load(Relaxed) & RETURNED == 0 {
             switch(shared.lender.get(), shared.borrower.get());
@@ -111,7 +111,7 @@ pub fn end_loan() {
     }
 }
 
-impl Loan {
+impl ThreadHandoff {
     /// Runs the lender until it calls [`end_loan`]. It sleeps on until the result is dropped.
     pub fn run(self) -> Finished {
         while self.0.state.load(Acquire) & ASLEEP == 0 {
@@ -125,10 +125,10 @@ impl Loan {
 
 /// A loan that has been run. Dropping it wakes the lender.
 pub struct Finished {
-    _loan: Loan,
+    _loan: ThreadHandoff,
 }
 
-impl Drop for Loan {
+impl Drop for ThreadHandoff {
     fn drop(&mut self) {
         self.0.state.fetch_or(RETURNED, Release);
         // SAFETY: the word lives as long as `self`.
