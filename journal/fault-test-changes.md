@@ -2240,3 +2240,12 @@ Tests that had a copy or a loop for each engine use the macro too. That changes 
 The fault harness now reaches each engine through `dialect/`. It sends the same requests and makes the same checks. The fuzzer no longer writes `waits-N.txt` for the row store, where that held only an error.
 
 *Check: pending*
+
+### A backup is confirmed from the last rewrite on
+
+`backup create` no longer fails when a table is dropped or emptied meanwhile. Two tests demanded that such a backup stays unconfirmed. Both now demand that the position with the wrong row is still refused.
+
+- `backup::confirming::a_table_that_is_emptied_before_the_comparison_confirms_no_backup` is now `..._is_restored_only_from_then_on`. The command must succeed, a restore of the backup's own position must fail, and a plain restore must have the right rows.
+- `backup::witnesses::a_pass_confirms_no_backup_whose_table_was_dropped_in_between` is now `a_pass_confirms_no_position_before_a_table_was_dropped`. Both earlier backups must be confirmed only from the drop on, and a restore of the wrong one's position must fail.
+
+*Check: pending*

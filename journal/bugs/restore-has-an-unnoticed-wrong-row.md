@@ -13,8 +13,33 @@
 | A confirmed older backup | It is replayed up to the newer one, and the sums of their tables, definitions and other objects must agree |
 | The log from a founding without rows | It is replayed on empty rows. If the tables differ, the log alone is restored |
 
-A later comparison speaks for an earlier backup because a wrong row stays wrong: a transaction that meets it does not fit, and that costs the member its rows. A schema change checks no rows. So each store reports the last position at which
-one may have dropped, emptied, renamed or rewritten a table, and a comparison confirms only backups from there on. On MariaDB that goes by the statement's words, and errs towards a rewrite. A store that has restarted knows nothing of the time before, so any store may answer.
+The backup and the log lead to just the rows that its member has later. So a later comparison vouches for a restore of that later position. It also vouches for earlier ones, because a wrong row stays wrong: a transaction that meets it
+does not fit, and that costs the member its rows. Only a schema change checks no rows. So each store reports the last position at which one may have dropped, emptied, renamed or rewritten a table, and the backup is **confirmed from there on**.
+If no archiver runs, `create` archives the log up to that position itself, and the checkpoint keeps that log meanwhile. An earlier position needs one of the other witnesses.
+On MariaDB a rewrite is told by the statement's words, which errs towards one. A store that has restarted knows nothing of the time before, so any store may answer.
+
+The comparison goes on where it was after a schema change or a failure (`verify/sweep.rs`). A rename or an exchange of partitions can move a wrong row into a table that is done. So it notes the IDs that InnoDB has for each table,
+and ends only at a snapshot in which every table has been compared under its present IDs.
+
+## Backups beside schema changes
+
+The first version confirmed nothing if any table had been rewritten since the checkpoint, and `create` then failed. The outside check showed that at once: its clients drop tables all the time. A backup of 2 TB takes six hours, so one scratch
+table would have failed every nightly backup. That version also began its comparison anew after each schema change on MariaDB, and gave up 30 s after its first failure, even if the second came hours later. These were weighed:
+
+| option | why not |
+|---|---|
+| Judge by table | A scratch table that the backup holds, and that is emptied every hour, still fails every backup |
+| Have all members sum a table before a change destroys it | Dropping a large table would stop the log for as long as reading it takes |
+| Take the copy again | It costs hours, and meets the next change |
+| Replay from the last confirmed backup within `create` | It needs the engine's programs and room for all rows on that machine, and a first backup has no such witness |
+| Compare at the backup's own position | MariaDB's snapshots do not outlast a schema change |
+| Always confirm from the comparison's end on | It needs no rule about rewrites. But every backup without an archiver would carry hours of log, and fail if that is trimmed |
+| **Confirm from the last rewrite on** | Chosen. It needs no guess about rows that are gone, and nothing changes if no table was rewritten |
+
+Only the last was built. On MariaDB each schema change still ends the snapshot. With changes back to back, a few milliseconds apart, the comparison got nowhere for 30 s, and `create` failed. With half a second between them it succeeds.
+Letting a snapshot hold the next change back would mend that, but would also stop all commits for that long, so `create` waits for a pause instead.
+
+## The witnesses
 
 **What was tried.**
 
@@ -25,7 +50,7 @@ one may have dropped, emptied, renamed or rewritten a table, and a comparison co
 
 Two sound backups were not taken to differ, with partitions, history, a sequence, computed columns, `FULLTEXT`, rolled back inserts and another time zone, character set and mode between them.
 
-**Tests.** `backup::confirming`, and in `backup::witnesses`: `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later`, `a_pass_confirms_no_backup_whose_table_was_dropped_in_between` and `a_restore_has_no_wrong_row_that_nobody_has_noticed`.
+**Tests.** `backup::confirming`, and in `backup::witnesses`: `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later`, `a_pass_confirms_no_position_before_a_table_was_dropped` and `a_restore_has_no_wrong_row_that_nobody_has_noticed`.
 
-**Cost.** Each backup reads all rows once more on every voter, without pacing; that was not measured. Where tables are altered or emptied during every backup, the command fails every time. `--no-compare` leaves the comparison out,
+**Cost.** Each backup reads all rows once more on every voter, without pacing; that was not measured. The member keeps its checkpoint until then. `--no-compare` leaves the comparison out, for a time when no second member serves,
 and a restore then needs a replay or the backup's name. Backups of earlier releases are restored as before, with a note if they are unconfirmed.

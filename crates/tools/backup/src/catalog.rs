@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
 
-use crate::standing::{Source, Standing};
+use crate::standing::{Milestone, Source, Standing};
 
 /// The fields that a later release has added. They are kept when the catalog is written again.
 type Unknown = serde_json::Map<String, serde_json::Value>;
@@ -56,6 +56,10 @@ pub struct Backup {
     /// Whether other members have had the same rows.
     #[serde(default)]
     pub standing: Standing,
+    /// If it is set, the members have confirmed only what the log makes of these rows from there on. A table was dropped or
+    /// rewritten before they could compare it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_from: Option<Milestone>,
     /// Whether a restore refuses it unless it is confirmed, borne out by a replay, or named. It is false for one from a release
     /// that did not confirm its backups as it took them.
     #[serde(default)]

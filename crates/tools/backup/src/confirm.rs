@@ -1,58 +1,68 @@
 //! Confirming a new backup at once, by comparing all rows of its member with the other voters'.
 //!
-//! The rows have moved on since the checkpoint. But a wrong row stays wrong: a record that meets it does not fit, and that
-//! costs the member its rows. Only a schema change can remove it unnoticed, so one of those in between confirms nothing.
+//! The rows have moved on since the checkpoint. But the backup and the log lead to just those that the member has now, so the
+//! comparison vouches for a restore of that position. It also vouches for earlier ones, back to the last schema change that
+//! could have removed a wrong row: a transaction that meets such a row does not fit, and costs the member its rows.
 
 use std::time::Duration;
 
 use synod_remote::{ClusterPoll, Remote};
-use synod_runtime::{Difference, Lineages, Role, verify_logged};
-use synod_types::MemberId;
+use synod_runtime::admin::StoreStatus;
+use synod_runtime::{Difference, Lineages, Role, Sweep};
+use synod_types::{MemberId, Position, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{self, Complaints, RETRY_AFTER};
 use crate::standing::{self, Standing};
-use crate::{Archive, Backup, Error, Place, Result};
+use crate::{Archive, Backup, Error, Result, follow};
 
-/// How long failures are put up with, from the first one on. It covers a failover, and the restart of a store.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+/// A comparison that gets no further is tried for as long as the backup has taken: at least for a failover or the restart of a
+/// store, and at most for a reboot or a long migration. On MariaDB it advances only between schema changes.
+const MIN_PATIENCE: Duration = Duration::from_secs(30);
+const MAX_PATIENCE: Duration = Duration::from_secs(60 * 60);
 
-/// Succeeds once the catalog in `place` calls `backup` confirmed. This reads all rows on every voter that is up.
-pub async fn confirm(remote: &Remote, place: Place, backup: &Backup) -> Result<()> {
-    let archive = Archive::open(place).await?;
-    let (mut complaints, mut first_failure) = (Complaints::default(), None);
+/// Succeeds once the catalog calls `backup` confirmed. This reads all rows on every voter that is up.
+pub(crate) async fn confirm(remote: &Remote, archive: &Archive, backup: &Backup) -> Result<()> {
+    let (mut complaints, mut sweep, mut last_advance) =
+        (Complaints::default(), Sweep::of(backup.member), None);
+    let patience = Timestamp::now().since(backup.taken_at).clamp(MIN_PATIENCE, MAX_PATIENCE);
     loop {
-        match attempt(remote, &archive, backup).await {
-            Ok(()) => return Ok(()),
-            Err(error)
-                if error.is_transient()
-                    && first_failure.get_or_insert_with(Instant::now).elapsed() < GIVE_UP_AFTER =>
-            {
-                complaints.note(&error)
-            }
-            Err(error) => return Err(Error::Unconfirmed { backup: backup.name(), why: error.to_string() }),
+        let Err(error) = attempt(remote, archive, backup, &mut sweep).await else { return Ok(()) };
+        last_advance.take_if(|(steps, _)| *steps != sweep.steps());
+        let (_, since) = last_advance.get_or_insert((sweep.steps(), Instant::now()));
+        if !error.is_transient() || since.elapsed() >= patience {
+            return Err(Error::Unconfirmed { backup: backup.name(), why: error.to_string() });
         }
+        complaints.note(&error);
         sleep(RETRY_AFTER).await;
     }
 }
 
-async fn attempt(remote: &Remote, archive: &Archive, backup: &Backup) -> Result<()> {
+async fn attempt(remote: &Remote, archive: &Archive, backup: &Backup, sweep: &mut Sweep) -> Result<()> {
     let Some(poll) = poll_unless_confirmed(remote, archive, backup).await? else { return Ok(()) };
     let voters =
         Vec::from_iter(cluster::best_log_node(&poll)?.1.view.membership.voters().map(|it| it.member));
+    let mut from = None;
     // A sole voter's rows are what clients read, so there is nothing that could be more right.
     if voters != [backup.member] {
-        if let Some(Difference { subject, .. }) = compare(remote, &poll, backup, &voters).await? {
-            standing::enter(archive, &[(backup.name(), Standing::Suspect)]).await?;
-            let member = backup.member;
-            return Err(Error::Refused(format!(
-                "no other member has what member {member} has in {subject}; see `synod verify`"
-            )));
-        }
+        let compared = match compare(remote, &poll, backup, &voters, sweep).await? {
+            Ok(position) => position,
+            Err(Difference { subject, .. }) => {
+                standing::enter(archive, &[(backup.name(), (Standing::Suspect, None))]).await?;
+                let member = backup.member;
+                return Err(Error::Refused(format!(
+                    "no other member has what member {member} has in {subject}; see `synod verify`"
+                )));
+            }
+        };
         let Some(poll) = poll_unless_confirmed(remote, archive, backup).await? else { return Ok(()) };
-        check_unchanged(&poll, backup)?;
+        source_store(backup, &poll)?;
+        from = standing::after_rewrites(backup, compared, &poll);
     }
-    standing::enter(archive, &[(backup.name(), Standing::Confirmed)]).await.map(drop)
+    if let Some(from) = from {
+        follow::archive_through(remote, archive, backup, from.position).await?;
+    }
+    standing::enter(archive, &[(backup.name(), (Standing::Confirmed, from))]).await.map(drop)
 }
 
 /// Fails if the backup has become suspect, as it does once its member's rows are replaced.
@@ -71,34 +81,22 @@ async fn poll_unless_confirmed(
     }
 }
 
-/// Fails unless the backup's member still has the same rows, and no table has been rewritten since.
-fn check_unchanged(poll: &ClusterPoll, backup: &Backup) -> Result<()> {
-    let Some(store) = standing::source_store(backup, poll) else {
-        return Err(Error::unreachable(format!(
-            "member {} does not show that it has the same rows",
-            backup.member
-        )));
-    };
-    if standing::is_free_of_rewrites(backup, store, poll) {
-        return Ok(());
-    }
-    Err(Error::Refused(
-        "since its rows were copied, a schema change may have dropped, emptied or rewritten a table, or no store can rule \
-         that out"
-            .into(),
-    ))
+/// Fails unless the backup's member still has the same rows.
+fn source_store<'a>(backup: &Backup, poll: &'a ClusterPoll) -> Result<&'a StoreStatus> {
+    let silent = || format!("member {} does not show that it has the same rows", backup.member);
+    standing::source_store(backup, poll).ok_or_else(|| Error::unreachable(silent()))
 }
 
-/// Gives `None` if enough of the `voters` have the same rows as the backup's member, and a difference if none has. A member
-/// that is wrong itself is left out, and the rest are compared again.
+/// Gives a position at which enough of the `voters` had the same rows as the backup's member, or a difference if none has. A
+/// member that is wrong itself is left out, and the rest go on.
 async fn compare(
     remote: &Remote,
     poll: &ClusterPoll,
     backup: &Backup,
     voters: &[MemberId],
-) -> Result<Option<Difference>> {
-    // It would be a waste to read all rows otherwise.
-    check_unchanged(poll, backup)?;
+    sweep: &mut Sweep,
+) -> Result<Result<Position, Difference>> {
+    let knows_versions = source_store(backup, poll)?.last_rewrite.is_some();
     let ready = poll.members().filter(|(id, _)| voters.contains(id) || *id == backup.member).filter_map(
         |(id, seen)| {
             Some((id, seen, seen.store.as_ref().ok().filter(|store| store.role != Role::Recovering)?))
@@ -118,14 +116,14 @@ async fn compare(
                 backup.member
             )));
         }
-        tracing::info!("comparing the rows of {} members, to confirm the backup", stores.len());
-        let compared = verify_logged(&remote.credentials, &stores).await.map_err(Error::unreachable)?;
-        let Some(difference) = compared.difference else { return Ok(None) };
+        let compared =
+            sweep.run(&remote.credentials, &stores, knows_versions).await.map_err(Error::unreachable)?;
+        let Err(difference) = compared else { return Ok(compared) };
         let version = |member| difference.versions.iter().find(|it| it.0 == member).map(|it| &it.1);
         let before = stores.len();
         stores.retain(|(member, _)| version(*member) == version(backup.member));
         if stores.len() == 1 || stores.len() == before {
-            return Ok(Some(difference));
+            return Ok(Err(difference));
         }
         tracing::warn!("another member differs in {}; see `synod verify`", difference.subject);
     }

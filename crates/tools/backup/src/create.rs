@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{self, Complaints, RETRY_AFTER, SILENCE};
+use crate::confirm::confirm;
 use crate::meter::Meter;
 use crate::pieces::{IN_FLIGHT, Tree, position_of};
 use crate::standing::{self, Source, Standing};
@@ -33,8 +34,8 @@ const MIN_WAIT_FOR_MEMBER: Duration = Duration::from_secs(5);
 const MAX_WAIT_FOR_MEMBER: Duration = Duration::from_secs(10 * 60);
 
 /// Takes a backup, or finishes the one that was begun in `place`, reading at most `rate` bytes a second. A new
-/// backup holds every commit that was acknowledged before this call.
-pub async fn create(remote: &Remote, place: Place, rate: u64) -> Result<Backup> {
+/// backup holds every commit that was acknowledged before this call. If it `must_be_confirmed`, the members are then compared.
+pub async fn create(remote: &Remote, place: Place, rate: u64, must_be_confirmed: bool) -> Result<Backup> {
     let archive = cluster::open_archive(remote, place).await?;
     let mut job = Job {
         remote,
@@ -46,15 +47,25 @@ pub async fn create(remote: &Remote, place: Place, rate: u64) -> Result<Backup> 
         generation: remote.credentials.generation(),
     };
     let mut complaints = Complaints::default();
-    loop {
+    let (backup, download) = loop {
         match job.attempt().await {
             Err(error) if error.is_transient() && job.advanced.elapsed() < GIVE_UP_AFTER => {
                 complaints.note(&error)
             }
-            done => return done,
+            done => break done?,
         }
         sleep(RETRY_AFTER).await;
+    };
+    let mut confirmed = Ok(());
+    if must_be_confirmed {
+        tracing::info!("backup {} is copied; comparing the members' rows, to confirm it", backup.name());
+        confirmed = confirm(remote, &job.archive, &backup).await;
     }
+    // Until now the checkpoint has kept the log that a confirmation may need.
+    download.finish().await;
+    confirmed?;
+    let catalog = job.archive.catalog().await?;
+    Ok(catalog.backups.into_iter().find(|it| it.name() == backup.name()).unwrap_or(backup))
 }
 
 struct Job<'a> {
@@ -72,7 +83,7 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    async fn attempt(&mut self) -> Result<Backup> {
+    async fn attempt(&mut self) -> Result<(Backup, Download)> {
         let catalog = self.archive.catalog().await?;
         let poll = cluster::poll(self.remote).await?;
         // A forced recovery may have given up the position that was due.
@@ -101,9 +112,9 @@ impl Job<'_> {
         };
         cluster::note_voids(&poll, &self.archive, catalog).await?;
         let catalog = self.archive.update(mark_whole).await?;
-        download.finish().await;
         let catalog = standing::note(&poll, &self.archive, catalog).await?;
         if let Some(position) = catalog.void_in(&backup) {
+            download.finish().await;
             return Err(Error::unreachable(format!(
                 "the rows that were copied hold position {position}, which is void"
             )));
@@ -114,7 +125,7 @@ impl Job<'_> {
         if let Err(error) = cluster::report(self.remote, &self.archive, &catalog).await {
             tracing::warn!("the backup is whole, but `synod status` will not show it: {error}");
         }
-        Ok(whole)
+        Ok((whole, download))
     }
 
     /// Opens the checkpoint of the backup that is unfinished, if there is one and it can still be had.
@@ -175,6 +186,7 @@ impl Job<'_> {
             witness: status.tip,
             skipped: seen.store.as_ref().map(|before| before.skipped.clone()).unwrap_or_default(),
             standing: Standing::Unconfirmed,
+            confirmed_from: None,
             needs_witness: true,
             source: seen.store.as_ref().ok().and_then(|before| Source::of(before, &status)),
             taken_at,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::{self, Complaints, RETRY_AFTER, SILENCE, ask};
 use crate::segment::Segment;
-use crate::{Archive, Catalog, Error, Place, Result, standing};
+use crate::{Archive, Backup, Catalog, Error, Place, Result, standing};
 
 /// A segment is cut early once it holds this much. One is written while the next is collected.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -41,13 +41,64 @@ pub async fn follow(
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let archive = cluster::open_archive(remote, place).await?;
-    let (state, reported) = (watch::Sender::default(), watch::Sender::default());
-    let archiver = Archiver { remote, archive, interval, state, reported, is_stopping: SetOnce::new() };
+    let archiver = Archiver::new(remote, archive, interval);
     tokio::select! {
         Err(error) = archiver.archive() => Err(error),
         Err(error) = archiver.report() => Err(error),
         finished = archiver.finish(stop) => finished,
     }
+}
+
+/// Returns once the archived log leads from `backup` to `position`. What no archiver writes, this does. It tells the cluster
+/// nothing of that, so a place that only gets backups still holds no log back.
+pub(crate) async fn archive_through(
+    remote: &Remote,
+    archive: &Archive,
+    backup: &Backup,
+    position: Position,
+) -> Result<()> {
+    let poll = cluster::poll(remote).await?;
+    let known = cluster::best_log_node(&poll)?.1.view.membership.archives().get(archive.place.name());
+    if known.is_some_and(|known| known.archived.is_some()) {
+        // Its archiver goes first, since the loser of a race stands by for seconds.
+        if has_reached(archive, backup, position, SILENCE).await? {
+            return Ok(());
+        }
+    } else {
+        archive.update(|catalog| catalog.begin_stretch(backup.position)).await?;
+    }
+    let archiver = Archiver::new(remote, archive.clone(), RETRY_AFTER);
+    tokio::select! {
+        Err(error) = archiver.archive() => Err(error),
+        has_reached = has_reached(archive, backup, position, FINISH_WITHIN) => match has_reached? {
+            true => Ok(()),
+            false => Err(Error::unreachable(format!("the log up to position {position} cannot be archived"))),
+        },
+    }
+}
+
+/// Waits until the archived log leads from `backup` to `position`, or stands still for `patience`.
+async fn has_reached(
+    archive: &Archive,
+    backup: &Backup,
+    position: Position,
+    patience: Duration,
+) -> Result<bool> {
+    let (mut before, mut moved) = (None, Instant::now());
+    while moved.elapsed() < patience {
+        let catalog = archive.catalog().await?;
+        if catalog.reach_of(backup) >= position {
+            return Ok(true);
+        } else if catalog.log.last().is_some_and(|stretch| stretch.after > backup.position) {
+            return Err(Error::Refused(format!(
+                "it needs the log up to position {position}, of which a part is trimmed"
+            )));
+        } else if std::mem::replace(&mut before, catalog.archived()) != before {
+            moved = Instant::now();
+        }
+        sleep(RETRY_AFTER).await;
+    }
+    Ok(false)
 }
 
 struct Archiver<'a> {
@@ -61,7 +112,12 @@ struct Archiver<'a> {
     is_stopping: SetOnce<()>,
 }
 
-impl Archiver<'_> {
+impl<'a> Archiver<'a> {
+    fn new(remote: &'a Remote, archive: Archive, interval: Duration) -> Self {
+        let (state, reported) = (watch::Sender::default(), watch::Sender::default());
+        Self { remote, archive, interval, state, reported, is_stopping: SetOnce::new() }
+    }
+
     async fn archive(&self) -> Result<Infallible> {
         let mut complaints = Complaints::default();
         loop {

@@ -21,7 +21,7 @@
 //!
 //! The catalog is kept twice, so the loss of any one file costs only the points that need that file's rows or log.
 //!
-//! [`create`], [`confirm`] and [`follow`] write an archive. An [`Inventory`] reads one, to look for lost files or to
+//! [`create`] and [`follow`] write an archive. An [`Inventory`] reads one, to look for lost files or to
 //! [plan](Inventory::plan) a restore. This crate knows no engine, so it is for its caller to apply the log, and to say
 //! what is restorable.
 //! Nothing is encrypted, and the checksums do not stop a forger: that is for the place's own access control.
@@ -53,7 +53,6 @@ mod verify;
 pub use archive::Archive;
 pub use catalog::{Backup, Catalog, Stretch};
 pub use cluster::{release, tell_of_voids};
-pub use confirm::confirm;
 pub use coverage::Coverage;
 pub use create::create;
 pub use error::{Error, Result};
@@ -62,4 +61,4 @@ pub use inventory::{Inventory, Point};
 pub use place::Place;
 pub use prune::{Keep, Pruned, prune};
 pub use restore::RestorePlan;
-pub use standing::Standing;
+pub use standing::{Milestone, Standing};

@@ -89,7 +89,10 @@ fn oldest_kept(catalog: &Catalog, keep: Keep) -> Option<&Backup> {
         Keep::Backups(count) => backups.len().saturating_sub(count.max(1)),
         Keep::Window(window) => {
             // A checkpoint that takes long to make has commits from after it was begun.
-            let is_before = |it: &&Backup| Timestamp::now().since(it.taken_at.max(it.witness.time)) >= window;
+            let is_before = |it: &&Backup| {
+                let confirmed = it.confirmed_from.map(|from| from.by).unwrap_or_default();
+                Timestamp::now().since(it.taken_at.max(it.witness.time).max(confirmed)) >= window
+            };
             backups.iter().rposition(is_before).unwrap_or(0)
         }
     };

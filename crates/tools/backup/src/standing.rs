@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use synod_remote::ClusterPoll;
 use synod_runtime::Finding;
 use synod_runtime::admin::StoreStatus;
+use synod_types::{Position, Timestamp};
 
 use crate::{Archive, Backup, Catalog, Inventory, Result};
 
@@ -19,10 +20,24 @@ pub enum Standing {
     /// Nothing yet.
     #[default]
     Unconfirmed,
-    /// A whole comparison after the backup has found them on other voters too, and no table was rewritten in between. Or
-    /// they are those of the only voter.
+    /// A whole comparison after the backup has found them on other voters too, or they are those of the only voter. It may
+    /// hold only [from a later position on](Backup::confirmed_from).
     Confirmed,
 }
+
+/// A position, and a time by which it had been committed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// The position.
+    pub position: Position,
+    /// The time.
+    pub by: Timestamp,
+}
+
+/// A backup's new standing, and [from where on](Backup::confirmed_from) it holds.
+pub(crate) type Verdict = (Standing, Option<Milestone>);
+
+const SUSPECT: Verdict = (Standing::Suspect, None);
 
 /// The rows that a backup was taken from.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,29 +58,30 @@ impl Source {
 /// Enters in the catalog what has become known of the backups that were unconfirmed.
 pub(crate) async fn note(poll: &ClusterPoll, archive: &Archive, catalog: Catalog) -> Result<Catalog> {
     let open = catalog.backups.iter().filter(|backup| backup.standing == Standing::Unconfirmed);
-    let news = Vec::from_iter(open.filter_map(|backup| Some((backup.name(), judge(backup, poll)?))));
+    let news =
+        Vec::from_iter(open.filter_map(|backup| Some((backup.name(), judge(backup, poll, &catalog)?))));
     if news.is_empty() {
         return Ok(catalog);
     }
-    for (name, _) in news.iter().filter(|(_, standing)| *standing == Standing::Suspect) {
+    for (name, _) in news.iter().filter(|(_, verdict)| *verdict == SUSPECT) {
         tracing::warn!("backup {name} is suspect: {}; run `synod backup create`", Backup::SUSPECT);
     }
     enter(archive, &news).await
 }
 
 /// Gives backups, by their names, another standing. One that is suspect stays so.
-pub(crate) async fn enter(archive: &Archive, news: &[(String, Standing)]) -> Result<Catalog> {
+pub(crate) async fn enter(archive: &Archive, news: &[(String, Verdict)]) -> Result<Catalog> {
     let enter = |catalog: &mut Catalog| {
         for backup in catalog.backups.iter_mut().filter(|it| it.standing != Standing::Suspect) {
-            if let Some((_, standing)) = news.iter().find(|(name, _)| *name == backup.name()) {
-                backup.standing = *standing;
+            if let Some((_, verdict)) = news.iter().find(|(name, _)| *name == backup.name()) {
+                (backup.standing, backup.confirmed_from) = *verdict;
             }
         }
     };
     archive.update(enter).await
 }
 
-fn judge(backup: &Backup, poll: &ClusterPoll) -> Option<Standing> {
+fn judge(backup: &Backup, poll: &ClusterPoll, catalog: &Catalog) -> Option<Verdict> {
     let is_against = |finding: &Finding| {
         let is_undecided =
             finding.outvoted.is_empty() && finding.versions.iter().any(|it| it.0 == backup.member);
@@ -73,21 +89,22 @@ fn judge(backup: &Backup, poll: &ClusterPoll) -> Option<Standing> {
     };
     let comparisons = poll.members().filter_map(|(_, seen)| seen.store.as_ref().ok()?.comparison.as_ref());
     if comparisons.max_by_key(|it| it.revision).is_some_and(|newest| newest.findings.iter().any(is_against)) {
-        return Some(Standing::Suspect);
+        return Some(SUSPECT);
     }
     let source = backup.source?;
     // A log node that is not the leader may not have heard of a new member yet.
     let (_, best) = poll.best_log_node().ok().filter(|(_, it)| it.leader == Some(it.node.member))?;
-    let Some(member) = best.view.membership.get(backup.member) else { return Some(Standing::Suspect) };
+    let Some(member) = best.view.membership.get(backup.member) else { return Some(SUSPECT) };
     let store = poll.member(backup.member).ok()?.store.as_ref().ok()?;
     if store.lineage.as_ref()?.id != source.rows {
-        return Some(Standing::Suspect);
+        return Some(SUSPECT);
     }
     // The first of the two may have begun before the checkpoint.
     let comparison = store.comparison.as_ref()?;
     let is_cleared = comparison.passes >= source.passes + 2 && comparison.findings.is_empty();
-    (is_cleared && member.vote.is_some() && is_free_of_rewrites(backup, store, poll))
-        .then_some(Standing::Confirmed)
+    let from = after_rewrites(backup, store.applied, poll);
+    let is_in_reach = from.is_none_or(|from| from.position <= catalog.reach_of(backup));
+    (is_cleared && member.vote.is_some() && is_in_reach).then_some((Standing::Confirmed, from))
 }
 
 /// The store that `backup` was taken from, if it says that it still has those rows.
@@ -96,15 +113,24 @@ pub(crate) fn source_store<'a>(backup: &Backup, poll: &'a ClusterPoll) -> Option
     (store.lineage.as_ref()?.id == backup.source?.rows).then_some(store)
 }
 
-/// Whether no table has been rewritten between `backup` and where its `source` is now. All stores apply the same log, so any
-/// that has got as far can tell. One that has restarted meanwhile may not know.
-pub(crate) fn is_free_of_rewrites(backup: &Backup, source: &StoreStatus, poll: &ClusterPoll) -> bool {
-    let mut stores = poll.members().filter_map(|(_, seen)| seen.store.as_ref().ok());
-    stores
-        .any(|it| it.applied >= source.applied && it.last_rewrite.is_some_and(|last| last <= backup.position))
+/// From where on it speaks for `backup` that its member's rows were right at `compared`, unless that is from its start.
+///
+/// All stores apply the same log, so any that has got as far can tell. One that has restarted may know less.
+pub(crate) fn after_rewrites(backup: &Backup, compared: Position, poll: &ClusterPoll) -> Option<Milestone> {
+    let stores = poll.members().filter_map(|(_, seen)| seen.store.as_ref().ok());
+    let rewrites = stores.filter(|it| it.applied >= compared).filter_map(|it| it.last_rewrite);
+    let last = rewrites.fold(compared, Position::min);
+    // The result of a schema change may follow it in the log.
+    (last > backup.position).then(|| Milestone { position: last.next().min(compared), by: Timestamp::now() })
 }
 
 impl Backup {
+    /// Whether the members have confirmed the rows that it gives at `position`.
+    pub fn is_confirmed_at(&self, position: Position) -> bool {
+        self.standing == Standing::Confirmed
+            && self.confirmed_from.is_none_or(|from| from.position <= position)
+    }
+
     /// What it means that a backup is [suspect](Standing::Suspect), for messages.
     pub const SUSPECT: &str = "the rows that it was taken from have differed from other members', or were replaced before they were compared";
 }

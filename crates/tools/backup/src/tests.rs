@@ -76,6 +76,7 @@ impl Fixture {
             is_whole: true,
             skipped: Vec::new(),
             standing: Standing::Unconfirmed,
+            confirmed_from: None,
             needs_witness: true,
             source: None,
             unknown: Default::default(),

@@ -1,8 +1,14 @@
 //! `synod backup create` ends by comparing the members, and succeeds only if that confirms its backup.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
+use synod_config::EngineKind;
+use synod_runtime::Sweep;
+use synod_types::MemberId;
 
 use super::Place;
+use crate::mariadb::behind_the_logs_back;
 use crate::operations::runbook::disputes::assert_balances;
 use crate::promises::witnesses::{ledger, spoil};
 use crate::support::*;
@@ -47,21 +53,82 @@ async fn a_backup_is_confirmed_under_load_though_a_third_member_is_wrong_or_down
     assert_eq!(restored.write("SELECT balance FROM account WHERE id = 1").await.text(), [["100"]]);
 }
 
-/// The members agree again once the table is empty, but the backup has the wrong row.
-#[tokio::test]
-async fn a_table_that_is_emptied_before_the_comparison_confirms_no_backup() {
-    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
-    spoil(&cluster, wrong).await;
-    let backup = place.spawn(&format!("{} --rate 50MiB", create(&cluster)));
+/// Starts a backup, and runs `statements` between its checkpoint and its comparison.
+async fn back_up_around(cluster: &Cluster, place: &Place, statements: &str) -> Run {
+    let backup = place.spawn(&format!("{} --rate 50MiB", create(cluster)));
     wait_until("the copy to begin", async || place.list().await["backups"][0]["whole"] == false).await;
     backup.signal(Signal::STOP);
-    cluster.write("TRUNCATE account").await;
+    assert_eq!(place.list().await["backups"][0]["whole"], false);
+    cluster.write(statements).await;
     cluster.wait_until_settled().await;
     backup.signal(Signal::CONT);
-    backup.finish().await.fails(1, "dropped, emptied or rewritten a table");
-    place.try_restore(1, "").await.1.fails(1, "--backup");
+    backup.finish().await
+}
 
-    cluster.write("REPLACE account VALUES (1, 7)").await;
-    place.back_up(&cluster).await;
+/// The members agree again once the table is empty, but the backup has the wrong row. No archiver runs.
+#[tokio::test]
+async fn a_table_that_is_emptied_before_the_comparison_is_restored_only_from_then_on() {
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
+    spoil(&cluster, wrong).await;
+    back_up_around(&cluster, &place, "TRUNCATE account; INSERT account VALUES (1, 7)").await.ok();
+    let position = &place.list().await["backups"][0]["position"];
+    place.try_restore(1, &format!("--position {position}")).await.1.fails(1, "--backup");
     assert_balances(&place.restore(1, "").await, "7").await;
+    let report = cluster.wait_until_settled().await;
+    assert!(report.archives.iter().all(|it| it.archived.is_none()), "the cluster keeps log for the place");
+}
+
+for_each_engine!(a_backup_beside_schema_changes_is_confirmed_and_restored);
+async fn a_backup_beside_schema_changes_is_confirmed_and_restored(engine: Engine) {
+    let ((cluster, ..), place) = (ledger(engine, "0s").await, Place::folder());
+    let changing = async {
+        for number in 0.. {
+            let create =
+                format!("CREATE TABLE s{number} (id INT PRIMARY KEY); INSERT INTO s{number} VALUES (1)");
+            cluster.write(&create).await;
+            cluster.write(&format!("DROP TABLE s{number}")).await;
+            // MariaDB has no snapshot of its definitions, so its members are compared only between changes.
+            if cluster.config(1).engine == EngineKind::MariaDb {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        }
+    };
+    let backing_up = async {
+        place.back_up(&cluster).await;
+        let archiver = place.follow(&cluster).await;
+        place.back_up(&cluster).await;
+        archiver
+    };
+    let archiver = tokio::select! { () = changing => unreachable!(), archiver = backing_up => archiver };
+    archiver.stop().await;
+    for backup in place.list().await["backups"].as_array().unwrap() {
+        assert_eq!(backup["standing"], "confirmed");
+    }
+    assert_balances(&place.restore(1, "").await, "100 100 100").await;
+    place.synod("backup verify --from PLACE --set store.memory=64MiB").await.ok();
+}
+
+/// Each statement moves the wrong row into a table that has been compared, and whose definition stays the same.
+#[tokio::test]
+async fn a_wrong_row_that_moves_behind_the_comparison_is_found() {
+    let (cluster, _, [wrong, _]) = ledger(Engine::MARIADB, "0s").await;
+    let tables = "CREATE TABLE `a-b#c` (id INT PRIMARY KEY); CREATE TABLE z LIKE `a-b#c`;
+        CREATE TABLE `a p` (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 1";
+    cluster.write(tables).await;
+    cluster.wait_until_settled().await;
+    behind_the_logs_back(&cluster, wrong, "INSERT z VALUES (1)").await;
+    let remote = cluster.remote();
+    let poll = remote.poll(synod_remote::ANSWER_WITHIN).await;
+    let stores = Vec::from_iter(poll.members().map(|(id, seen)| (id, seen.addresses.store.clone())));
+    let mut sweep = Sweep::of(MemberId::new(wrong));
+    for (statement, table) in [
+        ("DO 0", "z"),
+        ("RENAME TABLE z TO y, `a-b#c` TO z, y TO `a-b#c`", "a-b#c"),
+        ("ALTER TABLE `a p` EXCHANGE PARTITION p0 WITH TABLE `a-b#c`", "a p"),
+    ] {
+        cluster.write(statement).await;
+        cluster.wait_until_settled().await;
+        let found = sweep.run(&remote.credentials, &stores, true).await.unwrap().unwrap_err();
+        assert!(found.subject.starts_with(&format!("synod.{table}, row")), "{found:?}");
+    }
 }

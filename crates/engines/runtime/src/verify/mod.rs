@@ -10,6 +10,7 @@ mod participants;
 mod serve;
 mod snapshot;
 mod step;
+mod sweep;
 
 use std::fmt;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
 pub use self::snapshot::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 pub(crate) use self::step::{Budget, Cursor, Found, Outcome};
+pub use self::sweep::Sweep;
 
 /// How long [`verify`] lets a store be silent, or stay behind without advancing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -83,31 +85,7 @@ pub async fn verify(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
 ) -> Result<Comparison, VerifyError> {
-    compare_all(credentials, stores, false).await
-}
-
-/// The same for what has come through the log. It passes over what comes from a member's own configuration, which rightly
-/// differs while a change of that is rolled out.
-pub async fn verify_logged(
-    credentials: &Credentials,
-    stores: &[(MemberId, String)],
-) -> Result<Comparison, VerifyError> {
-    compare_all(credentials, stores, true).await
-}
-
-async fn compare_all(
-    credentials: &Credentials,
-    stores: &[(MemberId, String)],
-    passes_over_local: bool,
-) -> Result<Comparison, VerifyError> {
-    assert!(!stores.is_empty(), "a cluster has at least one store");
-    let mut participants = Participants::new(PATIENCE);
-    for (member, address) in stores {
-        let unreachable = |error| VerifyError { member: *member, why: format!("{address}: {error}") };
-        let connection = tokio::time::timeout(PATIENCE, call(credentials, *member, address)).await;
-        let connection = connection.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(unreachable)?;
-        participants.add(*member, connection);
-    }
+    let mut participants = connect(credentials, stores).await?;
     let position = participants.take_snapshots().await?;
     let mut comparison = Comparison { position, members: participants.members(), rows: 0, difference: None };
     let mut budget = Budget::default();
@@ -125,9 +103,6 @@ async fn compare_all(
                     comparison.position = participants.take_snapshots().await?;
                     budget = Budget::default();
                 }
-                Outcome::Differs(Found { local_key: Some(key), .. }) if passes_over_local => {
-                    cursor.after = Some(key)
-                }
                 Outcome::Differs(found) => {
                     comparison.rows += budget.rows;
                     return Ok(Comparison { difference: Some(found.difference), ..comparison });
@@ -137,4 +112,19 @@ async fn compare_all(
     }
     comparison.rows += budget.rows;
     Ok(comparison)
+}
+
+async fn connect(
+    credentials: &Credentials,
+    stores: &[(MemberId, String)],
+) -> Result<Participants, VerifyError> {
+    assert!(!stores.is_empty(), "a cluster has at least one store");
+    let mut participants = Participants::new(PATIENCE);
+    for (member, address) in stores {
+        let unreachable = |error| VerifyError { member: *member, why: format!("{address}: {error}") };
+        let connection = tokio::time::timeout(PATIENCE, call(credentials, *member, address)).await;
+        let connection = connection.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(unreachable)?;
+        participants.add(*member, connection);
+    }
+    Ok(participants)
 }

@@ -58,12 +58,19 @@ impl Participants {
         self.stores.values().for_each(|connection| connection.sender.post(request));
         let mut answers = Vec::new();
         for (&member, connection) in &mut self.stores {
-            let answer = connection.receiver.recv::<Result<T, String>>();
-            let answer = tokio::time::timeout(ANSWER_WITHIN, answer).await;
-            let answer = answer.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(|error| error.to_string());
-            answers.push(answer.flatten().map_err(|why| VerifyError { member, why })?);
+            answers.push(receive(member, connection).await?);
         }
         Ok(answers)
+    }
+
+    pub async fn ask_one<T: DeserializeOwned>(
+        &mut self,
+        member: MemberId,
+        request: &Request,
+    ) -> Result<T, VerifyError> {
+        let connection = self.stores.get_mut(&member).expect("it takes part");
+        connection.sender.post(request);
+        receive(member, connection).await
     }
 
     /// Has all stores take a snapshot at one position, which must be ahead of them all. If a store passes it
@@ -112,4 +119,13 @@ impl Participants {
     pub fn release_snapshots(&self) {
         self.stores.values().for_each(|connection| connection.sender.post(&Request::Release));
     }
+}
+
+async fn receive<T: DeserializeOwned>(
+    member: MemberId,
+    connection: &mut Connection,
+) -> Result<T, VerifyError> {
+    let answer = tokio::time::timeout(ANSWER_WITHIN, connection.receiver.recv::<Result<T, String>>()).await;
+    let answer = answer.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(|error| error.to_string());
+    answer.flatten().map_err(|why| VerifyError { member, why })
 }

@@ -41,6 +41,8 @@ pub(crate) enum Request {
     Release,
     /// Offers the caller's notes on the continuous comparison, and asks for the newer of those and the store's.
     Share(Box<Notes>),
+    /// Asks for the snapshot's [versions](Snapshot::versions).
+    Versions,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +94,7 @@ pub(crate) async fn serve<E: Engine>(
             Request::Share(notes) => reply(&sender, Ok(state.comparison.merge(*notes))).await?,
             Request::TableList => read(&sender, &mut wanted, |rows| rows.tables()).await?,
             Request::Definitions => read(&sender, &mut wanted, |rows| rows.definitions()).await?,
+            Request::Versions => read(&sender, &mut wanted, |rows| rows.versions()).await?,
             Request::Digest(range) => read(&sender, &mut wanted, move |rows| rows.digest(&range)).await?,
             Request::Sum(range) => read(&sender, &mut wanted, move |rows| rows.sum(&range)).await?,
             Request::FirstRow(range) => {

@@ -21,6 +21,12 @@ pub trait Snapshot: Clone + Send + Sync + 'static {
         Ok(self.tables()?.tables.into_iter().map(|table| (table, 0)).collect())
     }
 
+    /// For each table, a number that changes when it gets other keys, or rows that no transaction has written to it, as by a
+    /// rename. Members may number differently. Blocks.
+    fn versions(&self) -> io::Result<Definitions> {
+        self.definitions()
+    }
+
     /// What a backup is compared by besides its tables. Blocks.
     fn objects(&self) -> io::Result<Objects> {
         Ok(Objects::new())

@@ -24,9 +24,9 @@ pub enum Command {
         #[arg(long, value_name = "SIZE", default_value = "100MiB", value_parser = parse_rate)]
         rate: u64,
         /// Leave the backup unconfirmed. A restore then needs another witness, or its name
-        // It saves reading all rows on every voter, which was not measured, and lets the command succeed where tables are
-        // emptied all the time. It is off because the backup may have a wrong row of its member. Use it where the continuous
-        // comparison or an older backup will vouch for it. See journal/bugs/restore-has-an-unnoticed-wrong-row.md.
+        // It saves reading all rows on every voter, which was not measured, and lets the command succeed while no second
+        // member can be compared, as during a dispute. It is off because the backup may have a wrong row of its member. Use it
+        // then, or where the continuous comparison will vouch. See journal/bugs/restore-has-an-unnoticed-wrong-row.md.
         #[arg(long)]
         no_compare: bool,
     },
@@ -103,12 +103,15 @@ pub async fn run(command: Command) -> Result<()> {
     logging::init();
     match command {
         Command::Create { to: Destination { target, to }, rate, no_compare } => {
-            let (remote, place) = (target.remote()?, Place::create(&to)?);
-            let backup = synod_backup::create(&remote, place.clone(), rate).await?;
+            let backup =
+                synod_backup::create(&target.remote()?, Place::create(&to)?, rate, !no_compare).await?;
             let (name, position, member) = (backup.name(), backup.position, backup.member);
             say!("Backup {name} is whole: {}, from member {member}, at position {position}.", size(&backup));
-            if !no_compare {
-                synod_backup::confirm(&remote, place, &backup).await?;
+            if let Some(from) = backup.confirmed_from {
+                say!(
+                    "The members have confirmed it from position {} on, and the place has the log up to there.",
+                    from.position
+                );
             }
         }
         Command::Follow { to: Destination { target, to }, interval } => {
@@ -154,7 +157,10 @@ fn describe(inventory: &Inventory) -> String {
             Some(void) => format!("; of no use, since it holds position {void}, which is void"),
             None if backup.standing == Standing::Suspect => format!("; suspect, since {}", Backup::SUSPECT),
             None if backup.standing == Standing::Unconfirmed => "; unconfirmed".into(),
-            None => String::new(),
+            None => backup
+                .confirmed_from
+                .map(|it| format!("; confirmed from position {} on", it.position))
+                .unwrap_or_default(),
         };
         lines.push(format!(
             "backup  {name}: position {position}, taken at {taken_at}, {}{note}",
@@ -179,7 +185,7 @@ fn to_json(inventory: &Inventory) -> String {
     let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let backups = catalog.backups.iter().map(|it| {
         let taken_at = it.taken_at.to_string();
-        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it), "standing": it.standing})
+        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it), "standing": it.standing, "confirmed_from": it.confirmed_from.map(|from| from.position)})
     });
     let log = catalog.log.iter().filter_map(|it| {
         Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))

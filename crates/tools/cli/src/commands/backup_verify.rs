@@ -112,6 +112,6 @@ async fn restore_each(
         }
         next = backup.position;
     }
-    restored.retain(|(backup, _)| backup.standing == Standing::Confirmed || !contradicted.contains(backup));
+    restored.retain(|(backup, _)| backup.is_confirmed_at(backup.position) || !contradicted.contains(backup));
     Ok(restored.into_iter().map(|(backup, reached)| backup.position..=reached).collect())
 }

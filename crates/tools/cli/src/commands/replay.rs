@@ -214,14 +214,15 @@ impl<'a> Replayer<'a> {
         Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options, trial })
     }
 
-    /// The same for rows that are to be used. Unless the members have confirmed the backup, it must have the rows that an
+    /// The same for rows that are to be used. Unless the members have confirmed them, the backup must have the rows that an
     /// older one leads to, if there is one that can be replayed. An older one that is unconfirmed too may have the same
     /// wrong row, so it can only speak against the backup. The whole log is then asked.
     pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
         let backup = &plan.backup;
         let witnesses = self.inventory.witnesses_of(backup).into_iter();
-        let best = witnesses.filter(|it| it.standing != Standing::Suspect).max_by_key(|it| it.standing);
-        if backup.standing == Standing::Confirmed {
+        let is_sure = |older: &Backup| older.is_confirmed_at(backup.position);
+        let best = witnesses.filter(|it| it.standing != Standing::Suspect).max_by_key(|it| is_sure(it));
+        if backup.is_confirmed_at(plan.position) {
             return self.run(plan, &[]).await;
         }
         let Some(older) = best else { return self.run_first(plan).await };
@@ -235,14 +236,12 @@ impl<'a> Replayer<'a> {
         };
         let replayed = self.run(plan, &[Moment::Start]).await?;
         match theirs.bears_out(older, backup, &replayed.trial) {
-            Ok(agrees) if !backup.needs_witness || (agrees && older.standing == Standing::Confirmed) => {
-                Ok(replayed)
-            }
+            Ok(agrees) if !backup.needs_witness || (agrees && is_sure(older)) => Ok(replayed),
             Ok(_) => {
                 drop(replayed);
                 self.run_first(plan).await
             }
-            Err(error) if older.standing == Standing::Confirmed => Err(error.context(Unusable::of(backup))),
+            Err(error) if is_sure(older) => Err(error.context(Unusable::of(backup))),
             Err(error) => bail!("{error}: name the one to believe with --backup"),
         }
     }
@@ -329,8 +328,10 @@ fn do_without_witness(backup: &Backup) -> Result<()> {
     if !backup.needs_witness || backup.position == Position(0) {
         return Ok(());
     }
+    let until =
+        backup.confirmed_from.map(|from| format!("before position {} ", from.position)).unwrap_or_default();
     let refusal = anyhow!(
-        "it has the rows of one member, which neither the others nor a replay of the log have borne out. To restore it as it \
+        "{until}it has the rows of one member, which neither the others nor a replay of the log have borne out. To restore it as it \
          is, add `--backup {}`",
         backup.name()
     );

@@ -144,7 +144,7 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
             Some(_) => replayer.run(&plan, &[]).await?,
             None => replayer.run_witnessed(&plan).await?,
         };
-        tell_standing(backup);
+        tell_standing(backup, plan.position);
         Ok::<_, anyhow::Error>((plan.position, replayed))
     };
     let (last, better) = backups.split_last().expect("there is at least one");
@@ -157,16 +157,16 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
     replay_from(last).await
 }
 
-fn tell_standing(backup: &Backup) {
+fn tell_standing(backup: &Backup, position: Position) {
     let (name, advice) = (backup.name(), "`synod backup verify` compares it with its neighbours");
     match backup.standing {
         Standing::Suspect => {
             tracing::warn!("backup {name} may have wrong rows: {}. {advice}", Backup::SUSPECT)
         }
-        Standing::Unconfirmed => eprintln!(
+        _ if backup.is_confirmed_at(position) => {}
+        _ => eprintln!(
             "note: backup {name} has the rows of one member, and no other has confirmed them; {advice}"
         ),
-        Standing::Confirmed => {}
     }
 }
 

@@ -33,6 +33,15 @@ const SETTINGS: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', 
     sql_select_limit = DEFAULT, sql_big_selects = ON, max_statement_time = 30, max_sort_length = 65536,
     sort_buffer_size = 8388608, tx_isolation = 'REPEATABLE-READ'";
 
+/// Gives each table's database, its name, and a hash of the IDs that InnoDB has for it or its partitions. An ID goes with the
+/// rows through a rename or an exchange, and a rebuild draws a new one.
+const TABLE_IDS: &str = "SELECT CONVERT(CONVERT(MIN(folder) USING filename) USING utf8mb4),
+        CONVERT(CONVERT(MIN(file) USING filename) USING utf8mb4), BIT_XOR(CAST(CONV(LEFT(MD5(table_id), 16), 16, 10) AS UNSIGNED))
+    FROM (SELECT table_id, BINARY SUBSTRING_INDEX(name, '/', 1) AS folder,
+            BINARY SUBSTRING_INDEX(SUBSTRING_INDEX(name, '/', -1), '#', 1) AS file
+        FROM information_schema.INNODB_SYS_TABLES) AS stored
+    GROUP BY folder, file";
+
 /// A handle on a snapshot, which ends when the last clone is dropped.
 #[derive(Clone)]
 pub struct Rows(mpsc::Sender<Request>);
@@ -179,6 +188,18 @@ impl Snapshot for Rows {
             let hashes = hashes_of_definitions(&mut reader.sql, &tables)?;
             let names = tables.into_iter().map(|[database, name, _]| (database.clone(), name.clone()));
             Ok(names.zip(hashes).chain([(TableList::catalog(), 0)]).collect())
+        })
+    }
+
+    fn versions(&self) -> io::Result<Definitions> {
+        self.ask(|reader| {
+            let mut versions =
+                Definitions::from_iter(reader.tables_with_rows()?.into_iter().map(|it| (it, 0)));
+            for [database, name, ids] in texts(&mut reader.sql, TABLE_IDS)? {
+                let ids = ids.parse().map_err(io::Error::other)?;
+                versions.entry((database, name)).and_modify(|version| *version = ids);
+            }
+            Ok(versions)
         })
     }
 
