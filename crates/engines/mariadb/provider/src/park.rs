@@ -4,7 +4,13 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
+pub const WAIT: Duration = Duration::from_secs(5);
+
+/// For the few waits that nothing signals, all of them at a start, a stop or a change of primary.
+pub const POLL: Duration = Duration::from_millis(2);
 
 /// How often a thread that may wait for long looks up, to see whether it has been killed.
 pub const RECHECK_PERIOD: Duration = Duration::from_millis(20);
@@ -85,5 +91,12 @@ impl<T: Copy> Ticket<T> {
         std::future::poll_fn(move |_| {
             self.answer.get().copied().filter(|&answer| accept(answer)).map_or(Poll::Pending, Poll::Ready)
         })
+    }
+}
+
+pub fn wait_up_to(limit: Duration, condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() && began.elapsed() < limit {
+        std::thread::sleep(POLL);
     }
 }

@@ -256,6 +256,6 @@ pub fn run<T: Send + 'static>(
     let done = Sql::spawn(&provider.server, "synod-accounts", work)
         .and_then(|session| session.join().expect("a panic ends the process"));
     done.unwrap_or_else(|error| {
-        provider.fail(Fault::Disk(format!("cannot set the configured users: {error}")))
+        provider.process.fail(Fault::Disk(format!("cannot set the configured users: {error}")))
     })
 }

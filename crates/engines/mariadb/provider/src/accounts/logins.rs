@@ -146,7 +146,7 @@ impl Logins {
         }
         let otherwise = if users.is_empty() { Access::Admin } else { Access::ReadWrite };
         let access = users.iter().find(|user| user.name == name).map_or(otherwise, |user| user.access);
-        let is_replica = provider.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);
+        let is_replica = provider.standing.runtime().is_some_and(|runtime| runtime.role() == Role::Replica);
         let mut seats = self.seats.lock();
         let former = seats.leave(thread.connection());
         let has_room = seats.taken.len() < limit
@@ -188,7 +188,8 @@ impl Logins {
     /// Whether the server has judged a login by every acknowledged account. The name plays no part in that, so it tells a
     /// stranger nothing. Nor does the wait give one a place for longer than a silent client has it.
     fn had_all_accounts(&self, provider: &ProviderState, thread: &Thread) -> bool {
-        let is_primary = provider.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
+        let is_primary =
+            provider.standing.runtime().is_some_and(|it| it.role() == Role::Primary && it.is_current());
         !provider.schema.roster.is_in_doubt()
             && (is_primary || reads::confirm_within(provider, thread, CROWDED_TIMEOUT).is_ok())
             && thread.login_began().is_none_or(|began| *self.changed.lock() < Some(began))

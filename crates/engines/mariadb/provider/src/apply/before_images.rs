@@ -75,7 +75,7 @@ fn compare(
 fn is_plain(provider: &ProviderState, table: [&str; 2], column: &str) -> bool {
     let read = |table: &[String; 2]| {
         inspect::plain_columns(provider, table.clone()).unwrap_or_else(|error| {
-            provider.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
+            provider.process.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
         })
     };
     COLUMNS.with_borrow_mut(|known| {

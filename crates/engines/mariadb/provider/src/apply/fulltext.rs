@@ -72,6 +72,7 @@ pub fn to_hide(
             if indexes.is_err() && !thread.is_replicated() {
                 // A refusal would say that this member's rows differ from the log's.
                 provider
+                    .process
                     .restart("it cannot read the definition of a table that it must change; check its disk");
             }
             known.insert(row.table.into(), indexes?);

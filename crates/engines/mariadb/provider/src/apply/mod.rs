@@ -72,7 +72,7 @@ pub fn expect_turn(tip: Tip) {
 pub fn enter(provider: &ProviderState, thread: &Thread, position: Position) {
     TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
         Turn::Session(_) if !thread.is_committing() => {
-            provider.restart(&format!("the server rolled back position {position}, which is chosen"))
+            provider.process.restart(&format!("the server rolled back position {position}, which is chosen"))
         }
         Turn::Session(_) => {
             provider.order.wait_for_turn(position.previous());
@@ -235,7 +235,7 @@ fn cannot_apply(provider: &ProviderState, previous: Position, last: Position) ->
     let position = previous.next();
     // That says nothing against these rows.
     if wsrep::take_lack_of_room() && !provider.is_replaying {
-        provider.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
+        provider.process.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
     }
     if HAS_MET_DAMAGE.get() {
         inspect::scrub_now(ProviderState::get());
@@ -243,5 +243,5 @@ fn cannot_apply(provider: &ProviderState, previous: Position, last: Position) ->
     let why = before_images::difference().unwrap_or_else(|| {
         format!("the server could not apply positions {position} to {last}; its messages say why")
     });
-    provider.fail(Fault::Mismatch { position, why, is_of_void_change: false })
+    provider.process.fail(Fault::Mismatch { position, why, is_of_void_change: false })
 }

@@ -36,7 +36,7 @@ pub async fn run(provider: &'static ProviderState, feed: Feed) -> Result<()> {
     let replay = Replay { provider, independent: None, summed: Position(0) };
     tokio::select! {
         biased;
-        fault = provider.fault.wait() => Err(fault.clone().into()),
+        fault = provider.process.fault.wait() => Err(fault.clone().into()),
         done = spawn_blocking(move || replay.run(feed)) => done?,
     }
 }
@@ -156,7 +156,7 @@ impl Replay {
 /// member runs, and that would make the restored cluster set its rows aside.
 fn read_all_pages(provider: &'static ProviderState) -> Result<()> {
     inspect::scrub(provider, &mut |_| true)?;
-    if let Some(fault) = provider.fault.get() {
+    if let Some(fault) = provider.process.fault.get() {
         return Err(fault.clone().into());
     }
     let reading =

@@ -23,10 +23,10 @@ use crate::commit::conflicts::{Conflicts, Keys, Tables};
 use crate::commit::ids::Ids;
 use crate::commit::key_graph::{self, Relinking};
 use crate::commit::victims::Fate;
-use crate::park::{RECHECK_PERIOD, Ticket};
+use crate::park::{RECHECK_PERIOD, Ticket, WAIT};
 use crate::schema::outcome::Ending;
 use crate::session::{self, Session};
-use crate::state::{ProviderState, WAIT};
+use crate::state::ProviderState;
 
 /// Commits wait while this much has not been taken for the log. With one transaction of the largest size on top, a
 /// batch is still small enough.
@@ -158,7 +158,7 @@ impl Sequencer {
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
         drop(permit);
         if held_id.is_some_and(|it| it.epoch != self.epoch) {
-            return Err(self.provider.not_primary());
+            return Err(self.provider.standing.not_primary());
         }
         let outlived = session::with(thread, |local| local.id.outlived());
         if draft.bytes() > MAX_TXN_BYTES {
@@ -173,7 +173,7 @@ impl Sequencer {
         let mut state = self.wait_for_room(thread, transaction, Duration::MAX)?;
         if state.is_winding_down && transaction.is_none() {
             drop(state);
-            return Err(self.provider.not_primary());
+            return Err(self.provider.standing.not_primary());
         }
         if session.is_fenced() {
             return Err(ClientError::fenced());
@@ -245,7 +245,7 @@ impl Sequencer {
         drop(hold);
         self.provider.queue.wake();
         // A step that is chosen after all comes to an applier, and only leaves a gap.
-        if is_chosen { Ok(()) } else { Err(self.provider.not_primary()) }
+        if is_chosen { Ok(()) } else { Err(self.provider.standing.not_primary()) }
     }
 
     /// Runs `work` at a moment when no schema change is sequenced and unfinished. It must not sleep.
@@ -271,7 +271,7 @@ impl Sequencer {
             let mut state = self.state.lock();
             if state.is_deposed {
                 drop(state);
-                return Err(self.provider.not_primary());
+                return Err(self.provider.standing.not_primary());
             }
             let is_full = state.batches.bytes() > MAX_QUEUED_BYTES || state.throttle.is_holding_back();
             if !is_full && state.schema_change.is_none() {
@@ -332,7 +332,7 @@ impl Sequencer {
     pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, ClientError> {
         match sent.ticket.wait() {
             Verdict::Chosen => Ok(sent.tip),
-            Verdict::Refused => Err(self.provider.not_primary()),
+            Verdict::Refused => Err(self.provider.standing.not_primary()),
             Verdict::Unknown => Err(session::with(thread, |local| local.note_doubt(sent.tip.id))),
         }
     }

@@ -14,7 +14,8 @@ use synod_mariadb_record::{Draft, sequence_step};
 use wsrep::{Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::state::{ProviderState, WAIT, wait_up_to};
+use crate::park::{WAIT, wait_up_to};
+use crate::state::ProviderState;
 
 /// How soon a sequence that is locked is tried again.
 const RETRY: Duration = Duration::from_millis(10);
@@ -52,14 +53,14 @@ impl Caches {
             self.closers.fetch_sub(1, SeqCst);
         };
         if let Err(error) = Sql::spawn(&provider.server, "synod-sequences", close) {
-            provider.restart(&format!("the sequences' caches cannot be dropped: {error}"));
+            provider.process.restart(&format!("the sequences' caches cannot be dropped: {error}"));
         }
     }
 
     /// Keeps a request of the new term from opening any table before that is done.
     pub fn before_request(&self, provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
         let is_done = || self.closers.load(SeqCst) == 0;
-        if is_done() || provider.sequencer_for(thread).is_err() {
+        if is_done() || provider.standing.sequencer_for(thread).is_err() {
             return Ok(());
         }
         wait_up_to(WAIT, is_done);
@@ -104,7 +105,7 @@ pub fn log_step(
     };
     let mut draft = Draft::default();
     draft.append(&events);
-    let sequencer = provider.sequencer_for(thread)?;
+    let sequencer = provider.standing.sequencer_for(thread)?;
     provider.sequences.stepped.lock().insert(table.into());
     sequencer.log_step(thread, &mut draft, write)
 }

@@ -145,7 +145,9 @@ fn query(provider: &'static ProviderState, statement: String) -> Vec<Row> {
     let session = inspect::in_session(provider, "synod-accounts", move |sql| sql.query(&statement));
     match session.and_then(|session| Ok(session.join().expect("a panic ends the process")?)) {
         Ok(rows) => rows,
-        Err(error) => provider.fail(Fault::Diverged(format!("cannot stand in for a definer: {error}"))),
+        Err(error) => {
+            provider.process.fail(Fault::Diverged(format!("cannot stand in for a definer: {error}")))
+        }
     }
 }
 

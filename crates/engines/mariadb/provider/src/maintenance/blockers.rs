@@ -92,7 +92,7 @@ impl Blockers {
         let waiters = Vec::from_iter(waits.iter().map(|(waiter, _)| *waiter));
         let mut holders = Vec::from_iter(waits.into_iter().flat_map(|(_, it)| it).map(|it| (it, "table")));
         // This takes all of InnoDB's locks for a moment, which a primary that commits is spared.
-        if !has_moved || !provider.is_primary() {
+        if !has_moved || !provider.standing.is_primary() {
             let rows = self.row_waits(sql)?.iter().filter(|[waiter, _]| waiters.contains(waiter));
             holders.extend(rows.map(|&[_, holder]| (holder, "row")));
         }
@@ -146,6 +146,7 @@ impl Blockers {
             if limit.is_some_and(|limit| self.held[&session.connection] >= limit) {
                 let (connection, user) = (session.connection, &session.user);
                 provider
+                    .process
                     .restart(&format!("session {connection} of {user} holds up the log, and does not end"));
             }
         }

@@ -49,7 +49,7 @@ impl Holdups {
 
     pub fn look(&self, provider: &ProviderState, sql: &mut Sql) -> Result<(), SqlError> {
         let position = provider.order.position();
-        let is_primary = provider.runtime().is_some_and(|runtime| runtime.role() == Role::Primary);
+        let is_primary = provider.standing.runtime().is_some_and(|runtime| runtime.role() == Role::Primary);
         let cause = if is_primary { find_cause(provider, sql)? } else { None };
         let mut seen = self.0.lock();
         let earlier = seen.filter(|seen| Some(seen.cause) == cause && seen.lasts_at(position));

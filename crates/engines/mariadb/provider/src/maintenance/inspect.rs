@@ -6,8 +6,9 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use ::synod_mariadb_audit as audit;
 use parking_lot::{Mutex, RwLock};
-use synod_mariadb_audit::{self as audit, QueryError, Row, Rows, Session};
+use synod_mariadb_audit::{QueryError, Row, Rows, Session};
 use synod_mariadb_server::find_damaged_definition;
 use synod_runtime::Fault;
 use synod_types::Position;
@@ -16,8 +17,8 @@ use tokio::sync::{Notify, oneshot};
 use wsrep::{Sql, SqlError, Uncached};
 
 use crate::commit::conflicts::Tables;
-use crate::park::block_on_unless;
-use crate::state::{ProviderState, WAIT};
+use crate::park::{WAIT, block_on_unless};
+use crate::state::ProviderState;
 
 /// The errors that a statement gets for a damaged or missing file.
 const SIGNS_OF_DAMAGE: [u32; 8] = [1030, 1033, 1034, 1696, 1712, 1812, 1877, 1932];
@@ -203,7 +204,7 @@ pub fn scrub(provider: &'static ProviderState, pace: &mut dyn FnMut(u64) -> bool
             .map(|page| format!("{page} has a wrong checksum")),
     };
     if let Some(why) = damage {
-        let _ = provider.fault.set(Fault::Corrupt(why));
+        let _ = provider.process.fault.set(Fault::Corrupt(why));
     }
     Ok(())
 }
@@ -211,7 +212,7 @@ pub fn scrub(provider: &'static ProviderState, pace: &mut dyn FnMut(u64) -> bool
 /// Also notes the checksums of new definitions. It fails if a file goes meanwhile, and is then repeated anyway.
 fn check_definitions(provider: &ProviderState) {
     if let Ok(Some(why)) = find_damaged_definition(".".as_ref(), true) {
-        let _ = provider.fault.set(Fault::Corrupt(why));
+        let _ = provider.process.fault.set(Fault::Corrupt(why));
     }
 }
 
@@ -282,7 +283,8 @@ pub async fn follow_catalog(provider: &'static ProviderState) {
         .expect("a panic ends the process")
     };
     while !provider.closed.initialized() {
-        let sequencer = provider.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());
+        let sequencer =
+            provider.standing.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());
         if let Some(sequencer) = sequencer
             && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sequencer.read_catalog(read)).await
         {

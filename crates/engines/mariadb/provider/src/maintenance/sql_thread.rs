@@ -150,7 +150,7 @@ impl Rounds {
         self.provider.sql_thread.holdups.look(self.provider, sql)?;
         self.provider
             .server
-            .show_majority(self.provider.runtime().is_some_and(|runtime| runtime.is_current()));
+            .show_majority(self.provider.standing.runtime().is_some_and(|runtime| runtime.is_current()));
         self.reload_certificate(sql);
         self.provider.schema.roster.update(self.provider);
         self.measure_flushed(sql)?;
@@ -214,7 +214,7 @@ impl Rounds {
     fn reload_certificate(&mut self, sql: &mut Sql) {
         let (time, Some(credentials)) = (
             certificate_time(self.provider),
-            self.provider.runtime().and_then(|runtime| runtime.credentials()),
+            self.provider.standing.runtime().and_then(|runtime| runtime.credentials()),
         ) else {
             return;
         };

@@ -161,7 +161,7 @@ fn catch_up(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError
         reads::wait_for_latest(provider, thread)?;
     } else {
         // Not even a local read is answered from rows that the member has yet to serve.
-        session::with(thread, |local| local.session.admission(provider))?;
+        session::with(thread, |local| local.session.admission(&provider.standing))?;
     }
     Ok(())
 }

@@ -16,9 +16,9 @@ use wsrep::Thread;
 
 use crate::client_error::{self, ClientError};
 use crate::engine::MariaDb;
-use crate::park::{Ticket, block_on_unless};
+use crate::park::{Ticket, WAIT, block_on_unless};
 use crate::session;
-use crate::state::{ProviderState, WAIT};
+use crate::state::ProviderState;
 
 #[derive(Default)]
 pub struct Reads {
@@ -57,7 +57,7 @@ pub fn confirm_within(
     thread: &Thread,
     limit: Duration,
 ) -> Result<Position, ClientError> {
-    let admission = session::with(thread, |local| local.session.admission(provider))?;
+    let admission = session::with(thread, |local| local.session.admission(&provider.standing))?;
     let (ticket, began) = (Ticket::new(), Instant::now());
     let mut waiting = provider.reads.waiting.lock();
     if waiting.len() == waiting.capacity() {
@@ -70,7 +70,7 @@ pub fn confirm_within(
     if is_first {
         provider.reads.has_waiters.notify_one();
     }
-    let role_changed = || admission.is_over().then(|| provider.role_changed(&admission));
+    let role_changed = || admission.is_over().then(|| provider.standing.role_changed(&admission));
     let position = block_on_unless(
         ticket.answered(|position| provider.order.position() >= position),
         || {

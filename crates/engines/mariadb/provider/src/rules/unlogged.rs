@@ -98,7 +98,7 @@ pub fn after_drop(provider: &ProviderState, thread: &Thread) {
     if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
         // The marker keeps these rows from being used if the process dies before they are set aside.
         let _ = Marker::Started(provider.order.position()).write(".".as_ref(), None);
-        provider.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
+        provider.process.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
     }
 }
 

@@ -51,7 +51,7 @@ pub fn begin(provider: &ProviderState, thread: &Thread) {
     end();
     if thread.with_query(may_list_foreign_keys)
         && thread.is_replicated()
-        && let Ok(sequencer) = provider.sequencer_for(thread)
+        && let Ok(sequencer) = provider.standing.sequencer_for(thread)
     {
         APPROACH.set(sequencer.between_schema_changes(thread, Approach::new).ok());
     }

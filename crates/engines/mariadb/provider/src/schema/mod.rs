@@ -447,6 +447,7 @@ pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError>
     if error != 0 && !ending.is_void && is_stopped {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
         provider
+            .process
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
     }
     if has_left_no_trace {
@@ -558,7 +559,7 @@ pub fn apply_change(
     {
         remove_marker(provider);
         let _ = provider.schema.shortage.set(Shortage::after(began.elapsed()));
-        provider.fail(Fault::Full(format!("the change at position {} does not fit", tip.position)));
+        provider.process.fail(Fault::Full(format!("the change at position {} does not fit", tip.position)));
     }
     // What has failed it may be in this process alone, as InnoDB's cache of foreign keys is. Only of a change with a footprint
     // do the files tell all that it has done.
@@ -569,7 +570,7 @@ pub fn apply_change(
     if is_worth_retrying && !provider.is_replaying {
         remove_marker(provider);
         let (position, errors) = (tip.position, outcome.errors);
-        provider.restart(&format!(
+        provider.process.restart(&format!(
             "the schema change at position {position} has failed here with {errors:?}, and is tried again"
         ));
     }
@@ -598,7 +599,7 @@ pub fn leave_out(
         let why = format!(
             "the schema change at position {position} may not be run, and its void result is overruled"
         );
-        provider.fail(Fault::Mismatch { position, why, is_of_void_change: true });
+        provider.process.fail(Fault::Mismatch { position, why, is_of_void_change: true });
     }
     if ends_epoch {
         crate::session::lookup::note_void(provider, tip.id);
@@ -631,7 +632,11 @@ pub fn apply_result(
                 inspect::scrub_now(ProviderState::get());
             }
             let why = format!("the schema change at position {change} {difference}");
-            provider.fail(Fault::Mismatch { position: tip.position, why, is_of_void_change: ending.is_void });
+            provider.process.fail(Fault::Mismatch {
+                position: tip.position,
+                why,
+                is_of_void_change: ending.is_void,
+            });
         }
         tracing::warn!(
             "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
@@ -664,7 +669,7 @@ pub fn apply_result(
 /// Stores a position, and changes nothing else.
 pub fn skip(provider: &ProviderState, applier: &Applier, tip: Tip) {
     if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
-        provider.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
+        provider.process.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
     }
     provider.order.advance(tip.position.previous(), tip);
 }
@@ -685,7 +690,7 @@ fn start(provider: &ProviderState, tip: Tip, events: &[u8], may_write_system_tab
     if footprint.is_none()
         && let Err(error) = note_for_the_last_copy(provider, tip, events)
     {
-        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.process.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
     *provider.schema.footprint.lock() = footprint;
     // A new definition can be durable though InnoDB has flushed nothing, and it is of no use beside older rows.
@@ -709,7 +714,9 @@ fn take_footprint(provider: &ProviderState, tip: Tip, events: &[u8]) -> Option<F
     let statement = statement_of(events);
     let footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
         Ok(footprint) => footprint?,
-        Err(error) => provider.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
+        Err(error) => {
+            provider.process.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}")))
+        }
     };
     footprint.with_dictionary(&statement, |query| select(provider, query))
 }
@@ -754,13 +761,13 @@ fn forget(provider: &ProviderState, position: Position) {
 
 fn remove_marker(provider: &ProviderState) {
     if let Err(error) = Marker::remove(".".as_ref()) {
-        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.process.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
 }
 
 fn flush(provider: &ProviderState, position: Position) {
     if let Err(why) = provider.sql_thread.flush_now(provider, position) {
-        provider.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
+        provider.process.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
     }
 }
 
@@ -768,6 +775,6 @@ fn mark(provider: &ProviderState, marker: &Marker) {
     let footprint = provider.schema.footprint.lock().clone();
     // The server's working directory is its data directory, even after the runtime has set that aside.
     if let Err(error) = marker.write(".".as_ref(), footprint.as_ref()) {
-        provider.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+        provider.process.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
 }

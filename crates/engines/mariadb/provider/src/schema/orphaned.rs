@@ -62,7 +62,7 @@ impl Orphans {
     /// Whether this member may become the primary that voids `change`, which is the last record that has arrived.
     pub fn may_void(&self, provider: &ProviderState, change: Tip) -> bool {
         let has_just_started = self.started.elapsed() < HEAD_START
-            && provider.runtime().is_none_or(|it| it.role() == Role::Recovering);
+            && provider.standing.runtime().is_none_or(|it| it.role() == Role::Recovering);
         let is_own = change.id.epoch.proposer() == Some(provider.config.member);
         if (has_just_started && !is_own) || self.may_get_result(provider, change) {
             return false;
@@ -80,7 +80,7 @@ impl Orphans {
         if provider.is_replaying {
             return true;
         }
-        let Some(runtime) = provider.runtime() else { return true };
+        let Some(runtime) = provider.standing.runtime() else { return true };
         // Not knowing of the change's primary shows nothing: the view may be missing, or older than the change.
         let Some(epoch) = runtime.known_epoch().filter(|&epoch| epoch > change.id.epoch) else { return true };
         let mut end = self.end.lock();

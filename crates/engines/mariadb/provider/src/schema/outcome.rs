@@ -173,7 +173,7 @@ impl Observer {
         if !errors.is_empty()
             && let Err(error) = before.files.restore_options(data_directory())
         {
-            provider.fail(Fault::Disk(format!("cannot keep a database's options: {error}")));
+            provider.process.fail(Fault::Disk(format!("cannot keep a database's options: {error}")));
         }
         let files = look_again(provider, &before.files);
         self.texts.lock().end(files.texts());
@@ -183,7 +183,7 @@ impl Observer {
         let written = files.changes_since(&before.files);
         self.has_touched_triggers.store(written.includes_trigger(), SeqCst);
         if let Err(error) = written.sync(data_directory()) {
-            provider.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
+            provider.process.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
         }
         // A `RENAME TABLE` that fails renames its tables back, and with them the keys that named a missing table.
         let has_kept_foreign_keys =
@@ -255,9 +255,9 @@ fn names_of(provider: &ProviderState, files: Vec<PathBuf>) -> Vec<[String; 2]> {
 }
 
 fn look_again(provider: &ProviderState, known: &SchemaFiles) -> SchemaFiles {
-    known
-        .look_again(data_directory())
-        .unwrap_or_else(|error| provider.fail(Fault::Disk(format!("cannot read the definitions: {error}"))))
+    known.look_again(data_directory()).unwrap_or_else(|error| {
+        provider.process.fail(Fault::Disk(format!("cannot read the definitions: {error}")))
+    })
 }
 
 /// Whether `sum` is the digest of a change that has left every definition as it was.

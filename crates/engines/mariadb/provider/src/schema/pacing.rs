@@ -17,9 +17,9 @@ use wsrep::{Subject, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::order::Hold;
-use crate::park::{RECHECK_PERIOD, block_on_unless};
+use crate::park::{RECHECK_PERIOD, WAIT, block_on_unless};
 use crate::session;
-use crate::state::{ProviderState, WAIT};
+use crate::state::ProviderState;
 
 /// The time between schema changes while a member lags. One costs it 11 to 46 syncs, so this lets a disk catch up that takes
 /// 200 ms for each.
@@ -80,7 +80,7 @@ impl Pacing {
         let timed_out =
             || ClientError::new(client_error::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
         let give_up = || {
-            (provider.sequencer_for(thread).err())
+            (provider.standing.sequencer_for(thread).err())
                 .or_else(|| {
                     session::with(thread, |local| local.session.is_evicted()).then(ClientError::aborted)
                 })
@@ -93,7 +93,8 @@ impl Pacing {
                 None => give_up().map_or(Ok(()), Err)?,
             }
         };
-        let (runtime, wait) = (provider.runtime().expect("it is the primary").clone(), provider.config.lease);
+        let (runtime, wait) =
+            (provider.standing.runtime().expect("it is the primary").clone(), provider.config.lease);
         let founded_at = provider.config.founded_at;
         loop {
             let runtime = runtime.clone();

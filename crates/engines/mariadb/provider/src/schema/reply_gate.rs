@@ -12,7 +12,8 @@ use synod_mariadb_server::{in_lower_case, tokens};
 use synod_types::Position;
 use wsrep::{Progress, Thread};
 
-use crate::state::{ProviderState, WAIT, wait_up_to};
+use crate::park::{WAIT, wait_up_to};
+use crate::state::ProviderState;
 
 /// A change shows in the lists of tables, databases and grants a moment before its statement ends, since those take none of
 /// its locks. So while a change runs, such a list waits this long for it to end.

@@ -9,9 +9,9 @@ use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
 use crate::client_error::{self, ClientError};
-use crate::park::block_on_unless;
+use crate::park::{WAIT, block_on_unless};
 use crate::session::{self, refuse};
-use crate::state::{ProviderState, WAIT};
+use crate::state::ProviderState;
 
 export_function!("synod_last_commit", [], Integer, last_commit);
 export_function!("synod_panic", [], Integer, panic);
@@ -72,7 +72,7 @@ pub fn may_ask_for_position(thread: &Thread) -> bool {
 /// A member that is still recovering has no position to give: it might be below one that it gave before a crash.
 fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |provider| {
-        session::with(thread, |local| local.session.admission(provider))?;
+        session::with(thread, |local| local.session.admission(&provider.standing))?;
         match thread.snapshot_position() {
             Some(position) => if_known(position),
             None => {
@@ -96,8 +96,9 @@ fn if_known(position: u64) -> Result<u64, ClientError> {
 /// A session that has a role keeps it until it is closed.
 fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     let provider = ProviderState::get();
-    let admission =
-        thread.is_remote().then(|| session::with(thread, |local| local.session.admission(provider)));
+    let admission = thread
+        .is_remote()
+        .then(|| session::with(thread, |local| local.session.admission(&provider.standing)));
     // This also waits until the server is ready for that role.
     let shown = provider.shown_role();
     let own = |it: Admission<_>| if it.primary().is_some() { Role::Primary } else { Role::Replica };
@@ -118,7 +119,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
             let why = "later reads would not use this snapshot; begin the transaction at REPEATABLE READ";
             return Err(ClientError::new(client_error::NOT_SUPPORTED, why));
         }
-        session::with(thread, |local| local.session.admission(provider))?;
+        session::with(thread, |local| local.session.admission(&provider.standing))?;
         let hold = provider.order.hold_in_turn();
         let began = Instant::now();
         let late = || {
@@ -138,7 +139,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 
 fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     answer(thread, |provider| {
-        let sequencer = provider.sequencer_for(thread)?;
+        let sequencer = provider.standing.sequencer_for(thread)?;
         // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
         if thread.is_in_denied_transaction() {
             return Err(ClientError::denied_before());
@@ -165,7 +166,7 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
             users => users.iter().any(|user| user.name == name && user.access == Access::Admin),
         };
         let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
-        let runtime = provider.runtime().ok_or_else(ClientError::recovering)?;
+        let runtime = provider.standing.runtime().ok_or_else(ClientError::recovering)?;
         let lookup = provider.tasks.spawn(async move {
             crate::session::lookup::outcome(provider, runtime, id, user.as_deref()).await
         });
@@ -183,7 +184,7 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
                 "synod_wait takes a position and milliseconds",
             ));
         };
-        let admission = session::with(thread, |local| local.session.admission(provider))?;
+        let admission = session::with(thread, |local| local.session.admission(&provider.standing))?;
         let (began, limit) = (Instant::now(), Duration::from_millis(limit as u64));
         let late = || {
             ClientError::new(
@@ -192,7 +193,7 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
             )
         };
         block_on_unless(provider.order.reached(Position(position as u64)), || {
-            (admission.is_over().then(|| provider.role_changed(&admission)))
+            (admission.is_over().then(|| provider.standing.role_changed(&admission)))
                 .or_else(|| ClientError::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
         })?;

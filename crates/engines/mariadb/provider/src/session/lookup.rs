@@ -10,7 +10,8 @@ use synod_types::{Outcome, TxnId};
 use tokio::time::{sleep, timeout};
 
 use crate::engine::MariaDb;
-use crate::state::{ProviderState, WAIT};
+use crate::park::WAIT;
+use crate::state::ProviderState;
 
 /// A member that does not lag applies what is chosen sooner than this, which spares reading it from the log.
 const USUAL_LAG: Duration = Duration::from_millis(50);
@@ -62,7 +63,7 @@ pub fn note_void(provider: &ProviderState, id: TxnId) {
     voids.0.retain(|it| *it != id);
     voids.0.push(id);
     if let Err(error) = voids.write(".".as_ref()) {
-        provider.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
+        provider.process.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
     }
     *provider.void_changes.lock() = voids.0;
 }

@@ -24,14 +24,15 @@ use crate::client_error::{self, ClientError};
 use crate::commit::permits::Permit;
 use crate::commit::write_sets;
 use crate::engine::MariaDb;
-use crate::reads;
 use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
+use crate::reads::{self};
 use crate::rules::expressions::is_listed;
 use crate::rules::unlogged;
 use crate::rules::variables::Program;
 use crate::schema::time_limit;
 use crate::session::held_id::{Ending, HeldId};
+use crate::standing::Standing;
 use crate::state::ProviderState;
 
 /// The part of a session that other threads look at.
@@ -56,11 +57,11 @@ pub struct Session {
 
 impl Session {
     /// The role that the session belongs to: the first that the member has had since it was opened.
-    pub fn admission(&self, provider: &ProviderState) -> Result<Admission<MariaDb>, ClientError> {
+    pub fn admission(&self, standing: &Standing) -> Result<Admission<MariaDb>, ClientError> {
         if let Some(admission) = self.admission.get() {
             return Ok(admission.clone());
         }
-        let current = provider
+        let current = standing
             .runtime()
             .and_then(|runtime| runtime.admit().ok())
             .ok_or_else(ClientError::recovering)?;
@@ -406,8 +407,11 @@ impl Local {
                 Some(self.make_truthful(ClientError::new(client_error::UNAVAILABLE, why)))
             }
             // The server's own refusal of a write does not say where the primary is.
-            _ if code == client_error::NOT_PRIMARY && !thread.is_selecting() && !provider.is_primary() => {
-                Some(self.make_truthful(provider.not_primary()))
+            _ if code == client_error::NOT_PRIMARY
+                && !thread.is_selecting()
+                && !provider.standing.is_primary() =>
+            {
+                Some(self.make_truthful(provider.standing.not_primary()))
             }
             _ => self.contradiction(thread, code),
         }
@@ -417,7 +421,8 @@ impl Local {
 /// On the primary, gives a session its role before it is greeted. The router relays no other, so none of its sessions can
 /// turn into a replica's during the login.
 pub fn admit_if_primary(provider: &ProviderState, thread: &Thread) -> bool {
-    let admission = provider.runtime().and_then(|it| it.admit().ok()).filter(|it| it.primary().is_some());
+    let admission =
+        provider.standing.runtime().and_then(|it| it.admit().ok()).filter(|it| it.primary().is_some());
     admission.is_some_and(|it| with(thread, |local| local.session.admission.set(it).is_ok()))
 }
 
@@ -426,7 +431,7 @@ pub fn start_one_shot(provider: &'static ProviderState, thread: &Thread) -> bool
     let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
         && thread.writes_without_snapshot();
     let admission =
-        is_one_shot.then(|| with(thread, |local| local.session.admission(provider)).ok()).flatten();
+        is_one_shot.then(|| with(thread, |local| local.session.admission(&provider.standing)).ok()).flatten();
     let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
         return false;
     };
@@ -446,7 +451,7 @@ pub fn confirm_late(provider: &ProviderState, thread: &Thread) -> Result<(), Cli
     with(thread, |local| local.permit = None);
     reads::wait_for_latest(provider, thread)?;
     with(thread, |local| local.unconfirmed = None);
-    if admission.is_over() { Err(provider.role_changed(&admission)) } else { Ok(()) }
+    if admission.is_over() { Err(provider.standing.role_changed(&admission)) } else { Ok(()) }
 }
 
 /// Fails the current statement, and with it the rest of the request.
@@ -638,7 +643,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
                 provider.wait_until_proven();
                 session.wants_role.store(true, SeqCst);
                 // While the member recovers this fails, and `Sessions::admit` gives the session its role.
-                if session.admission(provider).is_ok_and(|it| it.is_over()) {
+                if session.admission(&provider.standing).is_ok_and(|it| it.is_over()) {
                     provider.sql_thread.wake();
                 }
             }
