@@ -125,14 +125,14 @@ pub fn run(provider: &ProviderState, applier: &Applier) {
         match entries[0].record() {
             Record::WriteSet { flags, .. } if flags == Flags::NOTHING.0 => {
                 block_on(provider.order.reached(tip.position.previous()));
-                schema::skip(provider, applier, tip);
+                schema::replica::skip(provider, applier, tip);
             }
             Record::WriteSet { flags, .. } => apply_write_sets(provider, applier, &entries, Flags(flags)),
             Record::SchemaChange { is_provisional, .. }
                 if ending.is_some_and(|it| it.is_void)
                     || (is_provisional && ending.or(overruled).is_none_or(|it| it.is_void)) =>
             {
-                schema::leave_out(provider, applier, tip, overruled.is_some(), ends_epoch)
+                schema::replica::leave_out(provider, applier, tip, overruled.is_some(), ends_epoch)
             }
             Record::SchemaChange { events, is_provisional, .. } => {
                 // A restore has the entries of its backup, which are no later than the statement's.
@@ -143,10 +143,17 @@ pub fn run(provider: &ProviderState, applier: &Applier) {
                 if !is_provisional {
                     crate::accounts::roster::note_old_change(provider, is_replayed.then_some(tip.time));
                 }
-                schema::apply_change(provider, applier, tip, events, ending, &users)
+                schema::replica::apply_change(provider, applier, tip, events, ending, &users)
             }
             Record::SchemaResult { change, error, is_void, digest, users, .. } => {
-                schema::apply_result(provider, applier, tip, change, Ending { error, is_void, digest }, users)
+                schema::replica::apply_result(
+                    provider,
+                    applier,
+                    tip,
+                    change,
+                    Ending { error, is_void, digest },
+                    users,
+                )
             }
         }
     }

@@ -719,7 +719,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
             crate::rules::examined::note_error(thread, code);
             let correction = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
                 .or_else(|| time_limit::explain(thread, code))
-                .or_else(|| crate::schema::forget_kill(provider, thread, code))
+                .or_else(|| crate::schema::primary::forget_kill(provider, thread, code))
                 .or_else(|| freshness::before_denying_table(provider, thread, code))
                 .or_else(|| with(thread, |local| local.correct(provider, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.

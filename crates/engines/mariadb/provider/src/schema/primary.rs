@@ -1,0 +1,246 @@
+//! A schema change in the session that has sent it: [steps 1 to 3](super).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_mariadb_record::Draft;
+use synod_mariadb_server::Footprint;
+use synod_runtime::Fault;
+use synod_types::Tip;
+use wsrep::{Subject, Thread};
+
+use crate::accounts::configured;
+use crate::client_error::{self, ClientError};
+use crate::commit::sequencer::{Offer, Sequencer};
+use crate::park::block_on;
+use crate::rules::{replacements, statement_text, variables};
+use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
+use crate::schema::pacing::keep_copies_off;
+use crate::schema::{Schema, collations, entry_gate, recovery, rehearsal, statement_of};
+use crate::session;
+use crate::state::ProviderState;
+
+/// The change that a session runs now.
+pub struct Running {
+    pub tip: Tip,
+    /// The term in which it was logged.
+    sequencer: Arc<Sequencer>,
+    pub connection: u64,
+    /// Whether it is about a view or a trigger.
+    is_of_view: bool,
+    /// Whether all that it may do shows in the definitions.
+    shows_in_definitions: bool,
+    /// Whether the session has met an error since the change began, even one that the server has passed over.
+    pub has_met_error: bool,
+}
+
+/// Reads from the running change. That holds a lock, so `read` must not call the server.
+fn running<T>(schema: &Schema, read: impl FnOnce(&Running) -> T) -> T {
+    read(schema.running.lock().as_ref().expect("a schema change has begun"))
+}
+
+/// Steps 1 and 2, up to the statement itself.
+pub fn begin(
+    provider: &ProviderState,
+    thread: &Thread,
+    sequencer: Arc<Sequencer>,
+    events: &[u8],
+    names: &[Vec<&[u8]>],
+) -> Result<Tip, ClientError> {
+    variables::check(thread, events)?;
+    statement_text::check(thread, events)?;
+    crate::accounts::senders::check(thread, events)?;
+    crate::rules::depth::check(events)?;
+    // A rehearsal would wait for a copy without a limit.
+    drop(keep_copies_off(provider, thread)?);
+    thread.with_query(rehearsal::check_names)?;
+    let creates = thread.is_creating_table() || thread.is_creating_sequence();
+    let replaces = creates && rehearsal::check(provider, thread, events)?;
+    if replaces {
+        replacements::check(names)?;
+    }
+    let _turn = provider.schema.pacing.wait_for_turn(
+        provider,
+        thread,
+        || is_atomic(provider, events),
+        || alters_beside_foreign_keys(provider, events),
+    )?;
+    if !thread.reopen_locked_tables() {
+        return Err(ClientError::new(thread.error(), "the locked tables could not be opened again"));
+    }
+    let no_copy = keep_copies_off(provider, thread)?;
+    let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
+    let mut draft = Draft::default();
+    draft.append(&exact.expect("the server's own events are well formed"));
+    let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
+    block_on(provider.order.reached(tip.position.previous()));
+    // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would
+    // delete a part of the trigger and succeed, and replicas would delete all of it or fail.
+    let moves_before = session::with(thread, |local| local.trigger_moves);
+    if thread.is_dropping_trigger() && provider.schema.trigger_moves() != moves_before {
+        let why = "another schema change may have moved the trigger meanwhile; try it again";
+        return Err(call_off(
+            provider,
+            thread,
+            &sequencer,
+            tip,
+            ClientError::new(client_error::ABORTED, why),
+        ));
+    }
+    // Another change may have made a table of that name meanwhile.
+    if replaces && let Err(failure) = replacements::check(names) {
+        return Err(call_off(provider, thread, &sequencer, tip, failure));
+    }
+    if let Err(failure) = collations::check(thread) {
+        return Err(call_off(provider, thread, &sequencer, tip, failure));
+    }
+    if thread.subject() == Some(Subject::Accounts) {
+        let Some(users) = configured::describe(provider, Some(statement_of(events))) else {
+            let why = ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again");
+            return Err(call_off(provider, thread, &sequencer, tip, why));
+        };
+        *provider.schema.users_before.lock() = Some((tip.position, users));
+    }
+    provider.order.claim(tip.position);
+    drop(no_copy);
+    recovery::start(provider, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
+    entry_gate::wait_for_others();
+    let is_shown = !matches!(thread.subject(), None | Some(Subject::Accounts | Subject::Extension));
+    let running = Running {
+        tip,
+        sequencer,
+        connection: thread.connection(),
+        is_of_view: thread.subject() == Some(Subject::ViewOrTrigger),
+        shows_in_definitions: is_shown && shows_in_definitions(&statement_of(events)),
+        has_met_error: false,
+    };
+    *provider.schema.running.lock() = Some(running);
+    provider.schema.reply_gate.begin(thread, tip.position);
+    provider.sql_thread.wake();
+    // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
+    thread.ignore_interruptions();
+    Ok(tip)
+}
+
+/// Whether a crash will leave the next change either whole or undone. One that runs now may be giving its table partitions.
+fn is_atomic(provider: &ProviderState, events: &[u8]) -> bool {
+    provider.schema.running() != Some(provider.schema.last_non_atomic())
+        && Footprint::covers(".".as_ref(), &statement_of(events)).unwrap_or(false)
+}
+
+/// Whether a crash at the very end of the next change may cost a member its rows, even if it is atomic otherwise.
+fn alters_beside_foreign_keys(provider: &ProviderState, events: &[u8]) -> bool {
+    let statement = statement_of(events);
+    Footprint::alters_table(&statement)
+        && !Footprint::only_toggles_keys(&statement)
+        && recovery::sum_foreign_keys(provider) != Some(0)
+}
+
+/// Logs a void result for a change that has not begun, and returns the error for its client.
+fn call_off(
+    provider: &ProviderState,
+    thread: &Thread,
+    sequencer: &Sequencer,
+    tip: Tip,
+    why: ClientError,
+) -> ClientError {
+    provider.queue.end_own_change(tip.position, false);
+    let ending = Ending { error: why.code, is_void: true, digest: None };
+    let result = sequencer.finish_schema_change(tip.position, ending, true);
+    let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
+    if is_chosen { why } else { session::with(thread, |local| local.note_doubt(tip.id)) }
+}
+
+/// The thread is raising the error `code`. Returns the true one, if a `KILL` has caused it in a schema change.
+///
+/// A `KILL` gets through while the server uses the tables of statistics, with `wsrep_on` turned off. It then fails the parsing of
+/// triggers, unless that is for a `RENAME TABLE`. Only the true error keeps [`end`] from logging a result that no replica would come to.
+pub fn forget_kill(provider: &ProviderState, thread: &Thread, code: u32) -> Option<ClientError> {
+    const SYNTAX: u32 = 1064;
+    let is_own = || provider.schema.connection() == Some(thread.connection());
+    (code == SYNTAX && is_own() && thread.is_interrupted()).then(|| {
+        thread.ignore_interruptions();
+        ClientError::interrupted()
+    })
+}
+
+/// The rest of step 2, and step 3.
+pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    let (tip, sequencer, is_of_view) =
+        running(&provider.schema, |it| (it.tip, it.sequencer.clone(), it.is_of_view));
+    provider.schema.reply_gate.end_statement();
+    // `CREATE VIEW` may run a function to learn a column's type, and the server ends the change with that function's first
+    // statement. The view would be made after its result. No handler in the function can take the interruption.
+    if is_of_view && thread.subject() != Some(Subject::ViewOrTrigger) {
+        let why = "this cannot be replicated: a function runs a statement during CREATE VIEW; declare it NOT DETERMINISTIC";
+        thread.raise(client_error::NOT_SUPPORTED, why);
+        thread.interrupt();
+    }
+    let error = thread.error();
+    let outcome = own_outcome(provider, thread, tip);
+    let ending = outcome.ending();
+    let has_left_no_trace = ending.is_void && outcome.is_without_effect;
+    // Statements about triggers lock the trigger's name, and so cannot surprise each other.
+    if provider.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
+        provider.schema.trigger_moves.fetch_add(1, SeqCst);
+    }
+    // The server has forgotten a timeout by now.
+    let is_stopped = thread.is_interrupted()
+        || [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT, client_error::TIMED_OUT]
+            .contains(&error);
+    if error != 0 && !ending.is_void && is_stopped {
+        // No replica would stop at the same point, and it is better to lose one copy than all the others.
+        provider
+            .process
+            .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
+    }
+    if has_left_no_trace {
+        provider.schema.reply_gate.forget();
+        recovery::forget(provider, tip.position);
+    } else {
+        recovery::finish(provider, tip.position, outcome);
+    }
+    *provider.schema.running.lock() = None;
+    provider.queue.end_own_change(tip.position, !has_left_no_trace);
+    let result = sequencer.finish_schema_change(tip.position, ending, true);
+    let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
+    if is_chosen && !ending.is_void {
+        provider.schema.reply_gate.forget();
+    }
+    if !has_left_no_trace {
+        // Until the result is chosen, a strong read on a replica would give the position before this one.
+        provider.order.advance(tip.position.previous(), tip);
+    }
+    if !is_chosen {
+        // The next primary's result counts, and it may differ.
+        return Err(session::with(thread, |local| local.note_doubt(tip.id)));
+    }
+    if error == 0 {
+        session::with(thread, |local| local.note_commit(tip));
+    }
+    Ok(())
+}
+
+fn own_outcome(provider: &ProviderState, thread: &Thread, tip: Tip) -> Outcome {
+    // `OPTIMIZE` and its like give the client their error as a row, also when they are a part of `ALTER TABLE`.
+    let is_stopped_quietly = thread.error() == 0 && thread.has_overrun_limit();
+    let error = if is_stopped_quietly { client_error::STATEMENT_TIMEOUT } else { thread.error() };
+    let errors = Vec::from_iter((error != 0).then_some(error));
+    let mut outcome = provider.schema.observer.end(provider, errors, false);
+    let is_idle = running(&provider.schema, |it| it.shows_in_definitions)
+        && provider.schema.observer.has_kept_definitions(provider, &outcome);
+    outcome.idle = is_idle.then_some(tip.id);
+    if thread.subject() == Some(Subject::Maintenance) {
+        // `OPTIMIZE` writes the same definitions anew. It passes over a table that this session has hidden or not locked,
+        // and a `KILL` can stop it, so which of them it has written tells nothing.
+        outcome.is_without_effect = error != 0;
+        outcome.digest = None;
+    } else if is_stopped_quietly && !outcome.is_without_effect {
+        // The limit came too late to stop it.
+        outcome.errors.clear();
+    } else if error == 0 && thread.is_altering_table() && running(&provider.schema, |it| it.has_met_error) {
+        // `OPTIMIZE PARTITION` may have failed for this session alone, and replicas then write the same definition anew.
+        outcome.digest.take_if(|digest| is_digest_of_nothing(provider, *digest));
+    }
+    outcome
+}

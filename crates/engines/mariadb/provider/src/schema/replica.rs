@@ -1,0 +1,188 @@
+//! A schema change or its result on an applier: [step 4](super).
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+
+use synod_mariadb_server::Footprint;
+use synod_runtime::Fault;
+use synod_types::{Position, Tip};
+use wsrep::{Applier, Flags};
+
+use crate::accounts::configured::UserOverlay;
+use crate::apply;
+use crate::legacy::replay_accounts;
+use crate::maintenance::inspect;
+use crate::park::block_on;
+use crate::rules::foreign_keys;
+use crate::schema::outcome::{Ending, is_digest_of_earlier_build};
+use crate::schema::shortage::Shortage;
+use crate::schema::{is_old, recovery, statement_of};
+use crate::state::ProviderState;
+
+/// Step 4.
+pub fn apply_change(
+    provider: &ProviderState,
+    applier: &Applier,
+    tip: Tip,
+    events: &[u8],
+    ending: Option<Ending>,
+    users: &[u8],
+) {
+    block_on(provider.order.reached(tip.position.previous()));
+    provider.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
+    let is_old = is_old(provider, tip);
+    let overlay = UserOverlay::begin(provider, users, Some(statement_of(events)), is_old);
+    // Only a member that may have to log the result needs to know whether it is void.
+    recovery::start(provider, tip, events, ending.is_none());
+    provider.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
+    let attempt = |events: &[u8]| {
+        let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default();
+        provider.schema.first_statement_after.store(provider.server.next_statement(), SeqCst);
+        errors
+    };
+    let run = || foreign_keys::run_as_primary_did(events, ending, attempt);
+    let has_succeeded = ending.is_some_and(|it| it.error == 0);
+    let began = Instant::now();
+    let errors = provider.schema.doubtful.watch(
+        provider,
+        &statement_of(events),
+        !users.is_empty(),
+        has_succeeded,
+        || {
+            let errors = match ending {
+                Some(ending) => replay_accounts::run_with_definers(ProviderState::get(), ending.error, run),
+                None => run(),
+            };
+            if is_old && has_succeeded {
+                replay_accounts::run_for_each_account(events, &errors, attempt);
+            }
+            errors
+        },
+    );
+    let has_lacked_room = apply::has_lacked_room();
+    provider.logins.note_change();
+    if let Some(overlay) = overlay {
+        overlay.end(provider);
+    }
+    provider.schema.is_known_to_succeed.store(false, SeqCst);
+    let is_for_earlier_build =
+        ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(provider, it));
+    let outcome = provider.schema.observer.end(provider, errors, is_for_earlier_build);
+    // A full disk says nothing against these rows. An `ALTER TABLE` of partitions has no footprint, but its files tell too.
+    if has_succeeded
+        && has_lacked_room
+        && outcome.is_without_effect
+        && (provider.schema.footprint.lock().is_some() || Footprint::alters_table(&statement_of(events)))
+        && !provider.is_replaying
+    {
+        recovery::remove_marker(provider);
+        let _ = provider.schema.shortage.set(Shortage::after(began.elapsed()));
+        provider.process.fail(Fault::Full(format!("the change at position {} does not fit", tip.position)));
+    }
+    // What has failed it may be in this process alone, as InnoDB's cache of foreign keys is. Only of a change with a footprint
+    // do the files tell all that it has done.
+    let is_worth_retrying = has_succeeded
+        && outcome.is_without_effect
+        && provider.schema.footprint.lock().is_some()
+        && tip.position.previous() > provider.started_at;
+    if is_worth_retrying && !provider.is_replaying {
+        recovery::remove_marker(provider);
+        let (position, errors) = (tip.position, outcome.errors);
+        provider.process.restart(&format!(
+            "the schema change at position {position} has failed here with {errors:?}, and is tried again"
+        ));
+    }
+    recovery::finish(provider, tip.position, outcome);
+    provider.order.advance(tip.position.previous(), tip);
+}
+
+/// Step 4 for a change that no result allows. If a void result `is_overruled`, an operator has kept the rows of a
+/// member that held the change, or a part of it. Only a copy of those can be the same.
+pub fn leave_out(
+    provider: &ProviderState,
+    applier: &Applier,
+    tip: Tip,
+    is_overruled: bool,
+    ends_epoch: bool,
+) {
+    let position = tip.position;
+    block_on(provider.order.reached(position.previous()));
+    provider.schema.unacknowledged.lock().take_if(|(change, _)| *change == position);
+    if is_overruled {
+        let why = format!(
+            "the schema change at position {position} may not be run, and its void result is overruled"
+        );
+        provider.process.fail(Fault::Mismatch { position, why, is_of_void_change: true });
+    }
+    if ends_epoch {
+        crate::session::lookup::note_void(provider, tip.id);
+    }
+    skip(provider, applier, tip);
+}
+
+/// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply. The
+/// outcome is in the marker too, so a restart finds the same difference again.
+pub fn apply_result(
+    provider: &ProviderState,
+    applier: &Applier,
+    tip: Tip,
+    change: Position,
+    ending: Ending,
+    users: &[u8],
+) {
+    block_on(provider.order.reached(tip.position.previous()));
+    if let Some(outcome) = provider.schema.outcome_at(change)
+        && let Some(difference) = outcome.difference_from(ending)
+    {
+        let has_succeeded = outcome.errors.is_empty() && ending.error == 0;
+        let may_have_other_users = provider.is_replaying || (is_old(provider, tip) && users.is_empty());
+        if has_succeeded
+            || ending.is_void
+            || !may_have_other_users
+            || !replay_accounts::differ_in_accounts(&outcome.errors, ending.error)
+        {
+            if outcome.errors.iter().copied().any(inspect::is_sign_of_damage) {
+                inspect::scrub_now(ProviderState::get());
+            }
+            let why = format!("the schema change at position {change} {difference}");
+            provider.process.fail(Fault::Mismatch {
+                position: tip.position,
+                why,
+                is_of_void_change: ending.is_void,
+            });
+        }
+        tracing::warn!(
+            "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
+             configured user who was added or removed since; check the accounts that it names"
+        );
+    }
+    if ending.is_void
+        && let Some(id) = provider.schema.outcome_at(change).and_then(|it| it.idle)
+    {
+        crate::session::lookup::note_void(provider, id);
+    }
+    if !users.is_empty() && !crate::legacy::doubtful::apply_reset(provider, users) {
+        if change == Position(0) {
+            let has_replayed = crate::accounts::roster::has_replayed(provider);
+            if let Some(overlay) =
+                UserOverlay::begin(provider, users, None, is_old(provider, tip) || has_replayed)
+            {
+                overlay.end(provider);
+            }
+            if has_replayed {
+                crate::legacy::local_grants::take(provider, users);
+            }
+        }
+        provider.schema.doubtful.settle(provider, users);
+        crate::accounts::roster::note(provider, users, change == Position(0));
+    }
+    skip(provider, applier, tip);
+}
+
+/// Stores a position, and changes nothing else.
+pub fn skip(provider: &ProviderState, applier: &Applier, tip: Tip) {
+    if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
+        provider.process.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
+    }
+    provider.order.advance(tip.position.previous(), tip);
+}
