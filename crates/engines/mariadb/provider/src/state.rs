@@ -16,6 +16,7 @@ use wsrep::{Lending, Server};
 
 use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
+use crate::catalog::Catalog;
 use crate::commit::committer::Committer;
 use crate::commit::order::{Hold, Order};
 use crate::commit::permits::Permits;
@@ -98,6 +99,10 @@ impl ProviderState {
 
     pub fn get() -> &'static Self {
         STATE.get().expect("the provider is loaded first")
+    }
+
+    pub fn catalog(&self) -> Catalog<'_> {
+        Catalog::new(&self.server, &self.order, &self.schema)
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -14,7 +14,6 @@ use synod_mariadb_server::{reapply_entry, recorded_entries};
 use synod_runtime::Fault;
 use wsrep::{Sql, SqlError};
 
-use crate::rules::table_rules::look;
 use crate::state::ProviderState;
 
 /// It has the entry that was last applied for each user. Its columns are `is_listed`, `name` and `entry`.
@@ -55,7 +54,7 @@ pub fn describe(provider: &ProviderState, statement: Option<Vec<u8>>) -> Option<
         };
         Ok((lines_of(sql, &Vec::from_iter(users))? + &list).into_bytes())
     };
-    look(provider, read)
+    provider.catalog().look(read)
 }
 
 pub fn lines_of(sql: &mut Sql, users: &[String]) -> Result<String, SqlError> {

@@ -19,7 +19,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::accounts::configured;
 use crate::commit::sequencer::Sequencer;
 use crate::rules::expressions::is_listed;
-use crate::rules::table_rules::look;
 use crate::rules::variables::split_settings;
 use crate::state::ProviderState;
 
@@ -53,7 +52,7 @@ impl Roster {
     /// Call this at the start, and whenever a record may have changed that. A failure counts as a doubt until the next reading.
     pub fn read_doubts(&self, provider: &ProviderState) {
         let _reading = self.reading.lock();
-        let logged = look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
+        let logged = provider.catalog().look(|sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")));
         let is_in_doubt = logged.is_none_or(|it| it == [IN_DOUBT]);
         if is_in_doubt != self.is_in_doubt() {
             provider.logins.admit_all_from(if is_in_doubt {
@@ -72,7 +71,8 @@ impl Roster {
         }
         let Some(sequencer) = self.term.lock().upgrade() else { return };
         let Some(before) = sequencer.last_change() else { return };
-        let Some(logged) = look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+        let Some(logged) =
+            provider.catalog().look(|sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
         else {
             return;
         };
@@ -110,7 +110,7 @@ pub fn note_old_change(provider: &ProviderState, replayed: Option<Timestamp>) {
              ON DUPLICATE KEY UPDATE entries = IF(entries = '{IN_DOUBT}', entries, VALUES(entries))"
         ),
     };
-    look(provider, move |sql| sql.query(&statement));
+    provider.catalog().look(move |sql| sql.query(&statement));
     if replayed.is_some() {
         provider.schema.roster.read_doubts(provider);
     }
@@ -118,7 +118,7 @@ pub fn note_old_change(provider: &ProviderState, replayed: Option<Timestamp>) {
 
 /// Notes that a reset has ended any doubt. The primary then logs its users, and every member takes those.
 pub fn note_reset(provider: &ProviderState) {
-    look(provider, |sql| {
+    provider.catalog().look(|sql| {
         sql.query(&format!("REPLACE INTO {LOGGED_USERS} (id, entries) VALUES (1, '{REPLAYED}')"))
     });
     provider.schema.roster.read_doubts(provider);
@@ -134,7 +134,9 @@ pub fn is_about_accounts(statement: &[u8]) -> bool {
 
 /// Whether such a change may have undone here what an entry has done, so that the primary's rows are needed.
 pub fn has_replayed(provider: &ProviderState) -> bool {
-    look(provider, |sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
+    provider
+        .catalog()
+        .look(|sql| sql.cells(&format!("SELECT entries FROM {LOGGED_USERS}")))
         .is_some_and(|it| it == [REPLAYED] || it == [IN_DOUBT])
 }
 
@@ -146,7 +148,7 @@ pub fn note(provider: &ProviderState, users: &[u8], by_themselves: bool) {
          entries = IF({by_themselves} OR entries NOT IN ('', '{REPLAYED}', '{IN_DOUBT}'), VALUES(entries), entries)",
         sum_of_entries(users)
     );
-    look(provider, move |sql| sql.query(&statement));
+    provider.catalog().look(move |sql| sql.query(&statement));
     if provider.schema.roster.is_in_doubt() {
         provider.schema.roster.read_doubts(provider);
     }

@@ -4,7 +4,6 @@ use synod_config::Access;
 use wsrep::{Sql, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::rules::table_rules::look;
 use crate::state::ProviderState;
 
 /// Checks a statement that the thread is about to log.
@@ -42,7 +41,7 @@ fn check_account(provider: &ProviderState, thread: &Thread, name: &str) -> Resul
          FROM mysql.global_priv AS account LEFT JOIN mysql.db ON (db.Host, db.User, db.Db) = (account.Host, account.User, '%')
          WHERE account.User IN (_utf8mb4 x'{name}', '') LIMIT 1000000"
     );
-    let Some(cells) = look(provider, move |sql: &mut Sql| sql.cells(&accounts)) else {
+    let Some(cells) = provider.catalog().look(move |sql: &mut Sql| sql.cells(&accounts)) else {
         return Err(ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again"));
     };
     let accounts = cells.as_chunks().0;

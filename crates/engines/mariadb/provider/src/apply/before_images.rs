@@ -9,7 +9,6 @@ use synod_mariadb_record::{BeforeImages, Malformed};
 use synod_runtime::Fault;
 use synod_types::Position;
 
-use crate::maintenance::inspect;
 use crate::state::ProviderState;
 
 /// The columns that are not generated, for the tables about which an applier has had to ask. A before image's other
@@ -74,7 +73,7 @@ fn compare(
 
 fn is_plain(provider: &ProviderState, table: [&str; 2], column: &str) -> bool {
     let read = |table: &[String; 2]| {
-        inspect::plain_columns(provider, table.clone()).unwrap_or_else(|error| {
+        provider.catalog().plain_columns(table.clone()).unwrap_or_else(|error| {
             provider.process.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
         })
     };

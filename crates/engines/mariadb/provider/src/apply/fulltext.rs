@@ -18,7 +18,6 @@ use synod_types::Position;
 use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::legacy::inherited::schema_version;
 use crate::rules::definitions;
 use crate::state::ProviderState;
 
@@ -63,7 +62,7 @@ pub fn to_hide(
     type Known = (BTreeMap<Vec<u8>, Option<Indexes>>, (Position, bool));
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
     KNOWN.with_borrow_mut(|(known, known_version)| {
-        let version @ (_, has_ended) = schema_version(provider);
+        let version @ (_, has_ended) = provider.catalog().version();
         if std::mem::replace(known_version, version) != version || !has_ended {
             known.clear();
         }

@@ -191,7 +191,7 @@ fn apply_as_one(provider: &ProviderState, applier: &Applier, entries: &[Entry], 
     for entry in &entries[1..] {
         merged.to_mut().extend_from_slice(write_set(entry).1);
     }
-    crate::legacy::children::prepare_to_apply(provider, &merged);
+    crate::legacy::children::prepare_to_apply(provider.catalog(), &merged);
     loop {
         TURN.set(Some(Turn::WriteSets { previous, tip }));
         IS_VICTIM.set(false);

@@ -14,11 +14,11 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use wsrep::Thread;
 
+use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
+use crate::commit::victims::Victims;
 use crate::maintenance::blockers::{ROW_POLL, read_row_waits};
 use crate::park::RECHECK_PERIOD;
-use crate::rules::table_rules::look;
-use crate::state::ProviderState;
 
 /// The server gives this number to no transaction.
 const NOBODY: u64 = u64::MAX;
@@ -43,7 +43,7 @@ static LINE: Mutex<Line> = Mutex::new(Line { places: VecDeque::new(), looked: No
 static HOLDER: AtomicU64 = AtomicU64::new(NOBODY);
 
 /// Waits until the thread's transaction has the turn, behind all that asked earlier. It fails as a wait for a row does.
-pub fn take(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+pub fn take(catalog: Catalog, victims: &Victims, thread: &Thread) -> Result<(), ClientError> {
     // Rows that belong to no transaction of the server's are never committed.
     let Some(transaction) = thread.transaction().filter(|&it| it != HOLDER.load(SeqCst)) else {
         return Ok(());
@@ -55,7 +55,7 @@ pub fn take(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError
         is_in_the_way: false,
     };
     change_line(|places| places.push_back(place));
-    let result = wait(provider, thread, transaction);
+    let result = wait(catalog, victims, thread, transaction);
     if result.is_err() {
         leave(transaction);
     }
@@ -83,12 +83,12 @@ fn change_line(change: impl FnOnce(&mut VecDeque<Place>)) {
     }
 }
 
-fn wait(provider: &ProviderState, thread: &Thread, transaction: u64) -> Result<(), ClientError> {
+fn wait(catalog: Catalog, victims: &Victims, thread: &Thread, transaction: u64) -> Result<(), ClientError> {
     let began = Instant::now();
     let mut limit = None;
     loop {
         // An abort gives the turn away at once, so it must be seen here even if the turn has come.
-        if provider.victims.is_aborted(transaction) {
+        if victims.is_aborted(transaction) {
             thread.request_rollback();
             return Err(ClientError::aborted());
         }
@@ -96,7 +96,7 @@ fn wait(provider: &ProviderState, thread: &Thread, transaction: u64) -> Result<(
             return Ok(());
         }
         ClientError::of_interruption(thread).map_or(Ok(()), Err)?;
-        look_for_deadlock(provider);
+        look_for_deadlock(catalog);
         if LINE.lock().places.iter().skip(1).any(|it| it.transaction == transaction && it.is_in_the_way) {
             thread.request_rollback();
             let why = "the transaction was rolled back, for a deadlock with another that writes text with a FULLTEXT index; try it again";
@@ -111,7 +111,7 @@ fn wait(provider: &ProviderState, thread: &Thread, transaction: u64) -> Result<(
 }
 
 /// Marks the waiters that the holder waits for. One waiter looks for all, and only at a holder that takes long.
-fn look_for_deadlock(provider: &ProviderState) {
+fn look_for_deadlock(catalog: Catalog) {
     let (holder, mut awaited) = {
         let mut line = LINE.lock();
         let Some(holder) =
@@ -124,7 +124,7 @@ fn look_for_deadlock(provider: &ProviderState) {
         found
     };
     // If that fails each time, the waits end at their limits.
-    let waits = look(provider, read_row_waits).unwrap_or_default();
+    let waits = catalog.look(read_row_waits).unwrap_or_default();
     while let Some(&[_, next]) =
         waits.iter().find(|[waiter, next]| awaited.contains(waiter) && !awaited.contains(next))
     {

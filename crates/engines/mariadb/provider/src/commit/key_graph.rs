@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use wsrep::{Sql, Subject, Thread};
 
+use crate::catalog::Catalog;
 use crate::commit::conflicts::table_hash;
 use crate::commit::sequencer::Sequencer;
-use crate::rules::table_rules::look;
-use crate::state::ProviderState;
+use crate::schema::Schema;
 
 /// The hashes of a table's name, and of that name as its file spells it. The keys of a cascade may have the latter.
 pub type Name = [u64; 2];
@@ -29,7 +29,7 @@ pub struct Link {
 pub const LISTED_LENGTH: usize = 193;
 
 /// Opens no table, and so waits for no schema change. A path that was cut stands for all that begin so.
-pub fn read(provider: &ProviderState) -> Option<HashSet<Link>> {
+pub fn read(catalog: Catalog) -> Option<HashSet<Link>> {
     let [child, parent, table] = ["FOR_NAME", "REF_NAME", "NAME"].map(|path| {
         let parts = [1, -1].map(|part| format!("SUBSTRING_INDEX({path}, '/', {part})"));
         let plain =
@@ -41,7 +41,7 @@ pub fn read(provider: &ProviderState) -> Option<HashSet<Link>> {
     let long = format!(
         "SELECT {table} FROM information_schema.INNODB_SYS_TABLES WHERE LENGTH(NAME) >= {LISTED_LENGTH}"
     );
-    let (keys, columns, long) = look(provider, move |sql: &mut Sql| {
+    let (keys, columns, long) = catalog.look(move |sql: &mut Sql| {
         let keys = sql.cells(&keys)?;
         let is_cut = keys.iter().any(|it| it.len() >= LISTED_LENGTH);
         Ok((keys, sql.cells(columns)?, if is_cut { sql.cells(&long)? } else { Vec::new() }))
@@ -95,12 +95,7 @@ thread_local! {
 }
 
 /// The thread is about to run a schema change, for which the server has named `tables`.
-pub fn begin_change(
-    provider: &ProviderState,
-    thread: &Thread,
-    sequencer: Arc<Sequencer>,
-    tables: &[[&[u8]; 2]],
-) {
+pub fn begin_change(catalog: Catalog, thread: &Thread, sequencer: Arc<Sequencer>, tables: &[[&[u8]; 2]]) {
     if matches!(thread.subject(), Some(Subject::Tables | Subject::Database)) || thread.is_rebuilding_tables()
     {
         // After such a statement's own table, the server names that table's parents.
@@ -109,15 +104,15 @@ pub fn begin_change(
         let tables =
             tables.iter().take(if has_one { 1 } else { usize::MAX }).map(|&it| table_hash(it)).collect();
         let drops_tables = thread.is_dropping_tables();
-        CHANGE.set(Some(Change { sequencer, tables, drops_tables, before: read(provider) }));
+        CHANGE.set(Some(Change { sequencer, tables, drops_tables, before: read(catalog) }));
     }
 }
 
 /// The thread's schema change is over, whether or not it has failed. No commit may have followed it yet.
-pub fn end_change(provider: &ProviderState) {
+pub fn end_change(catalog: Catalog, schema: &Schema) {
     let Some(Change { sequencer, mut tables, drops_tables, before }) = CHANGE.take() else { return };
-    tables.retain(|&table| !drops_tables || provider.schema.has_dropped(table));
-    sequencer.relink(before.zip(read(provider)).map(|(before, links)| {
+    tables.retain(|&table| !drops_tables || schema.has_dropped(table));
+    sequencer.relink(before.zip(read(catalog)).map(|(before, links)| {
         let is_named = |name: Name| name.iter().any(|it| tables.contains(it));
         let of_children = before.union(&links).filter(|it| is_named(it.child));
         Relinking {

@@ -390,7 +390,7 @@ impl Sequencer {
     /// Reads the foreign keys, unless they are known. A schema change that ends meanwhile knows better.
     pub fn read_links(&self) {
         let are_known = self.state.lock().cascades.knows_links();
-        if !are_known && let Some(links) = key_graph::read(self.provider) {
+        if !are_known && let Some(links) = key_graph::read(self.provider.catalog()) {
             let cascades = &mut self.state.lock().cascades;
             if !cascades.knows_links() {
                 cascades.set_links(links);

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use synod_types::Position;
 
+use crate::catalog::Catalog;
 use crate::client_error::ClientError;
 use crate::rules::foreign_keys::{self, CASCADES, is_listed_as, stored};
-use crate::state::ProviderState;
 
 /// The child and the parent of each cascading key that leads to such an index, as InnoDB lists them.
 pub struct Ways(Vec<[String; 2]>);
@@ -24,8 +24,8 @@ thread_local! {
 }
 
 impl Ways {
-    pub fn read(provider: &ProviderState) -> Result<Self, ClientError> {
-        let keys = foreign_keys::read(provider, format!("TYPE & {CASCADES}"))?;
+    pub fn read(catalog: Catalog) -> Result<Self, ClientError> {
+        let keys = foreign_keys::read(catalog, format!("TYPE & {CASCADES}"))?;
         let (mut ways, mut rest): (Vec<_>, Vec<_>) = (keys.into_iter().map(|key| key.tables))
             .partition(|[child, _]| stored(child).is_none_or(|it| it.has_virtual_key()));
         while let Some(at) = rest.iter().position(|[child, _]| ways.iter().any(|[_, parent]| parent == child))
@@ -62,12 +62,12 @@ impl Ways {
 }
 
 /// Call this before a statement opens children. Gives `None` if the keys cannot be read, and then all are opened.
-pub fn prepare(provider: &ProviderState) -> Option<Arc<Ways>> {
+pub fn prepare(catalog: Catalog) -> Option<Arc<Ways>> {
     type Known = ((Position, bool), Arc<Ways>);
     static KNOWN: Mutex<Option<Known>> = Mutex::new(None);
-    let (mut known, version) = (KNOWN.lock(), crate::legacy::inherited::schema_version(provider));
+    let (mut known, version) = (KNOWN.lock(), catalog.version());
     if known.as_ref().is_none_or(|(then, _)| *then != version) {
-        *known = Ways::read(provider).ok().map(|ways| (version, Arc::new(ways)));
+        *known = Ways::read(catalog).ok().map(|ways| (version, Arc::new(ways)));
         wsrep::set_opened_children(known.clone().map(|(_, ways)| -> Box<wsrep::IsOpened> {
             Box::new(move |child| TAKEN.with_borrow(|taken| taken.as_ref().unwrap_or(&ways).lead_to(child)))
         }));
@@ -76,6 +76,6 @@ pub fn prepare(provider: &ProviderState) -> Option<Arc<Ways>> {
 }
 
 /// Call this before the thread applies `events`.
-pub fn prepare_to_apply(provider: &ProviderState, events: &[u8]) {
-    TAKEN.set(prepare(provider).filter(|ways| !ways.0.is_empty()).and_then(|ways| ways.taken_by(events)));
+pub fn prepare_to_apply(catalog: Catalog, events: &[u8]) {
+    TAKEN.set(prepare(catalog).filter(|ways| !ways.0.is_empty()).and_then(|ways| ways.taken_by(events)));
 }

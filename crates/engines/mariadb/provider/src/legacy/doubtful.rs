@@ -13,7 +13,6 @@ use wsrep::{Sql, SqlError};
 
 use crate::accounts::configured::{self, entries, hex, run, unhex};
 use crate::rules::expressions::is_listed;
-use crate::rules::table_rules::look;
 use crate::rules::variables::split_settings;
 use crate::state::ProviderState;
 
@@ -88,7 +87,7 @@ impl Doubtful {
     /// The record of a primary that is in doubt, when no member knows better. It has the rows of the doubtful accounts.
     pub fn describe_reset(&self, provider: &ProviderState) -> Option<Vec<u8>> {
         let names = self.get(provider);
-        look(provider, move |sql| {
+        provider.catalog().look(move |sql| {
             sql.query(configured::SESSION)?;
             let names = &names & &unconfigured(sql)?;
             Ok((configured::lines_of(sql, &Vec::from_iter(names.clone()))? + &line(RESET, names))

@@ -14,12 +14,13 @@ use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
 use wsrep::{ChangingRow, Thread};
 
+use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
 use crate::commit::fulltext_turns;
+use crate::commit::victims::Victims;
 use crate::rules::definitions;
 use crate::rules::foreign_keys::{self, Key, is_listed_as, stored};
 use crate::rules::table_rules::may_vary_by_default;
-use crate::state::ProviderState;
 
 // The server's errors for a row that has children, and for one that has no parent.
 const HAS_CHILDREN: u32 = 1451;
@@ -144,23 +145,22 @@ struct Known {
 
 static KNOWN: RwLock<Option<Known>> = RwLock::new(None);
 
-/// Differs after a schema change has begun, and again after it has ended.
-pub fn schema_version(provider: &ProviderState) -> (Position, bool) {
-    let change = provider.schema.last_begun();
-    (change, provider.order.position() >= change)
-}
-
 /// A session is about to have InnoDB change `row`.
 ///
 /// A schema change alters InnoDB's list and the definitions one after the other, and a sound key can look unfit in between.
 /// So a refusal counts only if no change was under way.
-pub fn check(provider: &ProviderState, thread: &Thread, row: &ChangingRow) -> Result<(), ClientError> {
+pub fn check(
+    catalog: Catalog,
+    victims: &Victims,
+    thread: &Thread,
+    row: &ChangingRow,
+) -> Result<(), ClientError> {
     let mut deadline = None;
     loop {
-        let version @ (_, has_ended) = schema_version(provider);
-        let verdict = check_as_known(provider, row, !has_ended && is_new_use(thread, row));
-        if verdict.is_ok() || (has_ended && version == schema_version(provider)) {
-            return if verdict? { fulltext_turns::take(provider, thread) } else { Ok(()) };
+        let version @ (_, has_ended) = catalog.version();
+        let verdict = check_as_known(catalog, row, !has_ended && is_new_use(thread, row));
+        if verdict.is_ok() || (has_ended && version == catalog.version()) {
+            return if verdict? { fulltext_turns::take(catalog, victims, thread) } else { Ok(()) };
         }
         if thread.is_interrupted()
             || Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + SCHEMA_CHANGE_WAIT)
@@ -183,12 +183,8 @@ fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
 }
 
 /// Nothing is kept that rests on a failed read, and no row passes meanwhile.
-fn check_as_known(
-    provider: &ProviderState,
-    row: &ChangingRow,
-    reads_table_again: bool,
-) -> Result<bool, ClientError> {
-    let is_current = |it: &Known| it.version == schema_version(provider);
+fn check_as_known(catalog: Catalog, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
+    let is_current = |it: &Known| it.version == catalog.version();
     if !reads_table_again
         && let Some(rules) =
             KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.tables.get(row.table))
@@ -196,16 +192,16 @@ fn check_as_known(
         return rules.judge(row);
     }
     let mut kept = KNOWN.write();
-    let known = kept.take().filter(is_current).map_or_else(|| Known::read(provider), Ok)?;
+    let known = kept.take().filter(is_current).map_or_else(|| Known::read(catalog), Ok)?;
     let known = kept.insert(known);
     let rules = definitions::if_all_are_read(|| known.rules_for(row.table))?;
     known.tables.entry(row.table.into()).insert_entry(rules).get().judge(row)
 }
 
 impl Known {
-    fn read(provider: &ProviderState) -> Result<Self, ClientError> {
-        let version = schema_version(provider);
-        let keys = foreign_keys::read(provider, "TRUE".into())?;
+    fn read(catalog: Catalog) -> Result<Self, ClientError> {
+        let version = catalog.version();
+        let keys = foreign_keys::read(catalog, "TRUE".into())?;
         let dangers = definitions::if_all_are_read(|| dangers(&keys))?;
         Ok(Self { version, dangers, keys, tables: BTreeMap::new() })
     }

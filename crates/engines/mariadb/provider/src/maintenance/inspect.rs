@@ -14,7 +14,7 @@ use synod_runtime::Fault;
 use synod_types::Position;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, oneshot};
-use wsrep::{Sql, SqlError, Uncached};
+use wsrep::{Server, Sql, SqlError, Uncached};
 
 use crate::commit::conflicts::Tables;
 use crate::park::{WAIT, block_on_unless};
@@ -139,12 +139,9 @@ fn session_task<T>(
 }
 
 /// Reads the plain columns of a table for an applier, which goes on after the engine has been closed.
-pub fn plain_columns(
-    provider: &ProviderState,
-    [database, table]: [String; 2],
-) -> io::Result<HashSet<String>> {
+pub fn plain_columns(server: &Server, [database, table]: [String; 2]) -> io::Result<HashSet<String>> {
     let read = move |sql: &mut Sql| audit::plain_columns(&mut Local(sql), &database, &table);
-    Sql::spawn(&provider.server, "synod-columns", read)?.join().expect("a panic ends the process")
+    Sql::spawn(server, "synod-columns", read)?.join().expect("a panic ends the process")
 }
 
 /// Holds the commit order at `position` just long enough to begin a transaction. A thread of its own does that,

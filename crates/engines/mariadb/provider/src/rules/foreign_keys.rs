@@ -13,14 +13,14 @@ use synod_mariadb_record::without_foreign_key_checks;
 use synod_mariadb_server::{Definition, Indexes, tokens};
 use wsrep::{NewTable, Sql, Thread};
 
+use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
 use crate::commit::key_graph::LISTED_LENGTH;
 use crate::legacy::children::Ways;
 use crate::rules::definitions;
 use crate::rules::expressions::is_listed;
-use crate::rules::table_rules::{innodb_name, look};
+use crate::rules::table_rules::innodb_name;
 use crate::schema::outcome::Ending;
-use crate::state::ProviderState;
 
 /// The errors with which a key's definition stops a change. A row without a parent gives 1452, which is a true difference.
 const OBJECTIONS: [u32; 10] = [1005, 1025, 1215, 1217, 1451, 1553, 1701, 1832, 1833, 1834];
@@ -191,7 +191,7 @@ fn listed_as(name: &str) -> impl Iterator<Item = PathBuf> {
 }
 
 /// The keys that meet `condition`. This opens no table.
-pub fn read(provider: &ProviderState, condition: String) -> Result<Vec<Key>, ClientError> {
+pub fn read(catalog: Catalog, condition: String) -> Result<Vec<Key>, ClientError> {
     let list = move |sql: &mut Sql| {
         let source = format!("FROM information_schema.INNODB_SYS_FOREIGN WHERE {condition}");
         let keys = sql.cells(&format!("SELECT ID, FOR_NAME, REF_NAME, TYPE {source}"))?;
@@ -202,7 +202,7 @@ pub fn read(provider: &ProviderState, condition: String) -> Result<Vec<Key>, Cli
     };
     let unreadable =
         || ClientError::new(client_error::UNAVAILABLE, "Synod cannot read the foreign keys; try again");
-    let (keys, columns) = look(provider, list).ok_or_else(unreadable)?;
+    let (keys, columns) = catalog.look(list).ok_or_else(unreadable)?;
     // All writes wait for this after a schema change, so no key may search the whole list.
     let (mut columns_of, mut counts) = (HashMap::<_, [Vec<_>; 2]>::new(), HashMap::<_, usize>::new());
     for [id, own, theirs] in columns.as_chunks().0 {
@@ -222,16 +222,16 @@ pub fn read(provider: &ProviderState, condition: String) -> Result<Vec<Key>, Cli
 }
 
 /// The keys from and to a table. The server has spelled out any quote in its name.
-fn keys_of(provider: &ProviderState, table: &str) -> Result<Vec<Key>, ClientError> {
-    read(provider, format!("BINARY LEFT('{table}', {LISTED_LENGTH}) IN (FOR_NAME, REF_NAME)"))
+fn keys_of(catalog: Catalog, table: &str) -> Result<Vec<Key>, ClientError> {
+    read(catalog, format!("BINARY LEFT('{table}', {LISTED_LENGTH}) IN (FOR_NAME, REF_NAME)"))
 }
 
 /// Judges the keys that refer to `name`, which a table with this definition is about to get. A table that it replaces takes its
 /// own keys along, and InnoDB judges those that the statement adds.
-pub fn check_new_parent(provider: &ProviderState, name: &str, definition: &[u8]) -> Result<(), ClientError> {
+pub fn check_new_parent(catalog: Catalog, name: &str, definition: &[u8]) -> Result<(), ClientError> {
     let Some(indexes) = Indexes::parse(definition) else { return Ok(()) };
     let planned = Planned { name, indexes: &indexes, renamed: Vec::new() };
-    let keys = keys_of(provider, name)?;
+    let keys = keys_of(catalog, name)?;
     // The list does not say whether such a key is this table's own, or that of a child whose name begins alike.
     let own_file = PathBuf::from(format!("{name}.frm"));
     let is_in_doubt = |key: &Key| {
@@ -250,13 +250,13 @@ pub fn check_new_parent(provider: &ProviderState, name: &str, definition: &[u8])
 /// InnoDB is about to give a table another name. Its own keys and those of its children go along.
 ///
 /// An `ALTER TABLE` has done the rest of its work by then, so replicas run it too. Those of an earlier build must get the same error.
-pub fn check_renaming(provider: &ProviderState, [from, to]: [&Path; 2]) -> Result<(), ClientError> {
+pub fn check_renaming(catalog: Catalog, [from, to]: [&Path; 2]) -> Result<(), ClientError> {
     // A partition that becomes a table has its former table's definition.
     let from = innodb_name(from);
     let check = || {
         let file =
             definitions::read(format!("{}.frm", from.split_once("#P#").map_or(&*from, |(table, _)| table)));
-        file.map_or(Ok(()), |definition| check_new_parent(provider, &innodb_name(to), &definition))
+        file.map_or(Ok(()), |definition| check_new_parent(catalog, &innodb_name(to), &definition))
     };
     definitions::if_all_are_read(check)
         .flatten()
@@ -264,7 +264,7 @@ pub fn check_renaming(provider: &ProviderState, [from, to]: [&Path; 2]) -> Resul
 }
 
 /// Judges the keys from and to the table that a statement is about to make or alter.
-pub fn check_table(provider: &ProviderState, table: &NewTable) -> Result<(), ClientError> {
+pub fn check_table(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
     let Some(indexes) = Indexes::parse(&table.definition) else { return Ok(()) };
     // InnoDB crashes if it cascades into such an index of a table that the server has not opened.
     let virtual_key = ClientError::new(
@@ -273,18 +273,18 @@ pub fn check_table(provider: &ProviderState, table: &NewTable) -> Result<(), Cli
          make the column STORED, use an ordinary key, or do without the cascade",
     );
     let name = innodb_name(table.original.as_ref().unwrap_or(&table.path));
-    let keys = if table.original.is_some() { keys_of(provider, &name)? } else { Vec::new() };
+    let keys = if table.original.is_some() { keys_of(catalog, &name)? } else { Vec::new() };
     let cascades = |key: &Key| key.is_of(0, &name) && key.actions & CASCADES != 0;
     let is_kept =
         |key: &&Key| !table.dropped_keys.iter().any(|it| it.to_lowercase() == key.name.to_lowercase());
     // A statement that has run once would not open the tables of a new way to one that an earlier build has left.
     if table.cascades > keys.iter().filter(is_kept).filter(|key| cascades(key)).count()
-        && (indexes.has_virtual_key() || Ways::read(provider)?.lead_from(&name))
+        && (indexes.has_virtual_key() || Ways::read(catalog)?.lead_from(&name))
     {
         return Err(virtual_key);
     }
     if table.original.is_none() {
-        return check_new_parent(provider, &name, &table.definition);
+        return check_new_parent(catalog, &name, &table.definition);
     }
     // A table that has both from an earlier build may still be altered.
     let had_both = keys.iter().any(cascades) && stored(&name).is_some_and(|it| it.has_virtual_key());
@@ -342,15 +342,11 @@ fn names_dropped_keys(table: &NewTable) -> bool {
 
 /// Refuses a `TRUNCATE`, an `OPTIMIZE` or a `REPAIR` of a table that has an unfit key already. No statement that comes before its
 /// turn can make one.
-pub fn check_rebuild(
-    provider: &ProviderState,
-    thread: &Thread,
-    tables: &[[&[u8]; 2]],
-) -> Result<(), ClientError> {
+pub fn check_rebuild(catalog: Catalog, thread: &Thread, tables: &[[&[u8]; 2]]) -> Result<(), ClientError> {
     // After a truncated table, the server names its parents.
     let count = if thread.is_rebuilding_tables() { usize::MAX } else { thread.is_truncating_table().into() };
     for &table in tables.iter().take(count) {
-        for key in keys_of(provider, &wsrep::file_name(table))? {
+        for key in keys_of(catalog, &wsrep::file_name(table))? {
             if let Some(flaw) = definitions::if_all_are_read(|| key.flaw(None))? {
                 return Err(key.refusal(flaw));
             }

@@ -6,21 +6,21 @@
 use std::path::Path;
 
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
-use wsrep::{HarmOfDefaults, NewTable, Sql, SqlError, Thread};
+use wsrep::{HarmOfDefaults, NewTable, Thread};
 
+use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
 use crate::rules::definitions;
 use crate::rules::expressions::{is_listed, is_repeatable};
-use crate::state::ProviderState;
 
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;
 
-pub fn check(provider: &ProviderState, table: &NewTable) -> Result<(), ClientError> {
-    definitions::if_all_are_read(|| check_as_read(provider, table))?
+pub fn check(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
+    definitions::if_all_are_read(|| check_as_read(catalog, table))?
 }
 
-fn check_as_read(provider: &ProviderState, table: &NewTable) -> Result<(), ClientError> {
+fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
     let Some(definition) = Definition::parse(&table.definition) else {
         return Err(ClientError::unrepeatable(
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
@@ -82,10 +82,10 @@ fn check_as_read(provider: &ProviderState, table: &NewTable) -> Result<(), Clien
             "DEFAULT() in a virtual column may not be constant here, which would corrupt a key; write the value out, or make the column STORED",
         ));
     }
-    crate::rules::foreign_keys::check_table(provider, table)?;
-    check_versioning(provider, table, &definition)?;
+    crate::rules::foreign_keys::check_table(catalog, table)?;
+    check_versioning(catalog, table, &definition)?;
     match unrepeatable_filling(table, &definition) {
-        Some(why) if has_rows(provider, table) => Err(ClientError::unrepeatable(why)),
+        Some(why) if has_rows(catalog, table) => Err(ClientError::unrepeatable(why)),
         _ => Ok(()),
     }
 }
@@ -173,11 +173,7 @@ fn names_user_variable(printed: &[u8]) -> bool {
     Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)
 }
 
-fn check_versioning(
-    provider: &ProviderState,
-    table: &NewTable,
-    definition: &Definition,
-) -> Result<(), ClientError> {
+fn check_versioning(catalog: Catalog, table: &NewTable, definition: &Definition) -> Result<(), ClientError> {
     let Some(versioning) = definition.versioning else { return Ok(()) };
     if versioning == Versioning::TransactionIds {
         return Err(ClientError::unrepeatable(
@@ -199,7 +195,7 @@ fn check_versioning(
         ));
     }
     let gains_versioning = original_definition(table).is_some_and(|it| it.versioning.is_none());
-    if table.gains_cascade || (gains_versioning && has_cascade(provider, table)) {
+    if table.gains_cascade || (gains_versioning && has_cascade(catalog, table)) {
         return Err(ClientError::unrepeatable(
             "each member would keep another history; version it without cascades",
         ));
@@ -228,37 +224,20 @@ fn original_definition(table: &NewTable) -> Option<Definition> {
     Definition::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)
 }
 
-fn has_rows(provider: &ProviderState, table: &NewTable) -> bool {
+fn has_rows(catalog: Catalog, table: &NewTable) -> bool {
     let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
     let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
     let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
-    may_find(provider, format!("SELECT 1 FROM {name} {history} LIMIT 1"))
+    catalog.may_find(format!("SELECT 1 FROM {name} {history} LIMIT 1"))
 }
 
-fn has_cascade(provider: &ProviderState, table: &NewTable) -> bool {
+fn has_cascade(catalog: Catalog, table: &NewTable) -> bool {
     let name = table.original.as_deref().map(innodb_name).unwrap_or_default();
     let keys = "information_schema.INNODB_SYS_FOREIGN";
-    may_find(provider, format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
+    catalog.may_find(format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
 }
 
 /// InnoDB names a table by its path, in which the server has spelled out any quote.
 pub fn innodb_name(path: &Path) -> String {
     path.to_string_lossy().trim_start_matches("./").into()
-}
-
-/// Is false only if the query surely gives no row. The schema change may have locked its table even against readers.
-pub fn may_find(provider: &ProviderState, query: String) -> bool {
-    look(provider, move |sql| sql.query(&query)).is_none_or(|rows| !rows.is_empty())
-}
-
-/// Runs `read` in a session of its own. Gives `None` if that fails.
-pub fn look<T: Send + 'static>(
-    provider: &ProviderState,
-    read: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
-) -> Option<T> {
-    let work = move |sql: &mut Sql| {
-        sql.query("SET NAMES utf8mb4, sql_mode = '', lock_wait_timeout = 1")?;
-        read(sql)
-    };
-    Sql::spawn(&provider.server, "synod-rules", work).ok()?.join().expect("a panic ends the process").ok()
 }

@@ -10,10 +10,11 @@ use synod_runtime::Fault;
 use wsrep::{Subject, Thread};
 
 use crate::client_error::{self, ClientError};
+use crate::commit::order::Order;
+use crate::process::Process;
 use crate::rules::expressions::is_listed;
 use crate::rules::statement_text;
 use crate::session::{self, Local};
-use crate::state::ProviderState;
 
 /// The server's errors for an engine that it does not know, and for one that it does not replicate.
 const WRONG_ENGINE: [u32; 2] = [1286, 4165];
@@ -94,11 +95,11 @@ pub fn before_drop(thread: &Thread) -> Result<(), ClientError> {
 }
 
 /// The thread has dropped a table, which [`before_drop`] should have made impossible outside a logged change.
-pub fn after_drop(provider: &ProviderState, thread: &Thread) {
+pub fn after_drop(order: &Order, process: &Process, thread: &Thread) {
     if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
         // The marker keeps these rows from being used if the process dies before they are set aside.
-        let _ = Marker::Started(provider.order.position()).write(".".as_ref(), None);
-        provider.process.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
+        let _ = Marker::Started(order.position()).write(".".as_ref(), None);
+        process.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use wsrep::{NewTable, Pass, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::rules::{foreign_keys, table_rules};
+use crate::rules::{self, Occasion};
 use crate::schema::{rehearsal, time_limit};
 use crate::state::ProviderState;
 
@@ -13,9 +13,7 @@ use crate::state::ProviderState;
 pub fn check_table(provider: &ProviderState, thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
     // `OPTIMIZE` and its like keep the definition, and report an error as a row.
     if !provider.schema.is_known_to_succeed.load(SeqCst) && thread.subject() == Some(Subject::Tables) {
-        table_rules::check(provider, table)?;
-        table_rules::check_time_zone(thread, table)?;
-        table_rules::check_lists(thread, table)?;
+        rules::check(provider.catalog(), thread, Occasion::Defining(table))?;
         rehearsal::check_copy(thread, table)?;
     }
     if let Some(path) = table.original.as_deref().filter(|_| !table.is_instant) {
@@ -44,7 +42,7 @@ pub fn check_renaming(
 ) -> Result<(), ClientError> {
     let is_judged = thread.is_changing_schema() && thread.subject() == Some(Subject::Tables);
     if is_judged && !provider.schema.is_known_to_succeed.load(SeqCst) {
-        foreign_keys::check_renaming(provider, paths)?;
+        rules::check(provider.catalog(), thread, Occasion::Renaming(paths))?;
     }
     Ok(())
 }

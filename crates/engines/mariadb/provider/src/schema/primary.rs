@@ -13,7 +13,7 @@ use crate::accounts::configured;
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::{Offer, Sequencer};
 use crate::park::block_on;
-use crate::rules::{replacements, statement_text, variables};
+use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
 use crate::schema::{Schema, collations, entry_gate, recovery, rehearsal, statement_of};
@@ -47,17 +47,14 @@ pub fn begin(
     events: &[u8],
     names: &[Vec<&[u8]>],
 ) -> Result<Tip, ClientError> {
-    variables::check(thread, events)?;
-    statement_text::check(thread, events)?;
-    crate::accounts::senders::check(thread, events)?;
-    crate::rules::depth::check(events)?;
+    rules::check(provider.catalog(), thread, Occasion::Logging(events))?;
     // A rehearsal would wait for a copy without a limit.
     drop(keep_copies_off(provider, thread)?);
     thread.with_query(rehearsal::check_names)?;
     let creates = thread.is_creating_table() || thread.is_creating_sequence();
     let replaces = creates && rehearsal::check(provider, thread, events)?;
     if replaces {
-        replacements::check(names)?;
+        rules::check(provider.catalog(), thread, Occasion::Replacing(names))?;
     }
     let _turn = provider.schema.pacing.wait_for_turn(
         provider,
@@ -88,7 +85,7 @@ pub fn begin(
         ));
     }
     // Another change may have made a table of that name meanwhile.
-    if replaces && let Err(failure) = replacements::check(names) {
+    if replaces && let Err(failure) = rules::check(provider.catalog(), thread, Occasion::Replacing(names)) {
         return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
     if let Err(failure) = collations::check(thread) {

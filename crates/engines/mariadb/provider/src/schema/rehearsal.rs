@@ -95,7 +95,7 @@ pub fn check(provider: &ProviderState, thread: &Thread, events: &[u8]) -> Result
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => {
             COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
-            table_rules::check(provider, &table).map(|()| replaces)
+            table_rules::check(provider.catalog(), &table).map(|()| replaces)
         }
         Ok(None) => Err(ClientError::unrepeatable("the table would not be InnoDB's")),
         Err(error) if error.code == NO_SUCH_TABLE && thread.has_temporary_tables() => {

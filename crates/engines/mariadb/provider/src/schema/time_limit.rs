@@ -59,7 +59,7 @@ fn has_many_rows(provider: &ProviderState, path: &Path) -> bool {
         "SELECT SUM(NUM_ROWS) AS total FROM information_schema.INNODB_SYS_TABLESTATS \
          WHERE SUBSTRING_INDEX(NAME, '#P#', 1) = BINARY '{name}' HAVING total >= {LARGE_ROWS}"
     );
-    table_rules::may_find(provider, rows)
+    provider.catalog().may_find(rows)
 }
 
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.

@@ -28,8 +28,8 @@ use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
 use crate::reads::{self};
 use crate::rules::expressions::is_listed;
-use crate::rules::unlogged;
 use crate::rules::variables::Program;
+use crate::rules::{self, Occasion, unlogged};
 use crate::schema::time_limit;
 use crate::session::held_id::{Ending, HeldId};
 use crate::standing::Standing;
@@ -677,7 +677,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
                 }
             });
             let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
-                .or_else(|| crate::rules::portions::check_cursor(thread).err());
+                .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
             // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither. And a
             // prepared write would first fail in its wait for the majority, with another error.
             if let Some(failure) = &at_once {
@@ -685,7 +685,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
             }
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
             let refusal = at_once
-                .or_else(|| crate::rules::portions::check(thread).err())
+                .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
                 .or_else(|| provider.sequences.before_request(provider, thread).err())
                 .or_else(|| confirm_late(provider, thread).err())
                 .or_else(|| freshness::before_request(provider, thread).err());
@@ -708,7 +708,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
         Event::CreatedTable => unlogged::after_creation(thread),
         Event::DroppedTable { database, table } => {
             provider.schema.note_drop(thread, [database, table]);
-            unlogged::after_drop(provider, thread);
+            unlogged::after_drop(&provider.order, &provider.process, thread);
         }
         Event::Failing(code) => {
             provider.inspections.note_error(code);
