@@ -21,8 +21,9 @@ use crate::commit::committer::Committer;
 use crate::commit::order::{Hold, Order};
 use crate::commit::permits::Permits;
 use crate::commit::sequences::Caches;
+use crate::commit::turn::Turns;
 use crate::commit::victims::Victims;
-use crate::maintenance::inspect::Inspections;
+use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::SqlThread;
 use crate::park::wait_up_to;
 use crate::process::Process;
@@ -31,6 +32,7 @@ use crate::reads::snapshots::Snapshots;
 use crate::schema::Schema;
 use crate::session::Sessions;
 use crate::standing::Standing;
+use crate::{apply, commit};
 
 static STATE: OnceLock<ProviderState> = OnceLock::new();
 
@@ -103,6 +105,44 @@ impl ProviderState {
 
     pub fn catalog(&self) -> Catalog<'_> {
         Catalog::new(&self.server, &self.order, &self.schema)
+    }
+
+    pub fn commit_parts(&'static self) -> commit::Parts {
+        commit::Parts {
+            order: &self.order,
+            committer: &self.committer,
+            lending: self.lending,
+            victims: &self.victims,
+            queue: &self.queue,
+            schema: &self.schema,
+            catalog: self.catalog(),
+            standing: &self.standing,
+            server: &self.server,
+            sql_thread: &self.sql_thread,
+            tasks: &self.tasks,
+        }
+    }
+
+    pub fn turns(&self) -> Turns<'_> {
+        Turns {
+            order: &self.order,
+            snapshots: &self.snapshots,
+            snapshot_waits: &self.counters.snapshot_waits,
+            process: &self.process,
+        }
+    }
+
+    pub fn apply_parts(&self) -> apply::Parts<'_> {
+        apply::Parts {
+            queue: &self.queue,
+            order: &self.order,
+            turns: self.turns(),
+            catalog: self.catalog(),
+            process: &self.process,
+            merged: &self.counters.merged,
+            is_replaying: self.is_replaying,
+            scrub_now: || inspect::scrub_now(Self::get()),
+        }
     }
 
     pub fn is_stopped(&self) -> bool {

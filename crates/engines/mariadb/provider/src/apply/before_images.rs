@@ -9,14 +9,15 @@ use synod_mariadb_record::{BeforeImages, Malformed};
 use synod_runtime::Fault;
 use synod_types::Position;
 
-use crate::state::ProviderState;
+use crate::catalog::Catalog;
+use crate::process::Process;
 
 /// The columns that are not generated, for the tables about which an applier has had to ask. A before image's other
 /// values say nothing of the stored row: InnoDB has no virtual ones, and earlier builds computed stored ones afresh.
 #[derive(Default)]
 struct PlainColumns {
     /// The last schema change before they were read.
-    catalog: Position,
+    last_change: Position,
     tables: HashMap<[String; 2], HashSet<String>>,
 }
 
@@ -27,11 +28,11 @@ thread_local! {
 
 /// Runs `apply`, which applies the write sets in `events`, and says whether that worked. It does not if a row is not
 /// as its before image says.
-pub fn check(provider: &ProviderState, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
+pub fn check(catalog: Catalog, process: &Process, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
     DIFFERENCE.set(None);
     let mut images = BeforeImages::of(events);
     let mut is_expected = |row: &[u8]| {
-        let difference = compare(provider, &mut images, row)
+        let difference = compare(catalog, process, &mut images, row)
             .unwrap_or_else(|Malformed| Some("a row here has other columns than its before image".into()));
         let is_same = difference.is_none();
         if !is_same {
@@ -56,14 +57,15 @@ pub fn difference() -> Option<String> {
 
 /// Describes the first difference between `row` and the next of `images`.
 fn compare(
-    provider: &ProviderState,
+    catalog: Catalog,
+    process: &Process,
     images: &mut BeforeImages<'_>,
     row: &[u8],
 ) -> Result<Option<String>, Malformed> {
     let image = images.next_image()?.ok_or(Malformed)?;
     for difference in image.differences(row)? {
         let column = difference.column;
-        if is_plain(provider, image.table(), column) {
+        if is_plain(catalog, process, image.table(), column) {
             let (row, stored, logged) = (image.row(), difference.stored, difference.logged);
             return Ok(Some(format!("{row} has {column} = {stored} here, and had {logged} on the primary")));
         }
@@ -71,16 +73,16 @@ fn compare(
     Ok(None)
 }
 
-fn is_plain(provider: &ProviderState, table: [&str; 2], column: &str) -> bool {
+fn is_plain(catalog: Catalog, process: &Process, table: [&str; 2], column: &str) -> bool {
     let read = |table: &[String; 2]| {
-        provider.catalog().plain_columns(table.clone()).unwrap_or_else(|error| {
-            provider.process.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
+        catalog.plain_columns(table.clone()).unwrap_or_else(|error| {
+            process.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
         })
     };
     COLUMNS.with_borrow_mut(|known| {
-        let catalog = provider.schema.last_begun();
-        if known.catalog != catalog {
-            *known = PlainColumns { catalog, tables: HashMap::new() };
+        let last_change = catalog.last_change();
+        if known.last_change != last_change {
+            *known = PlainColumns { last_change, tables: HashMap::new() };
         }
         known.tables.entry(table.map(String::from)).or_insert_with_key(read).contains(column)
     })

@@ -17,9 +17,10 @@ use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
 use wsrep::{ChangingRow, Server, Sql, SqlError, Thread};
 
+use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
+use crate::process::Process;
 use crate::rules::definitions;
-use crate::state::ProviderState;
 
 /// Each table's number in InnoDB, its name there and in SQL, and which partition it is if any. InnoDB's name for a partition ends
 /// in `#P#name`, and for a subpartition in `#SP#name`. A name like that of a device, such as `con`, has `@@@` after it.
@@ -31,12 +32,12 @@ const TABLES: &str = "SELECT TABLE_ID, NAME,
 
 /// Whether a write set names a table that has such an index, or one whose definition cannot be read. No schema change may
 /// lie between the rows and the write set.
-pub fn are_changed_by(provider: &ProviderState, events: &[u8]) -> bool {
+pub fn are_changed_by(catalog: Catalog, events: &[u8]) -> bool {
     /// The answers by database and table, and the last schema change before they were read.
     type Known = (BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, bool>>, Position);
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
-    KNOWN.with_borrow_mut(|(known, catalog)| {
-        if std::mem::replace(catalog, provider.schema.last_begun()) != *catalog {
+    KNOWN.with_borrow_mut(|(known, last_change)| {
+        if std::mem::replace(last_change, catalog.last_change()) != *last_change {
             known.clear();
         }
         synod_mariadb_record::tables(events).any(|names @ [database, table]| {
@@ -55,14 +56,15 @@ pub fn are_changed_by(provider: &ProviderState, events: &[u8]) -> bool {
 /// A commit looks each new document up by its number, and misses it if the row had a higher primary key under the same number.
 /// InnoDB gives a row a new number only if it sees its text change. So a row whose key changes is shown to have had no text.
 pub fn to_hide(
-    provider: &ProviderState,
+    catalog: Catalog,
+    process: &Process,
     thread: &Thread,
     row: &ChangingRow,
 ) -> Result<Vec<Range<usize>>, ClientError> {
     type Known = (BTreeMap<Vec<u8>, Option<Indexes>>, (Position, bool));
     thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
     KNOWN.with_borrow_mut(|(known, known_version)| {
-        let version @ (_, has_ended) = provider.catalog().version();
+        let version @ (_, has_ended) = catalog.version();
         if std::mem::replace(known_version, version) != version || !has_ended {
             known.clear();
         }
@@ -70,8 +72,7 @@ pub fn to_hide(
             let indexes = definitions::if_all_are_read(|| numbered_by_innodb(row.table));
             if indexes.is_err() && !thread.is_replicated() {
                 // A refusal would say that this member's rows differ from the log's.
-                provider
-                    .process
+                process
                     .restart("it cannot read the definition of a table that it must change; check its disk");
             }
             known.insert(row.table.into(), indexes?);

@@ -1,4 +1,4 @@
-//! Committing what is chosen: the appliers, and each thread's turn in the commit order.
+//! The appliers, which commit the chosen records that no session of this member commits.
 
 pub mod before_images;
 pub mod fulltext;
@@ -11,20 +11,36 @@ use std::cell::{Cell, RefCell};
 use synod_mariadb_record::Record;
 use synod_mariadb_server::Stamp;
 use synod_runtime::Fault;
+use synod_telemetry::Histogram;
 use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags, Gtid, Thread};
 
-use crate::apply::queue::{Entry, Job};
+use crate::apply::queue::{Entry, Job, Queue};
+use crate::catalog::Catalog;
+use crate::client_error;
+use crate::commit::order::Order;
+use crate::commit::turn::Turns;
+use crate::legacy::children;
 use crate::maintenance::inspect;
 use crate::park::block_on;
-use crate::schema::outcome::Ending;
-use crate::state::ProviderState;
-use crate::{client_error, schema};
+use crate::process::Process;
 
-/// What the thread is about to commit. The server's calls name only the last position.
+/// The parts of the parts that the appliers work with.
+pub struct Parts<'a> {
+    pub queue: &'a Queue,
+    pub order: &'a Order,
+    pub turns: Turns<'a>,
+    pub catalog: Catalog<'a>,
+    pub process: &'a Process,
+    /// How many transactions were applied as one.
+    pub merged: &'a Histogram,
+    pub is_replaying: bool,
+    /// Looks for a damaged file, and reports that as the fault.
+    pub scrub_now: fn(),
+}
+
+/// What the applier is about to commit. The server's calls name only the last position.
 enum Turn {
-    /// A session's own transaction.
-    Session(Tip),
     /// Write sets that follow `previous`.
     WriteSets { previous: Position, tip: Tip },
     /// Something that the caller has waited for, and will show to readers, itself. It ends with this error.
@@ -62,23 +78,10 @@ pub fn gtid(tip: Tip) -> Gtid {
     Gtid { uuid: Stamp::of(tip).uuid, seqno: tip.position.0 }
 }
 
-/// The current session is about to commit `tip`.
-pub fn expect_turn(tip: Tip) {
-    TURN.set(Some(Turn::Session(tip)));
-}
-
 /// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
 /// same. That would hide the gap for ever, so such a thread never gets in, unless it stores nothing and tries again.
-pub fn enter(provider: &ProviderState, thread: &Thread, position: Position) {
+pub fn enter(parts: &Parts, thread: &Thread, position: Position) {
     TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
-        Turn::Session(_) if !thread.is_committing() => {
-            provider.process.restart(&format!("the server rolled back position {position}, which is chosen"))
-        }
-        Turn::Session(_) => {
-            provider.order.wait_for_turn(position.previous());
-            provider.order.claim(position);
-            wait_for_snapshots(provider);
-        }
         Turn::WriteSets { .. } if IS_VICTIM.get() => {
             assert!(!thread.is_committing(), "the victim of a deadlock rolls back");
             thread.withhold_position();
@@ -86,94 +89,68 @@ pub fn enter(provider: &ProviderState, thread: &Thread, position: Position) {
             let _ = std::fs::remove_file(format!("GRA_{}_{position}_v2.log", thread.connection()));
         }
         Turn::WriteSets { previous, .. } => {
-            provider.order.wait_for_turn(*previous);
+            parts.order.wait_for_turn(*previous);
             if !thread.is_committing() || before_images::difference().is_some() {
-                cannot_apply(provider, *previous, position);
+                cannot_apply(parts, *previous, position);
             }
-            wait_for_snapshots(provider);
+            parts.turns.before_commit();
         }
         Turn::Alone(_) => {}
     });
 }
 
-fn wait_for_snapshots(provider: &ProviderState) {
-    if provider.snapshots.before_commit() {
-        provider.counters.snapshot_waits.inc();
+pub fn leave(turns: Turns, position: Position, error: &[u8]) {
+    match TURN.take().expect("it has entered the commit order") {
+        Turn::WriteSets { .. } if IS_VICTIM.get() => {}
+        Turn::WriteSets { previous, tip } => {
+            assert_eq!(tip.position, position, "a thread commits what it was given");
+            turns.after_commit(previous, tip);
+        }
+        Turn::Alone(_) => TURN.set(Some(Turn::Alone(error.into()))),
     }
 }
 
-pub fn leave(provider: &ProviderState, position: Position, error: &[u8]) {
-    let (previous, tip) = match TURN.take().expect("it has entered the commit order") {
-        Turn::Session(tip) => (tip.position.previous(), tip),
-        Turn::WriteSets { .. } if IS_VICTIM.get() => return,
-        Turn::WriteSets { previous, tip } => (previous, tip),
-        Turn::Alone(_) => return TURN.set(Some(Turn::Alone(error.into()))),
-    };
-    assert_eq!(tip.position, position, "a thread commits what it was given");
-    provider.snapshots.after_commit(|| provider.order.advance(previous, tip));
-}
-
-/// Applies jobs until the queue is closed.
-pub fn run(provider: &ProviderState, applier: &Applier) {
-    while let Some(Job { entries, ending, overruled, users, ends_epoch, is_apart }) =
-        provider.queue.take(&provider.order)
-    {
-        if is_apart {
-            block_on(provider.order.reached(entries[0].after));
+/// Applies jobs until the queue is closed. Schema changes and their results go to `apply_schema_job`.
+pub fn run(parts: &Parts, applier: &Applier, apply_schema_job: impl Fn(Job)) {
+    while let Some(job) = parts.queue.take(parts.order) {
+        let first = &job.entries[0];
+        if job.is_apart {
+            block_on(parts.order.reached(first.after));
         }
-        let tip = entries[0].tip;
-        match entries[0].record() {
+        match first.record() {
             Record::WriteSet { flags, .. } if flags == Flags::NOTHING.0 => {
-                block_on(provider.order.reached(tip.position.previous()));
-                schema::replica::skip(provider, applier, tip);
+                block_on(parts.order.reached(first.tip.position.previous()));
+                skip(parts, applier, first.tip);
             }
-            Record::WriteSet { flags, .. } => apply_write_sets(provider, applier, &entries, Flags(flags)),
-            Record::SchemaChange { is_provisional, .. }
-                if ending.is_some_and(|it| it.is_void)
-                    || (is_provisional && ending.or(overruled).is_none_or(|it| it.is_void)) =>
-            {
-                schema::replica::leave_out(provider, applier, tip, overruled.is_some(), ends_epoch)
-            }
-            Record::SchemaChange { events, is_provisional, .. } => {
-                // A restore has the entries of its backup, which are no later than the statement's.
-                let is_replayed = !is_provisional
-                    && !provider.is_replaying
-                    && schema::is_old(provider, tip)
-                    && crate::accounts::roster::is_about_accounts(&schema::statement_of(events));
-                if !is_provisional {
-                    crate::accounts::roster::note_old_change(provider, is_replayed.then_some(tip.time));
-                }
-                schema::replica::apply_change(provider, applier, tip, events, ending, &users)
-            }
-            Record::SchemaResult { change, error, is_void, digest, users, .. } => {
-                schema::replica::apply_result(
-                    provider,
-                    applier,
-                    tip,
-                    change,
-                    Ending { error, is_void, digest },
-                    users,
-                )
-            }
+            Record::WriteSet { flags, .. } => apply_write_sets(parts, applier, &job.entries, Flags(flags)),
+            Record::SchemaChange { .. } | Record::SchemaResult { .. } => apply_schema_job(job),
         }
     }
 }
 
-fn apply_write_sets(provider: &ProviderState, applier: &Applier, entries: &[Entry], flags: Flags) {
+/// Stores a position, and changes nothing else.
+pub fn skip(parts: &Parts, applier: &Applier, tip: Tip) {
+    if alone(applier, tip, Flags::NOTHING, &[]).is_err() {
+        parts.process.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
+    }
+    parts.order.advance(tip.position.previous(), tip);
+}
+
+fn apply_write_sets(parts: &Parts, applier: &Applier, entries: &[Entry], flags: Flags) {
     // A transaction names only the last one that it conflicts with. If that is in this job, it may also
     // conflict with any before the job.
     let needed = entries.iter().map(|entry| write_set(entry).0).fold(Position(0), Position::max);
-    block_on(provider.order.reached(needed.min(entries[0].after)));
+    block_on(parts.order.reached(needed.min(entries[0].after)));
     let mut rest = entries;
     while !rest.is_empty() {
-        let first = rest.iter().position(|entry| fulltext::are_changed_by(provider, write_set(entry).1));
+        let first = rest.iter().position(|entry| fulltext::are_changed_by(parts.catalog, write_set(entry).1));
         // InnoDB indexes a row's words only at the commit, and loses them if the row has got a lower key by then.
         let merged = rest.split_off(..=first.unwrap_or(rest.len() - 1)).expect("it is that long");
         if first.is_some() {
             // It must also number documents in the order of their commits. A write set with a cascade has waited like this already.
-            block_on(provider.order.reached(merged[0].after));
+            block_on(parts.order.reached(merged[0].after));
         }
-        apply_as_one(provider, applier, merged, flags);
+        apply_as_one(parts, applier, merged, flags);
     }
 }
 
@@ -185,31 +162,31 @@ fn write_set(entry: &Entry) -> (Position, &[u8]) {
     (depends_on, events)
 }
 
-fn apply_as_one(provider: &ProviderState, applier: &Applier, entries: &[Entry], flags: Flags) {
+fn apply_as_one(parts: &Parts, applier: &Applier, entries: &[Entry], flags: Flags) {
     let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
     let mut merged = Cow::Borrowed(write_set(&entries[0]).1);
     for entry in &entries[1..] {
         merged.to_mut().extend_from_slice(write_set(entry).1);
     }
-    crate::legacy::children::prepare_to_apply(provider.catalog(), &merged);
+    children::prepare_to_apply(parts.catalog, &merged);
     loop {
         TURN.set(Some(Turn::WriteSets { previous, tip }));
         IS_VICTIM.set(false);
         HAS_MET_DAMAGE.set(false);
         wsrep::take_lack_of_room();
         let attempt = || applier.apply(gtid(tip), flags, &merged) && !IS_VICTIM.get();
-        let has_worked = before_images::check(provider, &merged, attempt);
+        let has_worked = before_images::check(parts.catalog, parts.process, &merged, attempt);
         let has_left_order = TURN.take().is_none();
         if has_worked && has_left_order {
             break;
         }
         // A reader's `LOCK TABLES` can deadlock with an applier, and always wins. That says nothing against the rows.
         if !IS_VICTIM.get() || !has_left_order {
-            cannot_apply(provider, previous, tip.position);
+            cannot_apply(parts, previous, tip.position);
         }
         tracing::info!("position {} lost a deadlock, and is applied again", previous.next());
     }
-    provider.counters.merged.observe(entries.len() as u64);
+    parts.merged.observe(entries.len() as u64);
 }
 
 /// Applies something while nothing else commits, and leaves it to the caller to advance the order. A failure gives the
@@ -238,17 +215,17 @@ fn error_numbers(description: &[u8]) -> Vec<u32> {
     Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty()).unwrap_or(vec![UNKNOWN_ERROR])
 }
 
-fn cannot_apply(provider: &ProviderState, previous: Position, last: Position) -> ! {
+fn cannot_apply(parts: &Parts, previous: Position, last: Position) -> ! {
     let position = previous.next();
     // That says nothing against these rows.
-    if wsrep::take_lack_of_room() && !provider.is_replaying {
-        provider.process.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
+    if wsrep::take_lack_of_room() && !parts.is_replaying {
+        parts.process.fail(Fault::Full(format!("the rows of positions {position} to {last} do not fit")));
     }
     if HAS_MET_DAMAGE.get() {
-        inspect::scrub_now(ProviderState::get());
+        (parts.scrub_now)();
     }
     let why = before_images::difference().unwrap_or_else(|| {
         format!("the server could not apply positions {position} to {last}; its messages say why")
     });
-    provider.process.fail(Fault::Mismatch { position, why, is_of_void_change: false })
+    parts.process.fail(Fault::Mismatch { position, why, is_of_void_change: false })
 }

@@ -18,15 +18,16 @@ use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Thread, ThreadHandoff};
 
 use crate::client_error::{self, ClientError};
-use crate::commit::cascade_conflicts::{CascadeConflicts, Work};
+use crate::commit::Parts;
+use crate::commit::cascade_conflicts::{CascadeConflicts, Work, removals};
 use crate::commit::conflicts::{Conflicts, Keys, Tables};
 use crate::commit::ids::Ids;
 use crate::commit::key_graph::{self, Relinking};
 use crate::commit::victims::Fate;
 use crate::park::{RECHECK_PERIOD, Ticket, WAIT};
+use crate::schema::Schema;
 use crate::schema::outcome::Ending;
 use crate::session::{self, Session};
-use crate::state::ProviderState;
 
 /// Commits wait while this much has not been taken for the log. With one transaction of the largest size on top, a
 /// batch is still small enough.
@@ -66,7 +67,7 @@ pub struct Sent {
 }
 
 pub struct Sequencer {
-    provider: &'static ProviderState,
+    parts: Parts,
     epoch: Epoch,
     state: Mutex<State>,
     /// Signalled when sessions that were kept waiting may try again.
@@ -93,9 +94,9 @@ struct State {
 }
 
 impl State {
-    fn last_change(&self, provider: &ProviderState) -> Option<Position> {
+    fn last_change(&self, schema: &Schema) -> Option<Position> {
         let is_idle = self.schema_change.is_none() && !self.is_deposed && !self.is_winding_down;
-        is_idle.then(|| provider.schema.last_begun())
+        is_idle.then(|| schema.last_begun())
     }
 }
 
@@ -115,7 +116,7 @@ impl Drop for Reservation {
 }
 
 impl Sequencer {
-    pub fn new(provider: &'static ProviderState, epoch: Epoch, tip: Tip) -> Arc<Self> {
+    pub fn new(parts: Parts, epoch: Epoch, tip: Tip) -> Arc<Self> {
         let state = Mutex::new(State {
             batches: BatchBuilder::new(epoch, tip),
             pending: VecDeque::new(),
@@ -129,9 +130,9 @@ impl Sequencer {
             is_winding_down: false,
             is_deposed: false,
         });
-        provider.server.set_read_only(false);
+        parts.server.set_read_only(false);
         Arc::new(Self {
-            provider,
+            parts,
             epoch,
             state,
             gate: Condvar::new(),
@@ -158,7 +159,7 @@ impl Sequencer {
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
         drop(permit);
         if held_id.is_some_and(|it| it.epoch != self.epoch) {
-            return Err(self.provider.standing.not_primary());
+            return Err(self.parts.standing.not_primary());
         }
         let outlived = session::with(thread, |local| local.id.outlived());
         if draft.bytes() > MAX_TXN_BYTES {
@@ -173,7 +174,7 @@ impl Sequencer {
         let mut state = self.wait_for_room(thread, transaction, Duration::MAX)?;
         if state.is_winding_down && transaction.is_none() {
             drop(state);
-            return Err(self.provider.standing.not_primary());
+            return Err(self.parts.standing.not_primary());
         }
         if session.is_fenced() {
             return Err(ClientError::fenced());
@@ -184,21 +185,17 @@ impl Sequencer {
             Offer::Rows { transaction, keys, work, flags } => {
                 let State { cascades, conflicts, .. } = &mut *state;
                 cascades.check(thread, work, draft, conflicts)?;
-                if !self.provider.victims.decide(transaction, Fate::Sequenced) {
+                if !self.parts.victims.decide(transaction, Fate::Sequenced) {
                     return Err(ClientError::aborted());
                 }
                 cascades.add(work, draft, conflicts);
-                let depends_on = state.conflicts.add(
-                    position,
-                    keys,
-                    crate::commit::cascade_conflicts::removals(work, draft),
-                );
+                let depends_on = state.conflicts.add(position, keys, removals(work, draft));
                 draft.write_set(depends_on, flags.0)
             }
             Offer::SchemaChange => {
                 state.schema_change = Some(position);
                 state.schema_change_began = Instant::now();
-                self.provider.schema.set_unacknowledged(Some((position, self.epoch)));
+                self.parts.schema.set_unacknowledged(Some((position, self.epoch)));
                 draft.provisional_change(Flags::SCHEMA_CHANGE.0)
             }
         };
@@ -206,7 +203,7 @@ impl Sequencer {
         let mut reservation = session::with(thread, |local| local.id.take());
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id));
         let reserved = outlived.map(TxnId::sequel).or(reserved);
-        let lending = self.provider.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
+        let lending = self.parts.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
         let (lender, loan) = lending.map(Lending::lend).unzip();
         let to_apply = matches!(offer, Offer::SchemaChange).then(|| Bytes::copy_from_slice(payload));
         let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, to_apply);
@@ -235,7 +232,7 @@ impl Sequencer {
         let position = state.batches.tip().position.next();
         // Were the position stored before the row, a crash in between would lose the step.
         let hold =
-            self.provider.order.hold(Some(position.previous())).expect("only what is sequenced is claimed");
+            self.parts.order.hold(Some(position.previous())).expect("only what is sequenced is claimed");
         let payload = draft.write_set(state.conflicts.add(position, &keys, |_, _| false), Flags::PLAIN.0);
         self.push(state, None, payload, Some(ticket.clone()), None, Some(nothing));
         let is_chosen = matches!(ticket.wait(), Verdict::Chosen);
@@ -243,9 +240,9 @@ impl Sequencer {
             write();
         }
         drop(hold);
-        self.provider.queue.wake();
+        self.parts.queue.wake();
         // A step that is chosen after all comes to an applier, and only leaves a gap.
-        if is_chosen { Ok(()) } else { Err(self.provider.standing.not_primary()) }
+        if is_chosen { Ok(()) } else { Err(self.parts.standing.not_primary()) }
     }
 
     /// Runs `work` at a moment when no schema change is sequenced and unfinished. It must not sleep.
@@ -271,7 +268,7 @@ impl Sequencer {
             let mut state = self.state.lock();
             if state.is_deposed {
                 drop(state);
-                return Err(self.provider.standing.not_primary());
+                return Err(self.parts.standing.not_primary());
             }
             let is_full = state.batches.bytes() > MAX_QUEUED_BYTES || state.throttle.is_holding_back();
             if !is_full && state.schema_change.is_none() {
@@ -283,14 +280,13 @@ impl Sequencer {
                     "a schema change is holding up writes; try again",
                 ));
             }
-            let may_be_in_the_way =
-                state.schema_change.is_some_and(|it| self.provider.schema.needs_tables(it));
+            let may_be_in_the_way = state.schema_change.is_some_and(|it| self.parts.schema.needs_tables(it));
             if may_be_in_the_way && transaction.is_some() {
                 return Err(ClientError::aborted());
             }
             self.gate.wait_for(&mut state, RECHECK_PERIOD);
             drop(state);
-            if transaction.is_some_and(|it| self.provider.victims.is_aborted(it)) {
+            if transaction.is_some_and(|it| self.parts.victims.is_aborted(it)) {
                 return Err(ClientError::aborted());
             }
             if session::with(thread, |local| local.session.is_evicted()) {
@@ -332,7 +328,7 @@ impl Sequencer {
     pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, ClientError> {
         match sent.ticket.wait() {
             Verdict::Chosen => Ok(sent.tip),
-            Verdict::Refused => Err(self.provider.standing.not_primary()),
+            Verdict::Refused => Err(self.parts.standing.not_primary()),
             Verdict::Unknown => Err(session::with(thread, |local| local.note_doubt(sent.tip.id))),
         }
     }
@@ -344,15 +340,15 @@ impl Sequencer {
         state.schema_change = None;
         self.gate.notify_all();
         if state.is_deposed {
-            self.provider.server.set_read_only(true);
+            self.parts.server.set_read_only(true);
             return None;
         }
         state.conflicts.change_schema(change.next());
         let mut draft = ending.digest.map_or_else(Draft::default, Draft::with_digest);
         if ending.error != 0 && !ending.is_void {
-            draft.append_dropped(&self.provider.schema.dropped_by(change));
+            draft.append_dropped(&self.parts.schema.dropped_by(change));
         }
-        let payload = Bytes::copy_from_slice(match self.provider.schema.users_before(change) {
+        let payload = Bytes::copy_from_slice(match self.parts.schema.users_before(change) {
             Some(users) if !ending.is_void => draft.result_with_users(change, ending.error, &users),
             _ => draft.schema_result(change, ending.error, ending.is_void),
         });
@@ -363,14 +359,14 @@ impl Sequencer {
 
     /// The last schema change that has begun, unless one is yet to end, or the term is over.
     pub fn last_change(&self) -> Option<Position> {
-        self.state.lock().last_change(self.provider)
+        self.state.lock().last_change(self.parts.schema)
     }
 
     /// Logs the configured `users`, unless there has been a schema change since `last_change`, or commits are held back or refused.
     pub fn log_users(&self, users: &[u8], last_change: Position) -> bool {
         let payload = Bytes::copy_from_slice(Draft::default().result_with_users(Position(0), 0, users));
         let state = self.state.lock();
-        let may_log = state.last_change(self.provider) == Some(last_change)
+        let may_log = state.last_change(self.parts.schema) == Some(last_change)
             && !state.throttle.is_holding_back()
             && state.throttle.require_room(payload.len()).is_ok();
         if may_log {
@@ -390,7 +386,7 @@ impl Sequencer {
     /// Reads the foreign keys, unless they are known. A schema change that ends meanwhile knows better.
     pub fn read_links(&self) {
         let are_known = self.state.lock().cascades.knows_links();
-        if !are_known && let Some(links) = key_graph::read(self.provider.catalog()) {
+        if !are_known && let Some(links) = key_graph::read(self.parts.catalog) {
             let cascades = &mut self.state.lock().cascades;
             if !cascades.knows_links() {
                 cascades.set_links(links);
@@ -407,7 +403,7 @@ impl Sequencer {
         // A schema change that is chosen must run to its end, as it does on the others. It would fail here
         // if the server turned read-only under it.
         if !state.is_deposed && state.schema_change.is_none() {
-            self.provider.server.set_read_only(true);
+            self.parts.server.set_read_only(true);
         }
         state.is_deposed = true;
         self.gate.notify_all();
@@ -418,7 +414,7 @@ impl Sequencer {
         let mut state = self.state.lock();
         let count = state.pending.partition_point(|pending| pending.tip.position <= through);
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
-        self.provider.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
+        self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
         let (mut loans, mut wakers) = (Vec::new(), Vec::new());
         for pending in chosen {
             let Some(ticket) = pending.ticket else { continue };
@@ -431,9 +427,9 @@ impl Sequencer {
             }
         }
         self.has_hot_rows.store(state.conflicts.has_hot_rows(), Relaxed);
-        self.provider.committer.add(loans, state.conflicts.has_hot_rows());
+        self.parts.committer.add(loans, state.conflicts.has_hot_rows());
         drop(state);
-        self.provider.order.wake_at(wakers);
+        self.parts.order.wake_at(wakers);
     }
 
     /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
@@ -444,8 +440,8 @@ impl Sequencer {
         let pending = std::mem::take(&mut state.pending);
         if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
         {
-            self.provider.schema.set_unacknowledged(None);
-            self.provider.server.set_read_only(true);
+            self.parts.schema.set_unacknowledged(None);
+            self.parts.server.set_read_only(true);
         }
         drop(state);
         pending.iter().filter_map(|it| it.ticket.as_ref()).for_each(|ticket| ticket.answer(verdict).wake());
@@ -486,7 +482,7 @@ impl Term for MariaDbTerm {
     fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
         let mut state = self.0.state.lock();
         let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.original().number, user);
-        self.0.provider.sql_thread.wake();
+        self.0.parts.sql_thread.wake();
         is_fenced.then(|| state.batches.tip().position)
     }
 
@@ -519,7 +515,7 @@ impl Term for MariaDbTerm {
         self.0.depose();
         // If it hears nothing more from the log, it gives up after a while, and tells its sessions so.
         let sequencer = Arc::downgrade(&self.0);
-        self.0.provider.tasks.spawn(async move {
+        self.0.parts.tasks.spawn(async move {
             tokio::time::sleep(WAIT).await;
             sequencer.upgrade().map(|sequencer| sequencer.end(Verdict::Unknown))
         });

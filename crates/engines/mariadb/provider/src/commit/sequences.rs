@@ -11,11 +11,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, sequence_step};
-use wsrep::{Sql, SqlError, Thread};
+use tokio::sync::SetOnce;
+use wsrep::{Server, Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::park::{WAIT, wait_up_to};
-use crate::state::ProviderState;
+use crate::process::Process;
+use crate::standing::Standing;
 
 /// How soon a sequence that is locked is tried again.
 const RETRY: Duration = Duration::from_millis(10);
@@ -34,14 +36,14 @@ pub struct Caches {
 
 impl Caches {
     /// Has the server drop the caches of those sequences.
-    pub fn begin_term(&'static self, provider: &'static ProviderState) {
+    pub fn begin_term(&'static self, server: &Server, process: &Process, closed: &'static SetOnce<()>) {
         let mut left = std::mem::take(&mut *self.stepped.lock());
         if left.is_empty() {
             return;
         }
         self.closers.fetch_add(1, SeqCst);
         let close = move |sql: &mut Sql| {
-            while !left.is_empty() && !provider.closed.initialized() {
+            while !left.is_empty() && !closed.initialized() {
                 if sql.query("SET NAMES utf8mb4, lock_wait_timeout = 0").is_ok() {
                     left.retain(|table| drop_cache(sql, &quoted(table)).is_err());
                 }
@@ -52,15 +54,15 @@ impl Caches {
             }
             self.closers.fetch_sub(1, SeqCst);
         };
-        if let Err(error) = Sql::spawn(&provider.server, "synod-sequences", close) {
-            provider.process.restart(&format!("the sequences' caches cannot be dropped: {error}"));
+        if let Err(error) = Sql::spawn(server, "synod-sequences", close) {
+            process.restart(&format!("the sequences' caches cannot be dropped: {error}"));
         }
     }
 
     /// Keeps a request of the new term from opening any table before that is done.
-    pub fn before_request(&self, provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    pub fn before_request(&self, standing: &Standing, thread: &Thread) -> Result<(), ClientError> {
         let is_done = || self.closers.load(SeqCst) == 0;
-        if is_done() || provider.standing.sequencer_for(thread).is_err() {
+        if is_done() || standing.sequencer_for(thread).is_err() {
             return Ok(());
         }
         wait_up_to(WAIT, is_done);
@@ -90,7 +92,8 @@ fn quoted(table: &[u8]) -> String {
 
 /// Calls `write` once the log has chosen `image` as the row of the sequence `table`.
 pub fn log_step(
-    provider: &ProviderState,
+    caches: &Caches,
+    standing: &Standing,
     thread: &Thread,
     table: &[u8],
     image: &[u8],
@@ -105,7 +108,7 @@ pub fn log_step(
     };
     let mut draft = Draft::default();
     draft.append(&events);
-    let sequencer = provider.standing.sequencer_for(thread)?;
-    provider.sequences.stepped.lock().insert(table.into());
+    let sequencer = standing.sequencer_for(thread)?;
+    caches.stepped.lock().insert(table.into());
     sequencer.log_step(thread, &mut draft, write)
 }

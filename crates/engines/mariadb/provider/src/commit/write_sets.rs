@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use synod_mariadb_record::{Draft, Summary};
+use synod_telemetry::Counter;
 use synod_types::MAX_TXN_BYTES;
 use wsrep::{Effort, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::state::ProviderState;
 
 /// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
 const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Duration::MAX };
@@ -17,12 +17,12 @@ const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Dur
 const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, time: Duration::from_secs(6) };
 
 /// Holds the thread's write set against its changes in InnoDB.
-pub fn check(provider: &ProviderState, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
+pub fn check(refused: &Counter, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
     if draft.bytes() > MAX_TXN_BYTES {
         return Err(ClientError::too_large());
     }
     let Some(changed) = thread.changed_rows() else {
-        return Err(refusal(provider, thread, "InnoDB has undone some of its statements by itself"));
+        return Err(refusal(refused, thread, "InnoDB has undone some of its statements by itself"));
     };
     let effort = thread.effort();
     let is_within = |limit: Effort| {
@@ -33,24 +33,24 @@ pub fn check(provider: &ProviderState, thread: &Thread, draft: &mut Draft) -> Re
     }
     let Some(summary) = draft.summarize() else {
         return Err(refusal(
-            provider,
+            refused,
             thread,
             "the server's record of its changes is malformed, or lacks columns",
         ));
     };
     if summary.digest != changed {
         let why = format!("the server has recorded {}, and InnoDB has {changed}", summary.digest);
-        return Err(refusal(provider, thread, &why));
+        return Err(refusal(refused, thread, &why));
     }
     Ok(summary)
 }
 
-/// Tells the operator that the thread's transaction must not commit, and returns what to tell the client.
-pub fn refusal(provider: &ProviderState, thread: &Thread, why: &str) -> ClientError {
+/// Tells the operator that the thread's transaction must not commit, counts it as `refused`, and returns what to tell the client.
+pub fn refusal(refused: &Counter, thread: &Thread, why: &str) -> ClientError {
     let cause =
         "; a stored program has met a duplicate under a key WITHOUT OVERLAPS, which needs REPEATABLE READ";
     let why = format!("{why}{}", if crate::rules::examined::has_met_overlap(thread) { cause } else { "" });
-    provider.counters.refused_write_sets.inc();
+    refused.inc();
     tracing::warn!("refused the write set of session {} of {}: {why}", thread.connection(), thread.user());
     ClientError::new(client_error::ABORTED, format!("the transaction was rolled back, since {why}"))
 }

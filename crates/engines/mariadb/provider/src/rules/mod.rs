@@ -27,7 +27,7 @@ use crate::client_error::ClientError;
 
 /// A point at which a statement can still be refused.
 pub enum Occasion<'a> {
-    /// A statement begins, and has not been parsed unless it is prepared.
+    /// The thread is about to run a request, or a statement of a stored program.
     Beginning,
     /// The same, for what must fail at once because an interruption would not stop it.
     OpeningCursor,

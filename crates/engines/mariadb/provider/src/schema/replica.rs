@@ -3,13 +3,16 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
+use synod_mariadb_record::Record;
 use synod_mariadb_server::Footprint;
 use synod_runtime::Fault;
 use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags};
 
 use crate::accounts::configured::UserOverlay;
+use crate::accounts::roster;
 use crate::apply;
+use crate::apply::queue::Job;
 use crate::legacy::replay_accounts;
 use crate::maintenance::inspect;
 use crate::park::block_on;
@@ -19,8 +22,37 @@ use crate::schema::shortage::Shortage;
 use crate::schema::{is_old, recovery, statement_of};
 use crate::state::ProviderState;
 
+/// Applies a job that is a schema change or the result of one.
+pub fn apply_job(provider: &ProviderState, applier: &Applier, job: Job) {
+    let Job { entries, ending, overruled, users, ends_epoch, .. } = job;
+    let tip = entries[0].tip;
+    match entries[0].record() {
+        Record::SchemaChange { is_provisional, .. }
+            if ending.is_some_and(|it| it.is_void)
+                || (is_provisional && ending.or(overruled).is_none_or(|it| it.is_void)) =>
+        {
+            leave_out(provider, applier, tip, overruled.is_some(), ends_epoch)
+        }
+        Record::SchemaChange { events, is_provisional, .. } => {
+            // A restore has the entries of its backup, which are no later than the statement's.
+            let is_replayed = !is_provisional
+                && !provider.is_replaying
+                && is_old(provider, tip)
+                && roster::is_about_accounts(&statement_of(events));
+            if !is_provisional {
+                roster::note_old_change(provider, is_replayed.then_some(tip.time));
+            }
+            apply_change(provider, applier, tip, events, ending, &users)
+        }
+        Record::SchemaResult { change, error, is_void, digest, users, .. } => {
+            apply_result(provider, applier, tip, change, Ending { error, is_void, digest }, users)
+        }
+        Record::WriteSet { .. } => unreachable!("an applier takes write sets itself"),
+    }
+}
+
 /// Step 4.
-pub fn apply_change(
+fn apply_change(
     provider: &ProviderState,
     applier: &Applier,
     tip: Tip,
@@ -98,13 +130,7 @@ pub fn apply_change(
 
 /// Step 4 for a change that no result allows. If a void result `is_overruled`, an operator has kept the rows of a
 /// member that held the change, or a part of it. Only a copy of those can be the same.
-pub fn leave_out(
-    provider: &ProviderState,
-    applier: &Applier,
-    tip: Tip,
-    is_overruled: bool,
-    ends_epoch: bool,
-) {
+fn leave_out(provider: &ProviderState, applier: &Applier, tip: Tip, is_overruled: bool, ends_epoch: bool) {
     let position = tip.position;
     block_on(provider.order.reached(position.previous()));
     provider.schema.unacknowledged.lock().take_if(|(change, _)| *change == position);
@@ -117,12 +143,12 @@ pub fn leave_out(
     if ends_epoch {
         crate::session::lookup::note_void(provider, tip.id);
     }
-    skip(provider, applier, tip);
+    apply::skip(&provider.apply_parts(), applier, tip);
 }
 
 /// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply. The
 /// outcome is in the marker too, so a restart finds the same difference again.
-pub fn apply_result(
+fn apply_result(
     provider: &ProviderState,
     applier: &Applier,
     tip: Tip,
@@ -163,7 +189,7 @@ pub fn apply_result(
     }
     if !users.is_empty() && !crate::legacy::doubtful::apply_reset(provider, users) {
         if change == Position(0) {
-            let has_replayed = crate::accounts::roster::has_replayed(provider);
+            let has_replayed = roster::has_replayed(provider);
             if let Some(overlay) =
                 UserOverlay::begin(provider, users, None, is_old(provider, tip) || has_replayed)
             {
@@ -174,15 +200,7 @@ pub fn apply_result(
             }
         }
         provider.schema.doubtful.settle(provider, users);
-        crate::accounts::roster::note(provider, users, change == Position(0));
+        roster::note(provider, users, change == Position(0));
     }
-    skip(provider, applier, tip);
-}
-
-/// Stores a position, and changes nothing else.
-pub fn skip(provider: &ProviderState, applier: &Applier, tip: Tip) {
-    if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
-        provider.process.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
-    }
-    provider.order.advance(tip.position.previous(), tip);
+    apply::skip(&provider.apply_parts(), applier, tip);
 }

@@ -686,7 +686,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
             let refusal = at_once
                 .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
-                .or_else(|| provider.sequences.before_request(provider, thread).err())
+                .or_else(|| provider.sequences.before_request(&provider.standing, thread).err())
                 .or_else(|| confirm_late(provider, thread).err())
                 .or_else(|| freshness::before_request(provider, thread).err());
             if let Some(refusal) = refusal {
@@ -762,7 +762,11 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
         Event::StoppedCommit => {
             refuse(
                 thread,
-                write_sets::refusal(provider, thread, "the server was about to commit it without the log"),
+                write_sets::refusal(
+                    &provider.counters.refused_write_sets,
+                    thread,
+                    "the server was about to commit it without the log",
+                ),
             );
         }
         Event::FailedChosen => unreachable!("the process has ended"),
