@@ -335,6 +335,7 @@ mod tests {
         assert_eq!(queue.add(&batch("wwwc")), Ok(Some(Position(4))));
         assert_eq!(queue.add(&batch("ww")), Ok(None));
         assert_eq!(queue.add(&batch("wwwcrww")), Ok(None));
+        order.note_chosen(Position(7));
         let next =
             || queue.take(&order).map(|job| (job.entries.len(), job.ending.map(|it| it.error))).unwrap();
         assert_eq!([next(), next(), next(), next()], [(3, None), (1, Some(1050)), (1, None), (2, None)]);

@@ -64,6 +64,7 @@ impl Replay {
         self.sum_rows(Moment::Start);
         let voids: BTreeSet<Position> = feed.receive()?.unwrap_or_default();
         while let Some(batch) = feed.receive::<Batch>()? {
+            provider.order.note_chosen(batch.through().position);
             for entry in Entry::all_after(tip, &batch, |position| voids.contains(&position))? {
                 (tip, bytes) = (entry.tip, bytes + entry.payload.len());
                 let is_plain = entry.is_plain();

@@ -4,6 +4,8 @@
 //! 2. The [`sequencer`] gives it a position, and the session sleeps. The transaction is now *sequenced*.
 //! 3. The runtime tells the sequencer that the position is *chosen*.
 //! 4. The [`committer`] runs the session, which takes its [`turn`] in the [`order`]. The transaction is then *committed*.
+//!
+//! So `committed <= chosen <= sequenced`. The order asserts the first before InnoDB commits, and the sequencer the second.
 
 pub mod cascade_conflicts;
 pub mod cascade_values;

@@ -3,6 +3,9 @@
 //!
 //! The order can be *held* at a position, for a backup, a comparison or a step of a sequence. Whoever is about to commit *claims* its
 //! positions first. A claim beyond a hold has to wait, and a hold below a claim is refused.
+//!
+//! Only what is chosen can be claimed, and only what is claimed can commit. So `committed <= claimed <= chosen` at all times,
+//! and the process ends before InnoDB would break that.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -18,6 +21,8 @@ use crate::park::block_on;
 pub struct Order {
     /// The position of the tip, for those who need no more than that.
     position: AtomicU64,
+    /// The last position that is known to be chosen.
+    chosen: AtomicU64,
     state: Mutex<State>,
     released: Condvar,
 }
@@ -43,7 +48,12 @@ impl Order {
             waiters: BTreeMap::new(),
             arrivals: 0,
         };
-        Self { position: tip.position.0.into(), state: Mutex::new(state), released: Condvar::new() }
+        Self {
+            position: tip.position.0.into(),
+            chosen: tip.position.0.into(),
+            state: Mutex::new(state),
+            released: Condvar::new(),
+        }
     }
 
     /// The last position that is committed.
@@ -53,6 +63,16 @@ impl Order {
 
     pub fn tip(&self) -> Tip {
         self.state.lock().tip
+    }
+
+    /// All up to `position` is chosen. This must come before a session or an applier hears of it.
+    pub fn note_chosen(&self, position: Position) {
+        self.chosen.fetch_max(position.0, Release);
+    }
+
+    fn assert_chosen(&self, position: Position) {
+        let chosen = Position(self.chosen.load(Acquire));
+        assert!(position <= chosen, "position {position} is about to commit, and only {chosen} is chosen");
     }
 
     /// Resolves once `position` is committed.
@@ -82,11 +102,13 @@ impl Order {
 
     /// Claims the positions from `first` to `last`, or as many as no hold forbids. Returns the last one claimed.
     pub fn try_claim(&self, first: Position, last: Position) -> Option<Position> {
+        self.assert_chosen(last);
         self.state.lock().claim(first, last)
     }
 
     /// Claims one position, and waits for that if need be.
     pub fn claim(&self, position: Position) {
+        self.assert_chosen(position);
         let mut state = self.state.lock();
         while state.claim(position, position).is_none() {
             self.released.wait(&mut state);
@@ -111,6 +133,7 @@ impl Order {
         let mut due = Vec::new();
         let mut state = self.state.lock();
         assert_eq!(state.tip.position, previous, "a transaction has committed out of turn");
+        assert!(tip.position <= state.claimed, "position {} has committed without a claim", tip.position);
         state.tip = tip;
         self.position.store(tip.position.0, Release);
         while let Some(waiter) = state.waiters.first_entry().filter(|first| first.key().0 <= tip.position) {
@@ -215,11 +238,13 @@ mod tests {
     #[test]
     fn threads_commit_in_order_whatever_order_they_arrive_in() {
         let (order, committed) = (Order::new(tip(0)), Mutex::new(Vec::new()));
+        order.note_chosen(Position(40));
         std::thread::scope(|threads| {
             for position in (1..=40).rev() {
                 let (order, committed) = (&order, &committed);
                 threads.spawn(move || {
                     order.wait_for_turn(Position(position - 1));
+                    order.claim(Position(position));
                     committed.lock().push(position);
                     order.advance(Position(position - 1), tip(position));
                 });
@@ -232,6 +257,7 @@ mod tests {
     #[test]
     fn a_hold_cuts_a_claim_short_and_a_claim_refuses_a_hold_below_it() {
         let order = Order::new(tip(0));
+        order.note_chosen(Position(9));
         let hold = order.hold(Some(Position(5))).unwrap();
         assert_eq!(order.try_claim(Position(1), Position(9)), Some(Position(5)));
         assert_eq!(order.try_claim(Position(6), Position(9)), None);
@@ -239,5 +265,29 @@ mod tests {
         assert_eq!(order.try_claim(Position(6), Position(9)), Some(Position(9)));
         assert!(order.hold(Some(Position(8))).is_none());
         assert_eq!(order.hold(None).unwrap().position, Position(9));
+    }
+
+    #[test]
+    #[should_panic(expected = "only 1 is chosen")]
+    fn a_session_cannot_commit_what_is_not_chosen() {
+        let order = Order::new(tip(0));
+        order.note_chosen(Position(1));
+        order.claim(Position(2));
+    }
+
+    #[test]
+    #[should_panic(expected = "only 1 is chosen")]
+    fn an_applier_cannot_commit_what_is_not_chosen() {
+        let order = Order::new(tip(0));
+        order.note_chosen(Position(1));
+        order.try_claim(Position(1), Position(2));
+    }
+
+    #[test]
+    #[should_panic(expected = "without a claim")]
+    fn nothing_commits_without_a_claim() {
+        let order = Order::new(tip(0));
+        order.note_chosen(Position(1));
+        order.advance(Position(0), tip(1));
     }
 }

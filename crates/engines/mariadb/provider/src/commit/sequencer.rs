@@ -315,6 +315,12 @@ impl Sequencer {
         let now = state.clock.now();
         state.batches.set_time(now);
         let tip = state.batches.push(number, payload);
+        let committed = self.parts.order.position();
+        assert!(
+            committed < tip.position,
+            "position {} is sequenced, and {committed} is committed",
+            tip.position
+        );
         state.pending.push_back(Pending { tip, ticket, loan, to_apply });
         drop(state);
         if is_first {
@@ -409,11 +415,18 @@ impl Sequencer {
         self.gate.notify_all();
     }
 
-    fn chosen(&self, through: Position) {
+    /// Returns the last position that is sequenced.
+    fn chosen(&self, through: Position) -> Position {
         // The lock is kept until the queue and the committer know of these, so that they hear of them in order.
         let mut state = self.state.lock();
+        let sequenced = state.batches.tip().position;
         let count = state.pending.partition_point(|pending| pending.tip.position <= through);
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
+        if let (Some(first), Some(last)) = (chosen.first(), chosen.last()) {
+            let (first, committed) = (first.tip.position, self.parts.order.position());
+            assert!(committed < first, "position {first} has committed before it was chosen");
+            self.parts.order.note_chosen(last.tip.position);
+        }
         self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
         let (mut loans, mut wakers) = (Vec::new(), Vec::new());
         for pending in chosen {
@@ -430,6 +443,7 @@ impl Sequencer {
         self.parts.committer.add(loans, state.conflicts.has_hot_rows());
         drop(state);
         self.parts.order.wake_at(wakers);
+        sequenced
     }
 
     /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
@@ -475,7 +489,11 @@ impl Term for MariaDbTerm {
     }
 
     fn chosen(&self, through: Position) -> Result<(), Fault> {
-        self.0.chosen(through);
+        let sequenced = self.0.chosen(through);
+        assert!(
+            through <= sequenced,
+            "position {through} is chosen in a term that has sequenced only {sequenced}"
+        );
         Ok(())
     }
 
