@@ -31,7 +31,7 @@ use crate::process::{Process, exit, exit_on_panic, stop_at_once};
 use crate::reads::snapshots::Snapshots;
 use crate::reads::{self, Reads};
 use crate::schema::Schema;
-use crate::session::{Session, Sessions};
+use crate::session::shared::{Session, Sessions};
 use crate::standing::Standing;
 use crate::state::{Counters, ProviderState};
 

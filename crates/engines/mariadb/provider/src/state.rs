@@ -30,7 +30,7 @@ use crate::process::Process;
 use crate::reads::Reads;
 use crate::reads::snapshots::Snapshots;
 use crate::schema::Schema;
-use crate::session::Sessions;
+use crate::session::shared::Sessions;
 use crate::standing::Standing;
 use crate::{apply, commit};
 

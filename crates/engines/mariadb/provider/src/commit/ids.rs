@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use crate::session::Session;
+use crate::session::shared::Session;
 
 /// The most numbers that are remembered as fenced before they were handed out. Only made-up IDs get here. Beyond
 /// this many, those who ask about them get no promise.

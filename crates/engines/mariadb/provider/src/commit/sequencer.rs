@@ -27,7 +27,8 @@ use crate::commit::victims::Fate;
 use crate::park::{RECHECK_PERIOD, Ticket, WAIT};
 use crate::schema::Schema;
 use crate::schema::outcome::Ending;
-use crate::session::{self, Session};
+use crate::session;
+use crate::session::shared::Session;
 
 /// Commits wait while this much has not been taken for the log. With one transaction of the largest size on top, a
 /// batch is still small enough.

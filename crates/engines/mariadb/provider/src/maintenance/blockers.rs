@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
-use crate::session::Session;
+use crate::session::shared::Session;
 use crate::state::ProviderState;
 
 /// After this long, the sessions that are in the way are closed.

@@ -13,9 +13,10 @@ use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
 use crate::client_error::{self, ClientError};
+use crate::reads;
 use crate::rules::expressions::is_listed;
+use crate::session::{self, answers};
 use crate::state::ProviderState;
-use crate::{reads, session};
 
 const NO_SUCH_TABLE: u32 = 1146;
 
@@ -146,7 +147,7 @@ pub fn before_table(provider: &ProviderState, thread: &Thread) {
     if !session::with(thread, |local| local.is_confirmed_later())
         && let Err(failure) = catch_up(provider, thread)
     {
-        session::refuse(thread, failure);
+        answers::refuse(thread, failure);
         thread.interrupt();
     }
 }

@@ -14,7 +14,7 @@ use crate::commit::order::Order;
 use crate::process::Process;
 use crate::rules::expressions::is_listed;
 use crate::rules::statement_text;
-use crate::session::{self, Local};
+use crate::session::{self, Local, answers};
 
 /// The server's errors for an engine that it does not know, and for one that it does not replicate.
 const WRONG_ENGINE: [u32; 2] = [1286, 4165];
@@ -151,6 +151,6 @@ pub fn before_error(thread: &Thread, code: u32) {
 }
 
 fn stop(thread: &Thread, failure: ClientError) {
-    session::refuse(thread, failure);
+    answers::refuse(thread, failure);
     thread.interrupt();
 }

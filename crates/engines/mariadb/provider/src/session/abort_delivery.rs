@@ -1,4 +1,4 @@
-//! Which requests can tell a client that its transaction was aborted.
+//! Tells a client that its transaction was aborted, in a request whose error its driver will not hide.
 //!
 //! On a stock server only a statement that uses rows can lose a transaction. So drivers hide the errors of pings,
 //! preparations and their own queries, and would go on to commit the rest. And the server drops the request that finds the
@@ -7,8 +7,12 @@
 use std::collections::HashSet;
 
 use synod_mariadb_server::tokens;
+use wsrep::Thread;
 
+use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
+use crate::session::answers::refuse;
+use crate::session::{Local, with};
 
 const TEXT: u8 = 3;
 pub const PING: u8 = 14;
@@ -75,4 +79,68 @@ fn unquoted(name: &[u8]) -> &[u8] {
         [b'`' | b'"', inside @ .., _] => inside,
         _ => name,
     }
+}
+
+impl Local {
+    pub(super) fn is_heard(&self, thread: &Thread) -> bool {
+        self.request.has_used_table
+            || thread.with_request(|command, text| {
+                is_heard(command, text, &thread.database(), self.has_sent_values)
+            })
+    }
+}
+
+/// Tells the client that its transaction has been aborted: now if the request can still fail, and else in the next one.
+///
+/// The server drops any error once it has written an answer of its own. It does that before it looks for an abort, in
+/// the preparation of a `SELECT` and in `COM_STATISTICS`. The client would go on in autocommit, and its `COMMIT` succeed.
+pub fn report_abort(thread: &Thread) {
+    with(thread, |local| local.id.note_rollback(thread, true));
+    refuse(thread, ClientError::aborted());
+    with(thread, |local| {
+        // Another error, such as 1317, is about one statement, and the client would go on to commit the rest.
+        let is_misled = local.is_in_transaction && !client_error::tells_of_abort(thread.error());
+        let is_unheard = local.is_in_transaction && !thread.is_nested() && !local.is_heard(thread);
+        local.is_owed_abort = thread.error() == 0 || is_misled || is_unheard;
+        local.must_hear_abort = local.is_in_transaction;
+        local.dropped_command = (is_unheard && thread.is_idle()).then(|| command(thread));
+    });
+}
+
+fn command(thread: &Thread) -> u8 {
+    thread.with_request(|command, _| command)
+}
+
+/// Whether an answer would leave the client believing in a transaction that was aborted. Its session is closed instead.
+///
+/// But a driver whose ping fails may reconnect in silence. So a ping succeeds, and the abort is still owed.
+pub fn would_hide_abort(thread: &Thread) -> bool {
+    let unheard = with(thread, |local| {
+        local.dropped_command.take().or_else(|| {
+            (local.is_owed_abort && local.must_hear_abort && !local.is_heard(thread)).then(|| command(thread))
+        })
+    });
+    let would = thread.is_fetching_after_abort()
+        || unheard.is_some_and(|command| !(command == PING && thread.answer_as_in_transaction()));
+    if would {
+        tracing::info!(
+            "closing session {}, whose driver might hide the abort of its transaction",
+            thread.connection()
+        );
+    }
+    would
+}
+
+/// The client's transaction is being rolled back. Unless the client has asked for that, its statement must fail with an error
+/// that says so. `DO` and a `DELETE IGNORE` of several tables pass over a deadlock, and the client would commit the rest.
+pub(super) fn report_rollback(thread: &Thread) {
+    let error = thread.error();
+    let is_refusal = |local: &Local| local.request.refusal.as_ref().is_some_and(|it| it.code == error);
+    // Outside a request, the session is being reset or closed, or is aborted by another thread.
+    let is_expected = with(thread, |local| !local.session.is_busy() || is_refusal(local));
+    if is_expected || thread.is_ending_transaction() || client_error::tells_of_abort(error) {
+        return;
+    }
+    thread.forget_error();
+    report_abort(thread);
 }

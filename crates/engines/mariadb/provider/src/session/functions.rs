@@ -10,7 +10,8 @@ use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function
 
 use crate::client_error::{self, ClientError};
 use crate::park::{WAIT, block_on_unless};
-use crate::session::{self, refuse};
+use crate::session;
+use crate::session::answers::refuse;
 use crate::state::ProviderState;
 
 export_function!("synod_last_commit", [], Integer, last_commit);

@@ -1,0 +1,193 @@
+//! Follows a session through the events that the server reports.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_types::Position;
+use wsrep::{Event, Thread};
+
+use crate::client_error::{self, ClientError};
+use crate::commit::write_sets;
+use crate::reads::freshness::{self, Freshness};
+use crate::reads::one_shot::is_one_shot;
+use crate::rules::{self, Occasion, examined, unlogged};
+use crate::schema::{collations, primary, time_limit};
+use crate::session::abort_delivery::report_rollback;
+use crate::session::answers::{is_raising, raise, refuse};
+use crate::session::confirmation::confirm_late;
+use crate::session::ending::end_statement;
+use crate::session::held_id::HeldId;
+use crate::session::statements::{addresses, has_denial, is_unsound_write, only_reads};
+use crate::session::{LOCAL, Local, with};
+use crate::state::ProviderState;
+
+pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
+    if thread.connection() == 0 || is_raising() {
+        return;
+    }
+    match event {
+        Event::Connected => connect(provider, thread),
+        Event::Began => begin_statement(provider, thread),
+        Event::UsingTable { is_servers } => use_table(provider, thread, is_servers),
+        Event::AlteringTable => unlogged::before_alter(thread),
+        Event::CreatedTable => unlogged::after_creation(thread),
+        Event::DroppedTable { database, table } => {
+            provider.schema.note_drop(thread, [database, table]);
+            unlogged::after_drop(&provider.order, &provider.process, thread);
+        }
+        Event::Failing(code) => fail(provider, thread, code),
+        Event::MissingDatabase(name) => {
+            if let Err(failure) = freshness::before_denying_database(provider, thread, name) {
+                raise(thread, &failure);
+            }
+        }
+        Event::StatementEnded { failed, ends_request } => {
+            end_statement(provider, thread, failed, ends_request)
+        }
+        Event::RolledBack { had_work } => roll_back(thread, had_work),
+        Event::StoppedCommit => {
+            refuse(
+                thread,
+                write_sets::refusal(
+                    &provider.counters.refused_write_sets,
+                    thread,
+                    "the server was about to commit it without the log",
+                ),
+            );
+        }
+        Event::FailedChosen => unreachable!("the process has ended"),
+        Event::Reset => reset(provider, thread),
+        Event::Disconnected => {
+            provider.sessions.forget(thread.connection());
+            LOCAL.with_borrow_mut(|local| local.take_if(|it| it.session.connection == thread.connection()));
+        }
+    }
+}
+
+fn connect(provider: &ProviderState, thread: &Thread) {
+    let greeted_in = with(thread, |local| local.session.admission.get().cloned());
+    let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
+    if let Some(admission) = greeted_in {
+        session.admission.get_or_init(|| admission);
+    }
+    session.note_user(provider, thread, &session.user);
+    provider.sessions.add(session.clone());
+    if session.is_remote {
+        // The thread that it would displace may hold a latch, or be the one that commits for all.
+        wsrep::never_preempt();
+        provider.wait_until_proven();
+        session.wants_role.store(true, SeqCst);
+        // While the member recovers this fails, and `Sessions::admit` gives the session its role.
+        if session.admission(&provider.standing).is_ok_and(|it| it.is_over()) {
+            provider.sql_thread.wake();
+        }
+    }
+}
+
+fn begin_statement(provider: &ProviderState, thread: &Thread) {
+    let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
+    with(thread, |local| {
+        local.id.watch_for_program(thread);
+        local.program.begin_statement(thread);
+        if thread.is_nested() {
+            local.request.inner_statements += 1;
+            let is_end = local.request.inner_statements == 1
+                && thread.is_ending_transaction()
+                && thread.prepared_statement().is_some();
+            local.request.prepared_end = is_end.then(|| thread.statement());
+            if local.id.get().is_some() && thread.prepared_statement().is_some() {
+                local.prepared_read = thread.with_query(only_reads).then(|| thread.statement());
+            }
+        }
+        collations::begin_statement();
+        local.trigger_moves = provider.schema.trigger_moves();
+        if thread.is_in_text_request() && thread.is_before_first_statement() {
+            local.request.text = thread.with_query(addresses);
+            local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
+        }
+        local.session.is_busy.store(true, SeqCst);
+        local.request.is_one_shot = is_one_shot;
+        let has_many_answers = || thread.with_query(|query| query.contains(&b';'));
+        if is_one_shot && thread.is_before_first_statement() && has_many_answers() {
+            local.cork = thread.cork();
+        }
+    });
+    check_statement(provider, thread);
+}
+
+/// Stops the statement that has just begun, if it may not run.
+fn check_statement(provider: &ProviderState, thread: &Thread) {
+    let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
+    // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither. And a
+    // prepared write would first fail in its wait for the majority, with another error.
+    if let Some(failure) = &at_once {
+        raise(thread, failure);
+    }
+    // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
+    let refusal = at_once
+        .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
+        .or_else(|| provider.sequences.before_request(&provider.standing, thread).err())
+        .or_else(|| confirm_late(provider, thread).err())
+        .or_else(|| freshness::before_request(provider, thread).err());
+    if let Some(refusal) = refusal {
+        with(thread, |local| local.request.refusal = Some(local.make_truthful(refusal)));
+        thread.interrupt();
+    }
+}
+
+fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool) {
+    if !is_servers {
+        with(thread, |local| {
+            local.id.use_table();
+            local.request.has_used_table |= !thread.is_in_prepare_request();
+        });
+    }
+    unlogged::before_table(thread);
+    freshness::before_table(provider, thread);
+}
+
+fn fail(provider: &ProviderState, thread: &Thread, code: u32) {
+    provider.inspections.note_error(code);
+    if is_unsound_write(thread, code) {
+        with(thread, |local| local.request.unsound_write = Some(code));
+    }
+    unlogged::before_error(thread, code);
+    examined::note_error(thread, code);
+    let correction = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| time_limit::explain(thread, code))
+        .or_else(|| primary::forget_kill(provider, thread, code))
+        .or_else(|| freshness::before_denying_table(provider, thread, code))
+        .or_else(|| with(thread, |local| local.correct(provider, thread, code)));
+    // An error such as a duplicate key tells of the rows, so it is a read.
+    let is_read = correction.is_none() && !client_error::means_not_committed(code);
+    if let Some(failure) = correction {
+        raise(thread, &failure);
+    } else if is_read && let Err(failure) = confirm_late(provider, thread) {
+        raise(thread, &with(thread, |local| local.make_truthful(failure)));
+    }
+}
+
+fn roll_back(thread: &Thread, had_work: bool) {
+    let had_id = with(thread, |local| local.id.get().is_some());
+    with(thread, |local| {
+        if had_work && local.session.is_busy() {
+            local.id.note_lost_work();
+        }
+        local.id.note_rollback(thread, had_work || has_denial(thread));
+    });
+    if thread.has_begun() || ((had_work || had_id) && !thread.is_autocommitting()) {
+        report_rollback(thread);
+    }
+}
+
+fn reset(provider: &ProviderState, thread: &Thread) {
+    with(thread, |local| {
+        local.user = thread.user().into();
+        local.session.note_user(provider, thread, &local.user);
+        local.id = HeldId::default();
+        local.last_commit = Position(0);
+        local.has_pinned_table = false;
+        local.is_owed_abort = false;
+        local.freshness = Freshness::default();
+    });
+}

@@ -1,0 +1,50 @@
+//! Tells what kind of statement a session runs, where the server does not say.
+
+use std::ops::Range;
+
+use synod_mariadb_server::tokens;
+use wsrep::Thread;
+
+use crate::client_error;
+use crate::rules::expressions::is_listed;
+
+/// Whether the statement has an error that asks for another try.
+pub(super) fn has_denial(thread: &Thread) -> bool {
+    client_error::means_not_committed(thread.error()) || client_error::tells_of_abort(thread.error())
+}
+
+/// The server gives `EXPLAIN UPDATE` the kind of an `UPDATE`.
+pub(super) fn only_explains(statement: &[u8]) -> bool {
+    let verb = statement.trim_ascii_start().split(u8::is_ascii_whitespace).next().unwrap_or_default();
+    ["explain", "describe", "desc"].iter().any(|it| verb.eq_ignore_ascii_case(it.as_bytes()))
+}
+
+/// Whether `text` has statements, and none of a kind that writes or begins a transaction.
+pub(super) fn only_reads(text: &[u8]) -> bool {
+    const READS: &str = "( desc describe do explain select set show use values with";
+    let (mut words, mut is_read) = (tokens(text).peekable(), false);
+    while let Some(verb) = words.next() {
+        is_read = is_listed(READS, verb);
+        if !is_read {
+            break;
+        }
+        let has_settings = is_listed("set", verb) && words.next_if(|it| is_listed("statement", it)).is_some();
+        words.find(|it| is_listed(if has_settings { "for" } else { ";" }, it));
+    }
+    is_read
+}
+
+/// Whether the error is about a write that is being prepared, and would also stop it as text. After any other, such as one of
+/// syntax or about the number of prepared statements, a driver may send that text and succeed.
+pub(super) fn is_unsound_write(thread: &Thread, code: u32) -> bool {
+    const OF_NAMES_AND_RIGHTS: [u32; 10] = [1046, 1052, 1054, 1110, 1136, 1142, 1143, 1146, 1305, 1792];
+    OF_NAMES_AND_RIGHTS.contains(&code)
+        && thread.is_in_prepare_request()
+        && thread.is_writing()
+        && !thread.with_query(only_explains)
+}
+
+pub(super) fn addresses(text: &[u8]) -> Range<usize> {
+    let Range { start, end } = text.as_ptr_range();
+    start.addr()..end.addr()
+}
