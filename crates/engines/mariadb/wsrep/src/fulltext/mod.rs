@@ -26,7 +26,7 @@ use crate::server::provider::allows;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::{engine, innodb};
 use crate::sys::fulltext::{Document, Node, Pending, Savepoints, Table, Tree};
-use crate::sys::layout::{TABLE_RECORDS, field};
+use crate::sys::layout::{TABLE_RECORDS, field, number_of};
 use crate::{ChangingRow, Step, Thread};
 
 /// By InnoDB's number for a table, the documents that it had listed as deleted when the server started.
@@ -40,11 +40,11 @@ pub fn skip_deleted_documents(deleted: BTreeMap<u64, Vec<u64>>) {
 /// InnoDB is about to commit the thread's transaction. It passes over the removal of document 0.
 pub(crate) fn before_commit(thread: &Thread) {
     let Some(pending) = Fields::get().and_then(|fields| fields.pending_documents(thread)) else { return };
-    // SAFETY: the list is this thread's, and InnoDB only walks it from here on. A `dict_table_t` begins with its number.
+    // SAFETY: the list is this thread's, and InnoDB only walks it from here on.
     unsafe {
         let savepoints = &*(*pending).whole;
         for table in values((*savepoints.first.add(savepoints.count - 1)).tables) {
-            let listed = DELETED.get().and_then(|it| it.get(&*(*table).table.cast::<u64>()));
+            let listed = DELETED.get().and_then(|it| it.get(&number_of((*table).table)));
             let mut highest = None;
             for node in nodes((*table).documents) {
                 let document = (*node).value.assume_init_mut();

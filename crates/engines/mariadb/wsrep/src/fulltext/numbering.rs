@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{OnceLock, RwLock};
 
 use crate::sys::abi::Opaque;
-use crate::sys::layout::{COUNTER_WORDS, NEXT_AFTER_SYNC, PREBUILT_TABLE_WORD};
+use crate::sys::layout::{COUNTER_WORDS, NEXT_AFTER_SYNC, PREBUILT_TABLE_WORD, number_of};
 
 /// A `row_prebuilt_t` begins with this, and then points to its `dict_table_t`, which begins with its number.
 const PREBUILT: usize = 78_540_783;
@@ -100,7 +100,7 @@ pub(crate) unsafe fn raise(handler: Opaque) {
 pub(crate) unsafe fn note_deletion(table: Opaque, highest: u64) {
     // SAFETY: the caller vouches for the table.
     unsafe {
-        number_documents_above(*table.cast(), highest);
+        number_documents_above(number_of(table), highest);
         raise_table(table);
     }
 }
@@ -123,7 +123,7 @@ unsafe fn raise_table(table: Opaque) {
     // SAFETY: the caller vouches for the table, and the search has shown the way. A counter from which InnoDB has taken a number
     // is above every row's, so none is changed while it is in use.
     unsafe {
-        let least = LEAST.read().expect("a panic ends the process").get(&*table.cast::<u64>()).copied();
+        let least = LEAST.read().expect("a panic ends the process").get(&number_of(table)).copied();
         let Some(least) = least else { return };
         let Some(places) = find(&PLACES, |memory| search(memory, table.addr())) else { return };
         if let Some(cache) = follow(table, places.fulltext).and_then(|it| follow(it, places.cache)) {

@@ -2,7 +2,8 @@
 
 use std::ffi::c_ulong;
 
-use crate::plugin::function::{Arguments, Description, MAX_TEXT_BYTES};
+use crate::plugin::function::MAX_TEXT_BYTES;
+use crate::sys::abi::{Arguments, Description};
 use crate::sys::process::guarded;
 
 /// The state of one call of an aggregate function, which takes any arguments and returns text.

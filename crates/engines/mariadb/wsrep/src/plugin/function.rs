@@ -1,9 +1,9 @@
 //! SQL functions that the library exports.
 
-use std::ffi::{c_int, c_uint, c_ulong};
+use std::ffi::{c_int, c_ulong};
 
 use crate::session::cleared;
-use crate::sys::abi::slice;
+use crate::sys::abi::{Arguments, Description, slice};
 use crate::sys::process::guarded;
 use crate::sys::symbols::is_loaded;
 use crate::{Refusal, Thread};
@@ -30,15 +30,6 @@ pub enum Value<'a> {
     Text(&'a [u8]),
     /// An integer.
     Integer(i64),
-}
-
-/// The start of the server's description of a call's arguments.
-#[repr(C)]
-pub struct Arguments {
-    count: c_uint,
-    types: *mut c_int,
-    values: *const *const u8,
-    lengths: *const c_ulong,
 }
 
 impl Arguments {
@@ -136,16 +127,6 @@ pub unsafe fn call_text(
         out.copy_from(text.as_ptr(), length);
         length as c_ulong
     }
-}
-
-/// The start of what a function tells the server about its result.
-#[repr(C)]
-pub struct Description {
-    _is_nullable: u8,
-    _decimals: c_uint,
-    pub(crate) max_length: c_ulong,
-    pub(crate) state: *mut (),
-    pub(crate) is_constant: u8,
 }
 
 impl Description {

@@ -1,7 +1,7 @@
 //! The memory layout of what the server and a provider pass to each other, in version 26 of the interface.
 //! A field that Synod does not use has a name that starts with an underscore, and only keeps its place.
 
-use std::ffi::{c_char, c_int, c_ulong, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_ulong, c_void};
 
 pub type Opaque = *mut c_void;
 
@@ -276,4 +276,23 @@ pub struct Connection {
     _flags: [u8; 4],
     pub is_compressed: u8,
     pub thread: Opaque,
+}
+
+/// The start of the server's description of a call's arguments.
+#[repr(C)]
+pub struct Arguments {
+    pub(crate) count: c_uint,
+    pub(crate) types: *mut c_int,
+    pub(crate) values: *const *const u8,
+    pub(crate) lengths: *const c_ulong,
+}
+
+/// The start of what a function tells the server about its result.
+#[repr(C)]
+pub struct Description {
+    _is_nullable: u8,
+    _decimals: c_uint,
+    pub(crate) max_length: c_ulong,
+    pub(crate) state: *mut (),
+    pub(crate) is_constant: u8,
 }

@@ -188,3 +188,9 @@ pub(crate) unsafe fn outer_handler(table: Opaque) -> Opaque {
     // SAFETY: see above.
     unsafe { field(table, TABLE_HANDLER) }
 }
+
+/// InnoDB's number for a table, with which its `dict_table_t` begins.
+pub(crate) unsafe fn number_of(table: Opaque) -> u64 {
+    // SAFETY: see above.
+    unsafe { field(table, 0) }
+}
