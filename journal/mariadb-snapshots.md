@@ -35,7 +35,7 @@ That needs a hook on both sides of the walk, which is deep inside a transaction'
 | Redirect `lf_hash_iterate` in memory | That patches the server's code, and the number is read before it is called |
 | **Subclass InnoDB's tables, and take the snapshot just before a plain read starts** | We must follow InnoDB's rules for which reads are plain, and know two fields of one structure |
 
-[`snapshot.rs`](../crates/engines/mariadb/wsrep/src/innodb/snapshot.rs) hard-codes no place in a method table. InnoDB's methods are not exported, but
+[`sys/handler.rs`](../crates/engines/mariadb/wsrep/src/sys/handler.rs) hard-codes no place in a method table. InnoDB's methods are not exported, but
 Aria's are, and so is its table, in which they are looked up by name. If anything is not as expected, the server does not start.
 
 The check of the structure's layout looks only at which fields are null, so one more function in the wrong place would pass it, and the first read would
