@@ -44,6 +44,19 @@ async fn an_id_speaks_for_exactly_one_transaction() {
         session.run(&format!("INSERT INTO t VALUES ({})", 100 + number)).await;
         assert_eq!(asker.status_of(&id).await, outcome, "{requests:?}");
     }
+    for (number, failing) in ["SELECT 1/0", "SAVEPOINT p; SELECT 1/0"].into_iter().enumerate() {
+        for (end, row) in [("ROLLBACK", 200 + number), ("COMMIT", 300 + number)] {
+            let failed = session.run(&format!("BEGIN; {ID}")).await;
+            assert_eq!(session.error_of(failing).await, "22012");
+            session.run(end).await;
+            let retry = session.run(ID).await;
+            session.run(&format!("INSERT INTO t VALUES ({row})")).await;
+            assert_eq!(
+                [asker.status_of(&failed).await, asker.status_of(&retry).await],
+                ["aborted", "committed"]
+            );
+        }
+    }
     assert_eq!(asker.error_of(ID).await, "25006");
     assert_eq!(asker.error_of("SELECT synod_txn_status('soon')").await, "22023");
 }

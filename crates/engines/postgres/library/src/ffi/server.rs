@@ -12,6 +12,12 @@ pub fn is_in_recovery() -> bool {
     unsafe { pg::RecoveryInProgress() }
 }
 
+/// Whether a transaction is open, and has not failed.
+pub fn is_in_transaction() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { pg::IsTransactionState() }
+}
+
 /// Whether the open transaction will write a commit record.
 pub fn has_xid() -> bool {
     // SAFETY: it only reads a variable.

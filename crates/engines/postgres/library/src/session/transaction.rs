@@ -22,7 +22,10 @@ thread_local! {
 
 /// The open transaction is more than a read.
 pub fn spend_id() {
-    SPENDS_ID.set(true);
+    // A block that has failed has had its end already, so nothing would clear this before the next transaction.
+    if server::is_in_transaction() {
+        SPENDS_ID.set(true);
+    }
 }
 
 /// Where the session's last commit record ends, or 0.
