@@ -1,5 +1,8 @@
 //! One WAL record can be larger than the server's WAL buffers, than a WAL segment, and than an entry of the log.
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
 use synod_types::MAX_TXN_BYTES;
 
 use super::support::{Session, data_directory, read_everywhere, setup, sql_address, start, start_with};
@@ -40,17 +43,24 @@ async fn a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_
     session.run("SELECT 1").await;
     cluster.isolate(old);
     let _request = tokio::spawn(async move { session.try_run(&record_of(BYTES)).await });
-    let on_disk = || {
-        let files = files_in(&data_directory(&cluster, old).join("pg_wal")).into_iter();
-        files
-            .map(|file| std::fs::read(file).unwrap_or_default().iter().filter(|&&byte| byte == b'x').count())
-            .sum::<usize>()
+    let data = data_directory(&cluster, old);
+    let segments_with_record = || {
+        let has_part = |file: &PathBuf| {
+            std::fs::read(file).unwrap_or_default().iter().filter(|&&byte| byte == b'x').count() > 1 << 20
+        };
+        BTreeSet::from_iter(files_in(&data.join("pg_wal")).into_iter().filter(has_part))
     };
-    wait_until("two segments of the record to be written", async || on_disk() > 32 << 20).await;
+    wait_until("three segments to have parts of it", async || segments_with_record().len() == 3).await;
+    // A segment is synced when it is full, so a power cut can leave the WAL ending exactly there. A standby does not take
+    // that for a broken record, and asks for the next segment.
+    cluster.kill(store(old));
+    wait_until("the server to quit", async || !data.join("postmaster.pid").exists()).await;
+    std::fs::remove_file(segments_with_record().last().unwrap()).unwrap();
 
     cluster.primary_other_than(old).await;
     Session::on_primary(&cluster).await.run("INSERT INTO t VALUES (1)").await;
     cluster.heal();
+    cluster.restart(store(old)).await;
     assert_eq!(read_everywhere(&cluster, "SELECT a FROM t").await, ["1"]);
     assert!(!cluster.output(store(old)).contains("rebuil"));
 }
