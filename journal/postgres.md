@@ -91,7 +91,8 @@ and the server's. So the router logs in as a user that the library always turns 
 - **The prototype let a switch record through unchosen.** It waited for the rest of the segment before it cut that record, and meanwhile counted all that was
   tapped as safe. This was found by reading. The record is now cut at once, and the zeros are left out of the log.
 - **A deposed primary with the start of a large record on its disk would never have caught up.** The standby reads that, and asks for the rest at an LSN that the
-  next timeline may never reach. Each start now erases the start of an unfinished record.
+  next timeline may never reach. Each start now erases the start of an unfinished record. The first test of that passed without it: the standby gets stuck only if its
+  WAL ends exactly with a segment. With the test cutting it there, it waited at 0/3000000 for a timeline that had reached 0/1790960.
 - **A restarted standby can be ahead of what the store has saved.** After a forced recovery that WAL may be given up, and comparing LSNs alone would have called it
   caught up. It now counts only once the log has reached it, and WAL beyond the end of its timeline is a divergence.
 - **A commit can be chosen before it is visible** on the primary. `synod_txn_status()` and `synod_wait()` therefore wait for the commits that are under way.
@@ -100,8 +101,23 @@ and the server's. So the router logs in as a user that the library always turns 
 - **The gate dropped every message of a WAL sender,** so each rebuild hung. The server's function for sending without blocking calls back into the table that the gate
   has replaced, and the gate took that for a signal handler. The test of a logical slot would have passed in silence, and now checks that chosen rows arrive.
 - **With no barrier at all, no cluster lasted a second:** the server reused its buffers before the tap had read them, and the cutter's checks ended the term. The planted bug is therefore a barrier that gives up after a second.
+- **An ID read `aborted` for a payment that had committed.** The `ROLLBACK` of a failed block marked the ID as spent, but that block had ended at its error, so no callback cleared
+  the mark. The query that fetched the retry's ID then spent it. The fault harness found this in its first run, and the system tests had no failed block.
 - Index builds write pages before their WAL, so the next primary could reuse a relation's number. The prototype found that as a corrupt table. Creating a relation's file now waits for the log.
 - `VACUUM` must flush first, or it marks no page as all visible. `DROP TABLESPACE` removes folders before it logs, so tablespaces are refused.
+
+## What was tried by hand
+
+PostgreSQL's own suites ran through the router on three members, with TLS, once each.
+
+| | 15.20 | 18.6 |
+|---|--:|--:|
+| Regression tests that passed | 219 of 221 | 224 of 231 |
+| Isolation tests that passed | 121 of 123 | 121 of 122 |
+
+Of the twelve failures, six need a tablespace. Three expect to run as the first superuser, one expects no `statement_timeout`, and two expect libpq's words for a connection without TLS.
+After a switchover, the members' dumps differed only in sequences: the old primary kept their true values, and the others had the values that the WAL logs ahead.
+16 and 17 were not built. Pausing all of a primary's server processes, but not its store, stopped writes for 5.7 s in one run.
 
 ## Next steps
 
@@ -114,6 +130,8 @@ and the server's. So the router logs in as a user that the library always turns 
 5. **Comparison and scrub.** Hold the replicas' feeds at one position for `snapshot_at`, check pages by their checksums, and rebuild a member on which a session meets damage.
 6. **Adoption.** Run the members as standbys of the old primary, stop it cleanly, and found the cluster there. `Timelines` must be seeded from its history file.
 7. **Frozen servers.** The tap's heartbeat ends a term only after five seconds, and says nothing of the postmaster. A copy of a running member's files is not detected either.
-8. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A way to lower `max_connections`. A TLS key for the server alone. The Debian package, with a library for each
+8. **A replica can show a commit a moment before the primary does,** since it can be chosen before its own process has made it visible. Its client has no answer yet then. The tap cannot
+   hold such a commit back, because some commits flush before they show. A snapshot on the primary would have to wait for them.
+9. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A way to lower `max_connections`. A TLS key for the server alone. The Debian package, with a library for each
    version. `synod load`. A probe that costs no process. A cancel that passes a full router. `synod_position()` exact for a snapshot. `CREATE DATABASE` with an explicit `OID`
    on a primary that is being deposed can leave files that a later database of that number would meet.
