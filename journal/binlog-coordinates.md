@@ -21,7 +21,7 @@ can *resume* from its coordinates. Readers also *compare* them, and at 0f3f3aec 
 | **Spread the events evenly over the slot** | Chosen. The GTID and the `BEGIN` keep their true sizes, since Debezium resumes at the `BEGIN`'s end minus its size |
 
 A slot has about 79,900 offsets for this, because its last 20,000 show [rulings](bugs/binlog-reader-is-stopped-wrongly.md). With more events, the annotations and then the table maps share their predecessor's offset.
-With more events of rows than that, those share too. They still never fall or pass the end, and a reader that resumes at a shared one gets an error. A reader that skips whatever does not rise would miss events there, and must go by GTID.
+With more events of rows than that, those shared too at first, and a reader that skips whatever does not rise lost rows. [Such statements are now joined, or the reader gets an error](bugs/binlog-coordinates-lose-rows.md#attack).
 
 **A wrong guess.** At first no squeezed offset could be resumed from, since I took it that readers save the ends of transactions. `pipelinewise-tap-mysql` saves the end of the last event with rows that it wanted,
 so its second run after a large transaction got error 1236. Every offset that names one event is now served. So the layout must not depend on what a reader has asked for, such as annotations.

@@ -2132,7 +2132,9 @@ An ID now [speaks for exactly one transaction](bugs/id-before-a-call-says-commit
 - `a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id` is now `mariadb::session::answers::the_id_of_a_procedure_that_may_try_again_speaks_for_its_first_try`. Its handler sets a variable, and the ID must read `unclear` just if
   that is set and the call has paid. The 300 timings are the same.
 
-*Check: pending*
+*Check: sound, and tightened.* The entry matches the diff. A committed `'call retries'` has always failed its first transaction, so demanding `unclear` there is exact, and the changed system tests each still demand one answer.
+Two older gaps let more through than the rule allows: any answer passed for an ID that belonged to no recorded write, and a call that committed only its note could read `void`, `forgotten`, or `pending` for good.
+Now every `unclear` needs a recorded call whose first transaction failed, and a note must read `unclear`. `doctor.py` has a case for each.
 
 ### Damage keeps a file's time, and a torn copy waits for an operator
 
@@ -2203,7 +2205,8 @@ See [the decision](force.md#generations). Every call of `member force` now names
 so [no server can do that safely](bugs/binlog-reader-is-stopped-wrongly.md). The script is deleted. `mariadb::binlog::voids::the_start_of_the_file_after_a_void_record_is_refused_and_the_place_that_was_told_is_served`
 demands the refusal with no transaction sent. It keeps the script's control, which is the offset that the reader was told, and adds the GTID.
 
-*Check: pending*
+*Check: sound.* The request for a file's start carries only its name and the offset 4, so the script's demand could be met only by also serving a reader that holds the void row. The test has such a reader, since it reads `901`
+before the ruling. It demands the refusal's words, no transaction, and the later row from both places that were told. It has two members where the script had three, which changes only how the dispute arises.
 
 ### Tests that needed overlapping documents, other engines' temporary tables, or a prepared default from a sequence
 
@@ -2247,5 +2250,14 @@ The fault harness now reaches each engine through `dialect/`. It sends the same 
 
 - `backup::confirming::a_table_that_is_emptied_before_the_comparison_confirms_no_backup` is now `..._is_restored_only_from_then_on`. The command must succeed, a restore of the backup's own position must fail, and a plain restore must have the right rows.
 - `backup::witnesses::a_pass_confirms_no_backup_whose_table_was_dropped_in_between` is now `a_pass_confirms_no_position_before_a_table_was_dropped`. Both earlier backups must be confirmed only from the drop on, and a restore of the wrong one's position must fail.
+
+*Check: pending*
+
+### `mariadb-binlog` no longer reads a large transaction by offset
+
+That is [now refused](bugs/binlog-coordinates-lose-rows.md#attack), and two tests in `mariadb::binlog::positions` did it on their way to something else.
+
+- `a_transaction_that_is_long_on_its_way_reaches_a_reader` starts the tool at the first transaction's GTID. The link, the transaction, the time allowed and the assertion are the same.
+- In `readers_go_on_from_a_former_name` the replica meets the large transaction as before. The tool starts just after it, still under the former name, and must print the two small ones that follow.
 
 *Check: pending*

@@ -11,3 +11,27 @@ After eight switchovers it also skipped a row in the file `.1020000000000`, whic
 The crate's own tests check the order of names across every width of epoch, and the offsets of transactions with up to 300,000 events.
 
 **Cost.** Files have new names, and there are twice as many. A reader that looks its saved name up in `SHOW BINARY LOGS` needs a new place once.
+
+## Attack
+
+Three ways were left to lose rows with exit status 0. Each has a test in `mariadb::binlog::large`, which failed so without its fix.
+
+**More events than offsets.** A reader that skips what does not rise got 79,907 of 90,000 rows that one transaction had inserted one by one. Now neighbouring statements with the same table and kind of change are joined into
+events of 8 kB, once a transaction has 79,000 events (`joining.rs`). If rows still share an offset, as when two tables alternate, a reader by offset gets an error that names its GTID.
+Debezium and the tap got every row of a transaction with 150,000 statements.
+
+| option | why not |
+|---|---|
+| Only the error | The tap and Debezium lose nothing there, and Debezium has no GTIDs. Every bulk load by single rows would cost it a snapshot |
+| Spare the readers that are known not to compare | A program on top of such a library sends the same bytes |
+| Sort the rows by table, so that all can be joined | That breaks the order of parents and children |
+
+**`mariadb-binlog --stop-position`** ended inside a transaction of 500 kB, when it was given an offset beyond it. The tool adds up the bytes that it gets, nothing can lower that count, and it never says whether it has a place to stop.
+So the stream now ends with an error before a transaction that does not fit its slot, whenever the tool reads by offset and without `--stop-never`. A stop just before that transaction still succeeds.
+That also refuses a plain read of a whole file, which lost nothing. The message has the GTID to go on from. An error *after* the transaction would never be read. The tool takes a GTID that ends in 0 for none, so it cannot start before the first transaction that way.
+
+**A replica's marked name.** A replica that stops in a large transaction shows a name such as `...-40003`. Given that place, the tool saw a rotation to another name, and ended with nothing printed. Only replicas are now served under such a name, and others are told the plain one.
+
+**What held.** With places that they had saved at 0f3f3aec, the tap and Debezium both refused to start after the upgrade, and neither delivered anything.
+
+**What is left.** In a squeezed transaction an event's end minus its size need not rise, since the sizes are true and the slot is smaller than their sum. Debezium shows that number as `pos`.

@@ -1,6 +1,7 @@
 //! Stock binlog readers at the cluster's one address.
 
 mod debezium;
+mod large;
 mod positions;
 mod refusals;
 mod replicas;
@@ -29,6 +30,12 @@ const READER: &str =
 async fn connect(cluster: &Cluster) -> Connection {
     let options = Options::new(cluster.ports.binlog(), USER, PASSWORD).database(DATABASE);
     eventually("the binlog server", async || Connection::open(&options).await.ok()).await
+}
+
+/// A Python that has `mysql-replication`.
+async fn python_with_readers() -> String {
+    let packages = ["binlog-readers", "mysql-replication==1.0.17", "PyMySQL==1.2.4"];
+    format!("{}/bin/python", run(&format!("{ROOT}/scripts/venv"), &packages).await.ok().trim())
 }
 
 fn authority(cluster: &Cluster) -> PathBuf {
@@ -147,8 +154,7 @@ async fn contents(session: &mut Connection) -> Vec<Vec<Vec<String>>> {
 
 #[tokio::test]
 async fn stock_readers_get_each_transaction_once_through_a_failover_and_a_change_of_members() {
-    let packages = ["binlog-readers", "mysql-replication==1.0.17", "PyMySQL==1.2.4"];
-    let venv = run(&format!("{ROOT}/scripts/venv"), &packages).await.ok();
+    let python = python_with_readers().await;
     let cluster = mariadb(3).start().await;
     let status: serde_json::Value = serde_json::from_str(&cluster.synod("status --json").await.ok()).unwrap();
     assert_eq!(status["binlog"], cluster.ports.binlog().to_string());
@@ -158,11 +164,7 @@ async fn stock_readers_get_each_transaction_once_through_a_failover_and_a_change
     let (by_gtid, by_file) = tokio::join!(Replica::seed(&cluster, true), Replica::seed(&cluster, false));
     let mut replicas = [by_gtid, by_file];
     let (port, authority) = (cluster.ports.binlog().port(), authority(&cluster));
-    let python = spawn(&format!(
-        "{}/bin/python {READER} {port} {USER} {PASSWORD} {}",
-        venv.trim(),
-        authority.display()
-    ));
+    let python = spawn(&format!("{python} {READER} {port} {USER} {PASSWORD} {}", authority.display()));
     vary(&cluster).await;
     for replica in &mut replicas {
         replica.catch_up(&cluster).await;

@@ -49,8 +49,10 @@ async fn a_transaction_that_is_long_on_its_way_reaches_a_reader() {
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY, noise BLOB)").await;
     cluster.write("INSERT INTO t SELECT seq, RANDOM_BYTES(1000) FROM seq_1_to_1400").await;
     let first = async || Some(connect(&cluster).await.query("SHOW BINARY LOGS").await.ok()?.text().remove(0));
-    let (name, port) = (eventually("the first file", first).await.remove(0), cluster.ports.binlog().port());
-    let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {name}");
+    let name = eventually("the first file", first).await.remove(0);
+    let start = ask(&mut connect(&cluster).await, &format!("SELECT BINLOG_GTID_POS('{name}', 200000)")).await;
+    let port = cluster.ports.binlog().port();
+    let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} -j{start} {name}");
     let read = timeout(PATIENCE, run("mariadb-binlog", &Vec::from_iter(line.split(' ')))).await;
     assert!(read.expect("it never got past the transaction").ok().contains("@1=1400"));
 }
@@ -65,17 +67,19 @@ async fn readers_go_on_from_a_former_name() {
     let (stem, number) = end[0].split_once(".99").unwrap();
     let (former, offset) = (format!("{stem}.{}", number.trim_start_matches('0')), &end[1]);
     replica.session.query("STOP SLAVE").await.unwrap();
-    cluster.write("INSERT t VALUES (101, REPEAT('x', 200000)); INSERT t VALUES (102, '')").await;
+    cluster.write("INSERT t VALUES (101, REPEAT('x', 200000))").await;
+    let later = connect(&cluster).await.query("SHOW MASTER STATUS").await.unwrap().text().remove(0).remove(1);
+    cluster.write("INSERT t VALUES (102, ''); INSERT t VALUES (103, '')").await;
+
+    // Without `--to-last-log` the tool ends at the first file of another name.
+    let port = cluster.ports.binlog().port();
+    let line = format!("--no-defaults -R -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} -j{later} {former}");
+    let printed = run("mariadb-binlog", &Vec::from_iter(line.split(' '))).await.ok();
+    assert!(printed.contains("@1=102") && printed.contains("@1=103"));
 
     let start =
         format!("CHANGE MASTER TO MASTER_LOG_FILE = '{former}', MASTER_LOG_POS = {offset}; START SLAVE");
     replica.session.query(start).await.unwrap();
     replica.catch_up(&cluster).await;
-    assert_eq!(ask(&mut replica.session, "SELECT GROUP_CONCAT(id) FROM t").await, "101,102");
-
-    // Without `--to-last-log` the tool ends at the first file of another name.
-    let port = cluster.ports.binlog().port();
-    let line = format!("--no-defaults -R -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} -j{offset} {former}");
-    let printed = run("mariadb-binlog", &Vec::from_iter(line.split(' '))).await.ok();
-    assert!(printed.contains("@1=101") && printed.contains("@1=102"));
+    assert_eq!(ask(&mut replica.session, "SELECT GROUP_CONCAT(id) FROM t").await, "101,102,103");
 }

@@ -123,6 +123,11 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
     if start.shortfall > 0 && start.honoured > covering(&voids, start.after.position).count() {
         return Err(Stranded::Inside(request.offset).into());
     }
+    // Any other reader takes the name that follows for another file, and may end there or find it to lie in the past.
+    if start.mark.is_some() && !request.options.marks_files {
+        let offset = start.after.offset() - start.shortfall;
+        return Err(Stranded::Marked { file: names.file(start.after.file()), offset }.into());
+    }
     let mut heard = Heard::new(start.honoured);
     heard.learn(&voids, start.after.position)?;
     tracing::info!("the reader at {peer} starts after position {}", start.after.position);

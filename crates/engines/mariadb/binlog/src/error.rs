@@ -58,6 +58,18 @@ pub enum Stranded {
          whole transaction, or use GTIDs"
     )]
     Inside(u64),
+    #[error(
+        "The next transaction has more events than offsets, so a reader by offset could miss rows. Go on by GTID from `{0}`, \
+         or start over from a new snapshot"
+    )]
+    Crowded(String),
+    #[error(
+        "The next transaction is too large for `mariadb-binlog` to find an offset in or after it. Go on with \
+         `--start-position={0}`, and give any --stop-position as a GTID too"
+    )]
+    Uncountable(String),
+    #[error("That file's name has a mark, which only a replica understands. Go on from `{file}:{offset}`")]
+    Marked { file: String, offset: u64 },
     #[error("Binlog files have new names, which sort below yours. Go on from {file} at offset {offset}")]
     Renamed { file: String, offset: u64 },
     #[error("The transaction at position {0} is not one that this build can read as MariaDB's")]

@@ -17,7 +17,8 @@ use synod_types::{Position, Timestamp, Txn, Voids};
 
 use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES, Start};
 use crate::error::Stranded;
-use crate::layout::{OPENING_EVENTS, is_shared, lay_out, squeeze};
+use crate::joining::join;
+use crate::layout::{OPENING_EVENTS, is_crowded, is_shared, lay_out, squeeze};
 use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
 
@@ -48,6 +49,8 @@ const HEADER_BYTES: u8 = 19;
 const CHECKSUM_BYTES: u64 = 4;
 /// The offset of a file's first event.
 const FILE_START: u64 = 4;
+/// `mariadb-binlog` counts a heartbeat like any event, and `--raw` does not write it to its file.
+const FILLER: Event<'_> = Event { time: 0, kind: HEARTBEAT, flags: ARTIFICIAL | MAY_IGNORE, body: &[] };
 /// The largest event that fills a hole.
 const FILLER_BYTES: u64 = 1 << 20;
 /// Where a statement's event has the error that it must end in.
@@ -241,6 +244,9 @@ impl Encoder {
             // A session can have the server put a GTID of its own choosing into the write set.
             group.extend((event.kind != GTID).then_some(event));
         }
+        let is_joined = !self.options.counts_bytes && is_crowded(&group);
+        let joined = if is_joined { join(&group.split_off(OPENING_EVENTS)) } else { Vec::new() };
+        group.extend(joined.iter().map(|(event, body)| Event { body, ..*event }));
         group.push(Event { time, kind: XID, flags: 0, body: &xid });
         self.group(point, &group, out)
     }
@@ -355,6 +361,9 @@ impl Encoder {
             None if !is_squeezed && self.offset == counted_end && counted_end > slot_end => group.len(),
             _ => return Err(Stranded::Inside(self.offset)),
         };
+        if is_squeezed {
+            self.check_squeezed(&ends, group, out)?;
+        }
         for (event, end) in group.iter().zip(ends).skip(skipped) {
             let is_wanted = match event.kind {
                 ANNOTATE_ROWS => self.options.annotates,
@@ -383,11 +392,26 @@ impl Encoder {
         Ok(())
     }
 
+    /// Fails if the reader could lose a part of a squeezed group without noticing.
+    fn check_squeezed(&self, ends: &[u64], group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
+        let gtid = || format!("{}-{}-{}", self.names.domain(), self.sent_id, self.sent.position);
+        if self.counted.is_some() {
+            // Its count would reach a later offset too soon. One more event ends it first, if it wants to stop just here.
+            write(Event { time: group[0].time, ..FILLER }, SERVER_ID, 0, out);
+            return Err(Stranded::Uncountable(gtid()));
+        }
+        // `mariadb-binlog` compares no offsets that it is told, but any other reader may.
+        let may_compare = self.options.goes_by_offset && !self.options.keeps_file;
+        if may_compare && (0..group.len()).any(|index| is_shared(ends, group, index)) {
+            return Err(Stranded::Crowded(gtid()));
+        }
+        Ok(())
+    }
+
     /// Brings the reader's count up to `offset`, or nearer to it. False if there is no hole to fill.
     fn fill(&mut self, offset: u64, time: u32, out: &mut Outbox) -> bool {
         let Some(counted) = self.counted.filter(|&counted| counted < offset) else { return false };
-        // `mariadb-binlog` counts a heartbeat like any event, and `--raw` does not write it to its file.
-        let empty = Event { time, kind: HEARTBEAT, flags: ARTIFICIAL | MAY_IGNORE, body: &[] };
+        let empty = Event { time, ..FILLER };
         let body = vec![0; (offset - counted).min(FILLER_BYTES).saturating_sub(sent_size(&empty)) as usize];
         let filler = Event { body: &body, ..empty };
         write(filler, SERVER_ID, 0, out);
@@ -544,7 +568,7 @@ mod tests {
             counts_bytes: is_replica,
             marks_files: is_replica,
             keeps_file: false,
-            goes_by_offset: true,
+            goes_by_offset: is_replica,
             counts_from: None,
         };
         let file = Point { epoch: Epoch(11), position: Position(1) }.file();

@@ -16,6 +16,8 @@ pub const OPENING_EVENTS: usize = 2;
 const PREFACES: [u8; 2] = [ANNOTATE_ROWS, TABLE_MAP];
 /// Squeezed events end before this place in their slot. The rest is for the last one, whose end shows the rulings.
 const SQUEEZED_BYTES: u64 = SLOT_BYTES - RULING_BYTES * Rulings::MAX_RECORDS as u64 - 1;
+/// Fewer events than this always get an offset each.
+const CROWD: usize = 79_000;
 
 /// The offset at which each event of a group ends, and whether they fit their slot. The last ends with the slot.
 pub fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
@@ -39,6 +41,11 @@ pub fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
     }
     ends.push(slot_end);
     (ends, fits)
+}
+
+/// Whether a group has so many events besides its annotations that some would share an offset.
+pub fn is_crowded(group: &[Event<'_>]) -> bool {
+    group.iter().filter(|it| it.kind != ANNOTATE_ROWS).count() >= CROWD
 }
 
 /// Moves the `ends` of a group that does not fit into its slot. Each event ends beyond the one before, while there are offsets

@@ -13,6 +13,7 @@ mod coordinates;
 mod dump;
 mod error;
 mod events;
+mod joining;
 mod layout;
 mod link;
 mod places;
