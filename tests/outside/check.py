@@ -255,8 +255,12 @@ class Check(ServiceCheck):
         self.known_at = {w["op"]: w["t1"] for w in self.acked}
         for lookup in self.h["lookup"]:
             w, status = self.by_txn.get(lookup["txn"]), lookup["status"]
+            if status == "unclear":
+                is_shown = bool(w) and (failed_first(w) or w["op"] in self.noted)
+                self.hold("D22", is_shown, "unclear, though nothing shows that a first transaction failed", lookup, w)
             if w and w["op"] in self.noted:
-                self.hold("D25", status != "aborted", "a call that committed reads aborted", lookup, w)
+                is_true = status == "unclear" or status == "pending" and not lookup.get("final")
+                self.hold("D25", is_true, f"a call that committed a note reads {status}", lookup, w)
                 self.hold(
                     "B15",
                     status != "committed",

@@ -80,6 +80,10 @@ def unclear_for_nothing(h):
     lookup(h, h["write"][-1], "unclear")
 
 
+def noted(h):
+    return middle(h["write"], lambda w: w["txn"] and w["op"] in h["final"][0]["failures"])
+
+
 def log_under(h, shape, change):
     ops = {w["op"] for w in h["write"] if w["shape"] == shape and w["txn"]}
     entry = next(it for it in h["log"] if ops & set(it["ops"]))
@@ -235,6 +239,7 @@ CASES = [
         lambda h: (
             h["fault"].clear(),
             h["kill"].clear(),
+            h["well"].clear(),
             [w.update(shape="release", result="no answer") for w in [commit(h)]],
         ),
     ),
@@ -264,6 +269,8 @@ CASES = [
     ("B15 D22 D25", "unclear, though the call committed nothing", unclear_for_nothing),
     ("B15 D22 D25", "committed, for a second try", lambda h: lookup(h, commit(h, "call retries"), "committed")),
     ("B15 D22 D25", "aborted, for a second try", lambda h: lookup(h, commit(h, "call retries"), "aborted")),
+    ("D22", "unclear, for an ID of no write", lambda h: lookup(h, dict(commit(h), txn="1-1"), "unclear")),
+    ("D25", "forgotten, for a note", lambda h: lookup(h, noted(h), "forgotten")),
     ("D23", "a second try under the first one's ID", lambda h: log_under(h, "call retries", lambda n: n & ~(1 << 62))),
     ("D23", "a first try under a sequel", lambda h: log_under(h, "call pays", lambda n: n | 1 << 62)),
     ("D22", "a plain payment's ID that cannot speak", lambda h: lookup(h, commit(h, "one request"), "unclear")),
