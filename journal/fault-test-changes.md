@@ -2261,3 +2261,10 @@ That is [now refused](bugs/binlog-coordinates-lose-rows.md#attack), and two test
 - In `readers_go_on_from_a_former_name` the replica meets the large transaction as before. The tool starts just after it, still under the former name, and must print the two small ones that follow.
 
 *Check: pending*
+
+### The outside check demands more of `unclear`
+
+These only add demands. D22 breaks for an `unclear` without a recorded call whose first transaction failed. D25 demanded that a call which committed its note is not `aborted`, and now demands `unclear`, or `pending` before the last lookup.
+In `doctor.py`, "commits without an answer" also removes the waits that could excuse it.
+
+*Check: pending*

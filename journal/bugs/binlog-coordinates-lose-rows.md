@@ -32,6 +32,10 @@ That also refuses a plain read of a whole file, which lost nothing. The message 
 
 **A replica's marked name.** A replica that stops in a large transaction shows a name such as `...-40003`. Given that place, the tool saw a rotation to another name, and ended with nothing printed. Only replicas are now served under such a name, and others are told the plain one.
 
-**What held.** With places that they had saved at 0f3f3aec, the tap and Debezium both refused to start after the upgrade, and neither delivered anything.
+**What held.** With places that they had saved at 0f3f3aec, the tap and Debezium both refused to start after the upgrade, and named the file that they missed.
+Five places around a record that 0f3f3aec had voided got the same answers under their former names after the upgrade. A stock replica's count runs over a slot, but `START SLAVE UNTIL` stopped after just the right rows
+at the ends of large and small transactions, with and without parallel apply. A replica that was given one squeezed offset got error 1236.
+
+**The crate's tests were run on the sources of 0f3f3aec.** That of names fails with `.1010000000000` after `.990000000000`, and that of offsets at its first large transaction.
 
 **What is left.** In a squeezed transaction an event's end minus its size need not rise, since the sizes are true and the slot is smaller than their sum. Debezium shows that number as `pos`.

@@ -34,3 +34,9 @@ and `a_lookup_right_after_a_refused_call_leaves_its_session_open`. The outside c
 
 **What an ID cannot tell.** A write that succeeds and changes no lasting row counts as a read. So if a procedure declines with neither an error nor a `ROLLBACK`, and notes that, the note is its first transaction, and the ID reads `committed`.
 An ID from before a `BEGIN` had [a gap of its own](id-before-a-begin-says-aborted.md).
+
+**Attack.** 3,832 random calls paid, failed in one of seven ways, and rolled back in a handler. The handler then ran up to four statements, such as notes, `COMMIT AND CHAIN`, a change of `autocommit` or a request for an ID, and some failed again.
+The ID was taken before or after a `BEGIN` or `SET autocommit = 0`, and was looked up before or after the client's own `COMMIT` or `ROLLBACK`. It read `unclear` for each of the 988 that had committed a note, and `aborted` for all others.
+
+The outside check [was looser than its rule](../fault-test-changes.md#a-calls-second-try-reads-unclear) in two places. Its `doctor.py` had also missed "commits without an answer" once. That case removed the record's faults, but not
+the waits for the cluster after them, which excuse a lost answer too. In one short record 493 of 857 commits lay near such a wait. The case now removes both.

@@ -21,3 +21,6 @@ by 10,000 a second with the time of day. Statements have ranges of 10^14, which 
 **What is left.** 31 bits cannot be unique for ever. The place of a start comes round every 10,000 s, so a process can begin near the numbers that its predecessor gave last. With 1,000 open sessions, one late `KILL` then
 has about one chance in 100,000 of meeting one. A MariaDB process that has taken more than 100,000,000 connections may run into the next member's range, with the same odds, and later past 2^31, as a stock server does.
 Numbers are now nine or ten digits long.
+
+**Attack.** On MariaDB, `KILL`, `KILL QUERY`, `KILL QUERY ID` and the protocol's own command still end a live statement with the new numbers. Thirty numbers from before a switchover, and sixty from before a crash of all members
+that ended on the first primary again, all got 1094. An old statement's number got 1957.

@@ -11,7 +11,9 @@ from pymysqlreplication.row_event import WriteRowsEvent
 port, user, password, file, offset = sys.argv[1:]
 login = {"host": "127.0.0.1", "port": int(port), "user": user, "password": password}
 place = (file, int(offset))
-stream = BinLogStreamReader(login, 79, log_file=file, log_pos=place[1], resume_stream=True, only_events=[WriteRowsEvent])
+stream = BinLogStreamReader(
+    login, 79, log_file=file, log_pos=place[1], resume_stream=True, only_events=[WriteRowsEvent]
+)
 for event in stream:
     if (stream.log_file, stream.log_pos) > place:
         place = (stream.log_file, stream.log_pos)
