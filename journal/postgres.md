@@ -103,6 +103,9 @@ and the server's. So the router logs in as a user that the library always turns 
 - **With no barrier at all, no cluster lasted a second:** the server reused its buffers before the tap had read them, and the cutter's checks ended the term. The planted bug is therefore a barrier that gives up after a second.
 - **An ID read `aborted` for a payment that had committed.** The `ROLLBACK` of a failed block marked the ID as spent, but that block had ended at its error, so no callback cleared
   the mark. The query that fetched the retry's ID then spent it. The fault harness found this in its first run, and the system tests had no failed block.
+- **An unused ID read `committed`,** because the session dropped its temporary tables under it as it exited.
+- **Any user could stop all writes** with `client_min_messages = debug2`. The server then flushes a message while it holds the lock for writing WAL, and the gate waited there for
+  records that needed that lock. The gate now never waits in a critical section. The member looked healthy throughout, and would again after a deadlock of that kind.
 - Index builds write pages before their WAL, so the next primary could reuse a relation's number. The prototype found that as a corrupt table. Creating a relation's file now waits for the log.
 - `VACUUM` must flush first, or it marks no page as all visible. `DROP TABLESPACE` removes folders before it logs, so tablespaces are refused.
 
@@ -129,7 +132,7 @@ After a switchover, the members' dumps differed only in sequences: the old prima
 4. **Backup and restore.** `checkpoint` already makes a base backup. `Driver::replay` must feed the archive to a standby, and found a cluster at its end. Then drop `CAN_BE_RESTORED`.
 5. **Comparison and scrub.** Hold the replicas' feeds at one position for `snapshot_at`, check pages by their checksums, and rebuild a member on which a session meets damage.
 6. **Adoption.** Run the members as standbys of the old primary, stop it cleanly, and found the cluster there. `Timelines` must be seeded from its history file.
-7. **Frozen servers.** The tap's heartbeat ends a term only after five seconds, and says nothing of the postmaster. A copy of a running member's files is not detected either.
+7. **Frozen servers.** The tap's heartbeat ends a term only after five seconds, and says nothing of the postmaster or of a stuck insertion. A copy of a running member's files is not detected either.
 8. **A replica can show a commit a moment before the primary does,** since it can be chosen before its own process has made it visible. Its client has no answer yet then. The tap cannot
    hold such a commit back, because some commits flush before they show. A snapshot on the primary would have to wait for them.
 9. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A way to lower `max_connections`. A TLS key for the server alone. The Debian package, with a library for each

@@ -57,6 +57,14 @@ async fn an_id_speaks_for_exactly_one_transaction() {
             );
         }
     }
+    session.run("CREATE TEMPORARY TABLE dropped_at_exit (a int)").await;
+    let unused = session.run(ID).await;
+    drop(session);
+    let count = "SELECT count(*) FROM pg_class WHERE relname = 'dropped_at_exit'";
+    let watcher = Session::on_primary(&cluster).await;
+    wait_until("the session to exit", async || watcher.run(count).await == "0").await;
+    assert_eq!(asker.status_of(&unused).await, "aborted");
+
     assert_eq!(asker.error_of(ID).await, "25006");
     assert_eq!(asker.error_of("SELECT synod_txn_status('soon')").await, "22023");
 }

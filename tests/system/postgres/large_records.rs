@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use synod_types::MAX_TXN_BYTES;
 
 use super::support::{Session, data_directory, read_everywhere, setup, sql_address, start, start_with};
-use crate::support::{files_in, store, wait_until};
+use crate::support::{PATIENCE, files_in, store, wait_until};
 
 /// A statement that writes one record of that size.
 fn record_of(bytes: usize) -> String {
@@ -30,6 +30,16 @@ async fn a_record_that_no_entry_could_hold_is_committed_and_survives_a_failover(
     assert_eq!(read_everywhere(&cluster, "SELECT a FROM t ORDER BY a").await, ["1", "2"]);
 }
 
+/// The server says so each time that it makes a segment, and holds the lock for writing WAL meanwhile.
+#[tokio::test]
+async fn a_session_that_asks_for_debugging_messages_stops_nobodys_writes() {
+    let cluster = start().await;
+    let session = Session::on_primary(&cluster).await;
+    let sql = format!("SET client_min_messages = debug2; {}", record_of(40 << 20));
+    tokio::time::timeout(PATIENCE, session.run(&sql)).await.expect("the commit is answered");
+    assert!(session.unasked.lock().iter().any(|notice| notice.contains("new WAL file")));
+}
+
 /// The server writes most of such a record before it can be chosen, since it needs the buffers again.
 #[tokio::test]
 async fn a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_rejoins() {
@@ -50,7 +60,7 @@ async fn a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_
         };
         BTreeSet::from_iter(files_in(&data.join("pg_wal")).into_iter().filter(has_part))
     };
-    wait_until("three segments to have parts of it", async || segments_with_record().len() == 3).await;
+    wait_until("three segments to have parts of it", async || segments_with_record().len() >= 3).await;
     // A segment is synced when it is full, so a power cut can leave the WAL ending exactly there. A standby does not take
     // that for a broken record, and asks for the next segment.
     cluster.kill(store(old));

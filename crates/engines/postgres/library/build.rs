@@ -13,7 +13,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
     Pg_finfo_record FunctionCallInfoBaseData cstring_to_text_with_len text_to_cstring \
     process_shared_preload_libraries_in_progress IsPostmasterEnvironment IsUnderPostmaster MyBackendType \
-    InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
+    CritSectionCount proc_exit_inprogress InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
     ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetCurrentReplayRecPtr RecoveryInProgress XLogFlush \

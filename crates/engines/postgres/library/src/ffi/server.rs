@@ -12,6 +12,18 @@ pub fn is_in_recovery() -> bool {
     unsafe { pg::RecoveryInProgress() }
 }
 
+/// Whether this process may hold one of the locks without which no WAL can be inserted or written.
+pub fn is_in_critical_section() -> bool {
+    // SAFETY: it is a plain counter, which the server declares as volatile.
+    unsafe { (&raw const pg::CritSectionCount).read_volatile() > 0 }
+}
+
+/// Whether this process is cleaning up before it exits.
+pub fn is_exiting() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { pg::proc_exit_inprogress }
+}
+
 /// Whether a transaction is open, and has not failed.
 pub fn is_in_transaction() -> bool {
     // SAFETY: it only reads a variable.

@@ -55,7 +55,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     }
     let Some(mut held) = HELD.take() else { return Status::OK };
     DEBT.set(DEBT.get().after_message(kind, body));
-    if held.len() + body.len() > MOST_HELD_BYTES {
+    if held.len() + body.len() > MOST_HELD_BYTES && !server::is_in_critical_section() {
         HELD.set(Some(held));
         return release(|| socket::put(kind, body));
     }
@@ -68,6 +68,11 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
 
 /// Waits until the held messages may leave, hands them to the socket's buffer, and has the socket do `next`.
 pub fn release(next: impl FnOnce() -> Status) -> Status {
+    // The server flushes a debugging message even from inside a write of WAL. Waiting there would keep the very records from
+    // being finished that the wait is for. The next flush sends it.
+    if server::is_in_critical_section() {
+        return Status::OK;
+    }
     let Some(held) = HELD.take() else { return Status::OK };
     // A client that goes away can end the process from inside the socket's functions.
     let mut held = std::mem::ManuallyDrop::new(held);

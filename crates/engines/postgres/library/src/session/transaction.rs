@@ -35,7 +35,8 @@ pub fn last_commit() -> Lsn {
 
 /// The last moment at which a commit or a `PREPARE TRANSACTION` can be refused.
 pub fn before_commit() -> Result<(), Refusal> {
-    if !server::has_xid() {
+    // A session drops its temporary tables as it exits. That is not the client's transaction, and nobody hears of it.
+    if !server::has_xid() || server::is_exiting() {
         return Ok(());
     }
     check_may_commit()?;
