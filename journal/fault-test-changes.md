@@ -2268,3 +2268,10 @@ These only add demands. D22 breaks for an `unclear` without a recorded call whos
 In `doctor.py`, "commits without an answer" also removes the waits that could excuse it.
 
 *Check: pending*
+
+### A lost PostgreSQL primary's WAL ends with a segment
+
+`a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_rejoins` passed without the erasing of an unfinished record, which it is meant to check. It now kills the old primary's store and removes
+the last segment that has part of the record, as a power cut can. It waits for three segments with parts, where it waited for 32 MiB. The final assertions are the same, and without the erasing the member never catches up.
+
+*Check: pending*
