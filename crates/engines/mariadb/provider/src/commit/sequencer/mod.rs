@@ -3,30 +3,28 @@
 //! The *commit lock* guards the batch being built. A session holds it once for each commit, for a few lookups and a
 //! copy. It never sleeps with it, and nobody calls the server with it, except to set `@@read_only`.
 
+mod schema_changes;
+pub mod term;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_mariadb_record::Draft;
-use synod_runtime::{Fault, Term};
-use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
+use synod_types::{BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
 use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Thread, ThreadHandoff};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::Parts;
 use crate::commit::cascade_conflicts::{CascadeConflicts, Work, removals};
-use crate::commit::conflicts::{Conflicts, Keys, Tables};
+use crate::commit::conflicts::{Conflicts, Keys};
 use crate::commit::ids::Ids;
-use crate::commit::key_graph::{self, Relinking};
 use crate::commit::victims::Fate;
-use crate::park::{RECHECK_PERIOD, Ticket, WAIT};
-use crate::schema::Schema;
-use crate::schema::outcome::Ending;
+use crate::park::{RECHECK_PERIOD, Ticket};
 use crate::session;
 use crate::session::shared::Session;
 
@@ -92,13 +90,6 @@ struct State {
     /// Whether the term is about to end, so that no schema change may begin.
     is_winding_down: bool,
     is_deposed: bool,
-}
-
-impl State {
-    fn last_change(&self, schema: &Schema) -> Option<Position> {
-        let is_idle = self.schema_change.is_none() && !self.is_deposed && !self.is_winding_down;
-        is_idle.then(|| schema.last_begun())
-    }
 }
 
 /// An ID that a session holds ahead of its commit.
@@ -246,17 +237,6 @@ impl Sequencer {
         if is_chosen { Ok(()) } else { Err(self.parts.standing.not_primary()) }
     }
 
-    /// Runs `work` at a moment when no schema change is sequenced and unfinished. It must not sleep.
-    pub fn between_schema_changes<T>(
-        &self,
-        thread: &Thread,
-        work: impl FnOnce() -> T,
-    ) -> Result<T, ClientError> {
-        // The server has yet to start the statement's own clock.
-        let _state = self.wait_for_room(thread, None, thread.time_limit().unwrap_or(Duration::MAX))?;
-        Ok(work())
-    }
-
     /// Takes the commit lock, at a moment when something can be sequenced. Until then the session can still be
     /// aborted, and it must be: the schema change that it waits for may need its locks. It gives up once that has run for `patience`.
     fn wait_for_room(
@@ -338,216 +318,5 @@ impl Sequencer {
             Verdict::Refused => Err(self.parts.standing.not_primary()),
             Verdict::Unknown => Err(session::with(thread, |local| local.note_doubt(sent.tip.id))),
         }
-    }
-
-    /// Logs how the schema change at `change` has ended here, unless the term is over, and lets commits follow it.
-    /// If `is_awaited`, the result can be [waited](Self::wait) for.
-    pub fn finish_schema_change(&self, change: Position, ending: Ending, is_awaited: bool) -> Option<Sent> {
-        let mut state = self.state.lock();
-        state.schema_change = None;
-        self.gate.notify_all();
-        if state.is_deposed {
-            self.parts.server.set_read_only(true);
-            return None;
-        }
-        state.conflicts.change_schema(change.next());
-        let mut draft = ending.digest.map_or_else(Draft::default, Draft::with_digest);
-        if ending.error != 0 && !ending.is_void {
-            draft.append_dropped(&self.parts.schema.dropped_by(change));
-        }
-        let payload = Bytes::copy_from_slice(match self.parts.schema.users_before(change) {
-            Some(users) if !ending.is_void => draft.result_with_users(change, ending.error, &users),
-            _ => draft.schema_result(change, ending.error, ending.is_void),
-        });
-        let ticket = is_awaited.then(Ticket::new);
-        let tip = self.push(state, None, &payload, ticket.clone(), None, Some(payload.clone()));
-        ticket.map(|ticket| Sent { tip, ticket })
-    }
-
-    /// The last schema change that has begun, unless one is yet to end, or the term is over.
-    pub fn last_change(&self) -> Option<Position> {
-        self.state.lock().last_change(self.parts.schema)
-    }
-
-    /// Logs the configured `users`, unless there has been a schema change since `last_change`, or commits are held back or refused.
-    pub fn log_users(&self, users: &[u8], last_change: Position) -> bool {
-        let payload = Bytes::copy_from_slice(Draft::default().result_with_users(Position(0), 0, users));
-        let state = self.state.lock();
-        let may_log = state.last_change(self.parts.schema) == Some(last_change)
-            && !state.throttle.is_holding_back()
-            && state.throttle.require_room(payload.len()).is_ok();
-        if may_log {
-            self.push(state, None, &payload, None, None, Some(payload.clone()));
-        }
-        may_log
-    }
-
-    /// Tells the conflict table which tables have exact keys, if it does not know. `read` finds them.
-    pub fn read_catalog<E>(&self, read: impl FnOnce() -> Result<Tables, E>) -> Result<(), E> {
-        let Some(catalog) = self.state.lock().conflicts.unread_catalog() else { return Ok(()) };
-        let tables = read()?;
-        self.state.lock().conflicts.set_tables(catalog, tables);
-        Ok(())
-    }
-
-    /// Reads the foreign keys, unless they are known. A schema change that ends meanwhile knows better.
-    pub fn read_links(&self) {
-        let are_known = self.state.lock().cascades.knows_links();
-        if !are_known && let Some(links) = key_graph::read(self.parts.catalog) {
-            let cascades = &mut self.state.lock().cascades;
-            if !cascades.knows_links() {
-                cascades.set_links(links);
-            }
-        }
-    }
-
-    pub fn relink(&self, change: Option<Relinking>) {
-        self.state.lock().cascades.relink(change);
-    }
-
-    fn depose(&self) {
-        let mut state = self.state.lock();
-        // A schema change that is chosen must run to its end, as it does on the others. It would fail here
-        // if the server turned read-only under it.
-        if !state.is_deposed && state.schema_change.is_none() {
-            self.parts.server.set_read_only(true);
-        }
-        state.is_deposed = true;
-        self.gate.notify_all();
-    }
-
-    /// Returns the last position that is sequenced.
-    fn chosen(&self, through: Position) -> Position {
-        // The lock is kept until the queue and the committer know of these, so that they hear of them in order.
-        let mut state = self.state.lock();
-        let sequenced = state.batches.tip().position;
-        let count = state.pending.partition_point(|pending| pending.tip.position <= through);
-        let chosen: Vec<Pending> = state.pending.drain(..count).collect();
-        if let (Some(first), Some(last)) = (chosen.first(), chosen.last()) {
-            let (first, committed) = (first.tip.position, self.parts.order.position());
-            assert!(committed < first, "position {first} has committed before it was chosen");
-            self.parts.order.note_chosen(last.tip.position);
-        }
-        self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
-        let (mut loans, mut wakers) = (Vec::new(), Vec::new());
-        for pending in chosen {
-            let Some(ticket) = pending.ticket else { continue };
-            let waker = ticket.answer(Verdict::Chosen);
-            match pending.loan {
-                Some(loan) => loans.push(loan),
-                // Its session does not commit it, or waits for its turn itself.
-                None if pending.to_apply.is_some() => wakers.push((Position(0), waker)),
-                None => wakers.push((pending.tip.position.previous(), waker)),
-            }
-        }
-        self.has_hot_rows.store(state.conflicts.has_hot_rows(), Relaxed);
-        self.parts.committer.add(loans, state.conflicts.has_hot_rows());
-        drop(state);
-        self.parts.order.wake_at(wakers);
-        sequenced
-    }
-
-    /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
-    /// subscription, like another primary's.
-    fn end(&self, verdict: Verdict) -> u64 {
-        self.depose();
-        let mut state = self.state.lock();
-        let pending = std::mem::take(&mut state.pending);
-        if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
-        {
-            self.parts.schema.set_unacknowledged(None);
-            self.parts.server.set_read_only(true);
-        }
-        drop(state);
-        pending.iter().filter_map(|it| it.ticket.as_ref()).for_each(|ticket| ticket.answer(verdict).wake());
-        pending.len() as u64
-    }
-}
-
-/// The runtime's side of a [`Sequencer`].
-pub struct MariaDbTerm(pub Arc<Sequencer>);
-
-impl Term for MariaDbTerm {
-    fn sequenced(&self) -> Position {
-        self.0.state.lock().batches.tip().position
-    }
-
-    fn take_batch(&self) -> Option<Batch> {
-        let batch = self.0.state.lock().batches.take()?;
-        if batch.body().len() > MAX_QUEUED_BYTES {
-            self.0.gate.notify_all();
-        }
-        Some(batch)
-    }
-
-    async fn next_batch(&self) -> Option<Batch> {
-        loop {
-            match self.take_batch() {
-                None => self.0.has_batch.notified().await,
-                batch => return batch,
-            }
-        }
-    }
-
-    fn chosen(&self, through: Position) -> Result<(), Fault> {
-        let sequenced = self.0.chosen(through);
-        assert!(
-            through <= sequenced,
-            "position {through} is chosen in a term that has sequenced only {sequenced}"
-        );
-        Ok(())
-    }
-
-    fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
-        let mut state = self.0.state.lock();
-        let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.original().number, user);
-        self.0.parts.sql_thread.wake();
-        is_fenced.then(|| state.batches.tip().position)
-    }
-
-    fn has_hot_rows(&self) -> bool {
-        self.0.has_hot_rows.load(Relaxed)
-    }
-
-    fn set_clock(&self, clock: CommitClock) {
-        self.0.state.lock().clock = clock;
-    }
-
-    fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {
-        let throttle = &mut self.0.state.lock().throttle;
-        let was_holding_back = throttle.is_holding_back();
-        throttle.refill(headroom, elapsed);
-        was_holding_back
-    }
-
-    fn set_disputed(&self, is_disputed: bool) {
-        self.0.state.lock().throttle.set_disputed(is_disputed);
-    }
-
-    fn wind_down(&self) -> bool {
-        let mut state = self.0.state.lock();
-        state.is_winding_down = true;
-        state.schema_change.is_some()
-    }
-
-    fn depose(&self) {
-        self.0.depose();
-        // If it hears nothing more from the log, it gives up after a while, and tells its sessions so.
-        let sequencer = Arc::downgrade(&self.0);
-        self.0.parts.tasks.spawn(async move {
-            tokio::time::sleep(WAIT).await;
-            sequencer.upgrade().map(|sequencer| sequencer.end(Verdict::Unknown))
-        });
-    }
-
-    fn settle(&self, last_chosen: Position) -> Result<u64, Fault> {
-        self.0.chosen(last_chosen);
-        Ok(self.0.end(Verdict::Refused))
-    }
-}
-
-impl Drop for MariaDbTerm {
-    fn drop(&mut self) {
-        self.0.end(Verdict::Unknown);
     }
 }
