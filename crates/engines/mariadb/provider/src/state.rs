@@ -1,4 +1,4 @@
-//! All the parts of the provider. `hooks` and `engine` hand each caller the parts that it needs.
+//! All the parts of the provider. The commit path, the appliers and the rules are given only those that they use.
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;

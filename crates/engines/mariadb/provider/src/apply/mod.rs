@@ -25,7 +25,7 @@ use crate::maintenance::inspect;
 use crate::park::block_on;
 use crate::process::Process;
 
-/// The parts of the parts that the appliers work with.
+/// The parts of the provider that the appliers work with.
 pub struct Parts<'a> {
     pub queue: &'a Queue,
     pub order: &'a Order,

@@ -4,8 +4,8 @@
 //! The order can be *held* at a position, for a backup, a comparison or a step of a sequence. Whoever is about to commit *claims* its
 //! positions first. A claim beyond a hold has to wait, and a hold below a claim is refused.
 //!
-//! Only what is chosen can be claimed, and only what is claimed can commit. So `committed <= claimed <= chosen` at all times,
-//! and the process ends before InnoDB would break that.
+//! Only what is chosen can be claimed, and only what is claimed can commit. So `committed <= claimed <= chosen` at all times.
+//! A claim beyond what is chosen ends the process before InnoDB commits.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;

@@ -61,7 +61,7 @@ impl Holdups {
 fn find_cause(provider: &ProviderState, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
     let settings = sql.cells(SETTINGS)?;
     let limit = settings[1].parse().unwrap_or(usize::MAX).min(provider.config.store.max_connections);
-    // That query needs a temporary file. A full disk must not end the keeper's round, and with it the primary's term.
+    // That query needs a temporary file. A full disk must not end the SQL thread's round, and with it the primary's term.
     let mut has_waiter = || sql.query(WAITING).is_ok_and(|rows| !rows.is_empty());
     Ok(if settings[0] == "1" {
         Some(HoldupCause::Setting)

@@ -168,12 +168,12 @@ impl Rounds {
     }
 
     fn measure_flushed(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
-        let (keeper, position) = (&self.provider.sql_thread, self.provider.order.position());
-        if position > keeper.flushed() {
+        let (sql_thread, position) = (&self.provider.sql_thread, self.provider.order.position());
+        if position > sql_thread.flushed() {
             let (written, flushed) = log_sequence(sql)?;
             let durable = self.sample.take_if(|(_, needed)| *needed <= flushed).map(|(position, _)| position);
             let durable = if written <= flushed { Some(position) } else { durable };
-            keeper.flushed.fetch_max(durable.unwrap_or_default().0, SeqCst);
+            sql_thread.flushed.fetch_max(durable.unwrap_or_default().0, SeqCst);
             self.sample.get_or_insert((position, written));
         }
         Ok(())

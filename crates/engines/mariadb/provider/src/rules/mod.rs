@@ -1,7 +1,7 @@
 //! What the primary refuses, because it would make members differ or would crash one.
 //!
 //! [`check`] lists the rules for each [`Occasion`]. A rule gets the thread and the [`Catalog`], and no other part of the provider.
-//! The modules that are public also follow a session's events, or know something about SQL that others need.
+//! Some modules are public, since they also follow a session's events, as `unlogged` does, or know something about SQL that others need.
 
 mod databases;
 pub mod definitions;
