@@ -11,7 +11,7 @@ use std::time::Duration;
 use synod_mysql_protocol::client::{Connection, Options};
 
 use super::recorded::{assert_has_all_rows, start, unpack_to_run};
-use crate::mariadb::as_owner;
+use crate::mariadb::{as_owner, behind_the_logs_back};
 use crate::support::*;
 
 const OLD_LOGINS: [(&str, &str); 6] = [
@@ -145,5 +145,78 @@ async fn if_all_have_replayed_old_passwords_the_users_are_reset_and_the_doubtful
     cluster.wait_until_settled().await;
     check(member).await;
     assert!(log_in(&cluster, member, ("guest", "own")).await);
+    cluster.synod("verify").await.ok();
+}
+
+/// The server takes logins a moment before the library has read anything from its rows.
+#[tokio::test]
+async fn a_member_that_has_replayed_old_passwords_admits_nobody_as_it_starts_again() {
+    let (_lock, cluster) = without_rows(&[1]).await;
+    [log(1), log(2), log(3), store(1)].into_iter().for_each(|it| cluster.spawn(it));
+    cluster.wait_for_output(store(1), "may have old passwords").await;
+    for _ in 0..3 {
+        cluster.stop(store(1)).await;
+        cluster.spawn(store(1));
+        let login =
+            Options { user: "gone".into(), password: "leaked".into(), database: None, ..cluster.options(1) };
+        let first_answer = async {
+            loop {
+                match Connection::open(&login).await.map(drop).map_err(|it| it.code()) {
+                    Err(None) => tokio::time::sleep(Duration::from_millis(1)).await,
+                    answer => break answer,
+                }
+            }
+        };
+        let answer = tokio::time::timeout(Duration::from_secs(60), first_answer).await.unwrap();
+        assert_eq!(answer, Err(Some(1040)), "the removed user is back");
+    }
+}
+
+/// Each such statement is logged with the users, but without the list of the other accounts.
+#[tokio::test]
+async fn a_statement_about_accounts_does_not_stand_in_for_the_first_logging_of_the_users() {
+    let (_lock, cluster) = without_rows(&[2, 3]).await;
+    start(&cluster);
+    let grants = "GRANT RELOAD ON *.* TO app;".repeat(100);
+    while as_owner(&cluster, 1, &grants).await.code != Some(0) {
+        assert!(cluster.pid(store(1)).is_some(), "{}", cluster.output(store(1)));
+    }
+    cluster.wait_for_output(store(1), "logging the configured users").await;
+    cluster.write("REPLACE INTO words VALUES (2, 'b')").await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_as_recorded(&cluster, member, "own").await;
+    }
+}
+
+/// Members 2 and 3 have missed a `GRANT` to `gone` and `app`. Only member 3 has come back without the entry of `gone`.
+#[tokio::test]
+async fn a_member_that_has_caught_up_logs_the_users_unless_its_entries_have_changed() {
+    let (_lock, cluster) = unpack_to_run("da5c29de", "mariadb-behind").await;
+    [log(1), log(2), log(3), store(3)].into_iter().for_each(|it| cluster.spawn(it));
+    cluster.wait_for_output(store(3), "may have old passwords").await;
+    assert_eq!(cluster.remote().report().await.primary, None);
+    cluster.spawn(store(2));
+    cluster.wait_for_output(store(2), "logging the configured users").await;
+    for member in [2, 3] {
+        wait_until("a login", async || log_in(&cluster, member, ("app", "own")).await).await;
+    }
+    assert!(!log_in(&cluster, 3, ("gone", "leaked")).await, "the removed user is back");
+}
+
+/// So are the rows of a cluster that 4d1d0fb founded and 0f3f3aec took over. Members that have yet to restart keep them so.
+#[tokio::test]
+async fn a_start_leaves_the_account_of_root_as_the_last_release_had_it() {
+    let (_lock, cluster) = unpack_to_run("0f3f3aec", "mariadb").await;
+    start(&cluster);
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let bare = "UPDATE mysql.global_priv SET Priv = JSON_REMOVE(Priv, '$.auth_or') WHERE User = 'root'";
+    for member in cluster.members() {
+        behind_the_logs_back(&cluster, member, bare).await;
+    }
+    let member = cluster.others(primary)[0];
+    cluster.stop(store(member)).await;
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
     cluster.synod("verify").await.ok();
 }

@@ -146,6 +146,10 @@ pub async fn run(provider: &'static ProviderState) {
     {
         exit(&format!("cannot apply the [[users]]: {why}"));
     }
+    if !provider.is_replaying {
+        // Logins wait for the proofs, and so none is judged before this.
+        provider.schema.roster.read_doubts(provider);
+    }
     provider.is_proven.store(true, SeqCst);
     if let Err(why) = in_session(provider, "synod-fulltext", |sql| fulltext::mend(&provider.server, sql)) {
         exit(&format!("cannot list the FULLTEXT indexes: {why}"));
@@ -156,7 +160,6 @@ pub async fn run(provider: &'static ProviderState) {
         return replay::run(provider, feed).await.unwrap_or_else(|error| exit(&error));
     }
     show_metrics(provider);
-    provider.schema.roster.read_doubts(provider);
     provider.sql_thread.start(provider).unwrap_or_else(|error| exit(&error));
     let started = Runtime::start(&provider.config, provider.metrics.clone()).await;
     let _ = provider.standing.started.set(Some(started.unwrap_or_else(|error| exit(&error))));

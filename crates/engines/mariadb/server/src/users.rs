@@ -77,11 +77,14 @@ pub(crate) fn accounts_script(config: &Config, owner: &str) -> String {
     ];
     if config.founded_at.is_none() {
         // New rows give `root` an empty list of further methods, which 4d1d0fb took away. A member that is rebuilt from the log
-        // has it, so all must. Removing it instead would set this build's members apart from those of 0f3f3aec in an upgrade.
-        statements.push(format!(
+        // has it, so all should. Rows that 0f3f3aec has run on stay as they are, since its members may still compare them. That
+        // release made the table of logged users.
+        let add = format!(
             "UPDATE mysql.global_priv SET Priv = JSON_INSERT(Priv, '$.auth_or', JSON_ARRAY(JSON_OBJECT())) \
-             WHERE Host = 'localhost' AND User = 'root' AND User = {name}"
-        ));
+             WHERE Host = 'localhost' AND User = 'root' AND User = {name} AND NOT EXISTS (SELECT 1 FROM \
+             information_schema.TABLES WHERE TABLE_SCHEMA = 'mysql' AND CONCAT('mysql.', TABLE_NAME) = '{LOGGED_USERS}')"
+        );
+        statements.insert(1, add);
     }
     let entries = entries(config);
     statements.push(note_change(&entries));

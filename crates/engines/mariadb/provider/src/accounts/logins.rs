@@ -128,6 +128,7 @@ impl Logins {
 
     /// Half of a primary's sessions are kept from read-only users, and a hundredth from all but administrators.
     fn seat(&self, provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+        provider.wait_until_proven();
         let (users, name, limit) =
             (&provider.config.users, thread.user(), provider.config.store.max_connections);
         // A first number that is yet to be given is from before the numbers started over.
