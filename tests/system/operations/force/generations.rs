@@ -1,5 +1,7 @@
 //! A forced recovery founds a generation. The members that it gave up must be off, and never meet it if they are not.
 
+use std::os::fd::AsRawFd;
+
 use synod_client::Client;
 use synod_mysql_protocol::client::Connection;
 use synod_types::{Generation, MemberId};
@@ -140,4 +142,36 @@ async fn a_force_that_was_broken_off_is_run_again(engine: Engine) {
     for member in cluster.members() {
         assert_eq!(rows(&cluster, member).await, ["1", "2"]);
     }
+}
+
+/// Root can write to nearly any folder, but not to the list of this process's open files.
+#[tokio::test]
+async fn force_changes_nothing_if_it_could_not_record_the_generation() {
+    let cluster = Cluster::of(3).no_tls().start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
+    let admin = fs::File::open(cluster.folder.admin_file()).unwrap();
+    let path = format!("/proc/{}/fd/{}", std::process::id(), admin.as_raw_fd());
+    synod(&format!("member force --fenced 2,3 --yes --config {path}")).await.fails(1, "nothing was changed");
+
+    cluster.restart_member(2).await;
+    commit(&cluster, 1).await;
+}
+
+/// With `--config` the command leaves the folder as it is when the command with `--dir` is killed after the election.
+#[tokio::test]
+async fn a_force_that_was_broken_off_after_its_election_is_finished_by_running_it_again() {
+    let (cluster, _) = forced(Cluster::of(3)).await;
+    assert_eq!(cluster.members(), [1, 2, 3]);
+    let said = cluster.synod("member force --fenced 2,3 --yes").await.ok();
+    assert!(said.contains(&format!("Copy {}", cluster.generation_file().display())), "{said}");
+    assert_eq!(cluster.members(), [1]);
+    assert!(cluster.folder.tls_folder(synod_types::Identity::Router).join("revocations").exists());
+
+    // A member that has the same number by now stays.
+    cluster.synod("member add 2").await.ok();
+    cluster.wait_until_settled().await;
+    cluster.synod("member force --fenced 2,3 --yes").await.fails(1, "nothing needs forcing");
+    assert_eq!(rows(&cluster, 2).await, ["1"]);
 }

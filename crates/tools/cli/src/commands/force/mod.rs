@@ -4,11 +4,15 @@ mod fence;
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use synod_client::View;
 use synod_net::{generation, revocation_list};
-use synod_types::{Generation, MemberId, Membership, Recovery, StoreState, Survivor, TxnId};
+use synod_types::{
+    ForceRefused, Generation, Identity, MemberId, Membership, Recovery, StoreState, Survivor, TxnId,
+};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -50,7 +54,10 @@ pub async fn run(args: Args) -> Result<()> {
     // An attempt that failed may have left the members in several generations.
     let mut remote = args.target.remote()?;
     remote.credentials = remote.credentials.across_generations();
-    Situation::of(&remote).await?.check_logs().await?;
+    match Situation::of(&remote).await {
+        Ok(situation) => situation.check_logs().await?,
+        Err(refusal) => return conclude_again(&args, &remote, refusal).await,
+    }
     let mut situation = Situation::of(&remote).await?;
     explain(&situation.recovery);
     situation.check(&args).await?;
@@ -67,25 +74,54 @@ pub async fn run(args: Args) -> Result<()> {
     let Situation { poll, survivors, recovery } = situation;
     let (keep, since_1970) = (kept(&recovery), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     let generation = recovery.generation(&survivors, remote.credentials.generation(), since_1970);
-    let file = remote.credentials.generation_file().expect("they came from a file");
+    let file = generation_file(&remote);
+    // No member can leave the new generation, so this must not turn out afterwards.
+    tempfile::tempfile_in(std::path::absolute(&file)?.with_file_name("."))
+        .with_context(|| format!("nothing was changed: cannot write {}", file.display()))?;
     let found = async {
         enter(&poll, &keep, generation).await?;
         generation::record(&file, generation)?;
-        if let Some(folder) = args.target.folder()? {
-            let mut here = keep.iter().filter(|member| folder.members().contains(member));
-            here.try_for_each(|&member| folder.pass_on_generation(&folder.member_folder(member)))?;
-        }
         anyhow::Ok(poll.0[&recovery.source].client.force(generation, keep.clone()).await?)
     };
     let founded = timeout(TIMEOUT, found).await.context("there was no answer in time").and_then(|it| it);
     let view = founded.context("the recovery may be half done: run this again")?;
-    say!("The cluster goes on in epoch {}, with the votes of {}.", view.epoch, list(&keep));
-    say!("Copy {} beside the configuration file of every router, binlog server,", file.display());
+    conclude(&args.target, &remote, &view, &recovery.give_up).await
+}
+
+fn generation_file(remote: &Remote) -> PathBuf {
+    remote.credentials.generation_file().expect("they came from a file")
+}
+
+/// Tells the operator what is left to do, and brings the files here up to date.
+async fn conclude(target: &Target, remote: &Remote, view: &View, given_up: &[MemberId]) -> Result<()> {
+    let voters = Vec::from_iter(view.membership.voters().map(|it| it.member));
+    say!("The cluster goes on in epoch {}, with the votes of {}.", view.epoch, list(&voters));
+    say!(
+        "Copy {} beside the configuration file of every router, binlog server,",
+        generation_file(remote).display()
+    );
     say!("archiver and operator that has another folder. Until then they reach no member.");
-    let recorded = record_removals(&args.target, &view.membership, &recovery.give_up).await;
-    recorded.context(
-        "the recovery is done, but these files still list those it gave up: `synod member remove` each",
-    )
+    let recorded = record(target, &view.membership, given_up).await;
+    recorded.context("the recovery is done, but these files are not up to date: run this again")
+}
+
+/// An earlier run may have been broken off after its election. This does the rest of that, or else fails with `refusal`.
+async fn conclude_again(args: &Args, remote: &Remote, refusal: anyhow::Error) -> Result<()> {
+    let generation = remote.credentials.generation();
+    let has_majority = matches!(refusal.downcast_ref(), Some(ForceRefused::HasMajority { .. }));
+    if !has_majority || generation == Generation(0) {
+        return Err(refusal);
+    }
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let view = &poll.best_log_node()?.1.view;
+    let forced = &view.membership;
+    let was_removed = |id: &MemberId| forced.revoked().oldest_valid(Identity::Member(*id)).generation > 0;
+    let given_up = Vec::from_iter(args.fenced.iter().copied().filter(was_removed));
+    let is_done = forced.generation() == generation && args.fenced.iter().all(|&id| forced.get(id).is_none());
+    if !is_done || given_up.is_empty() {
+        return Err(refusal);
+    }
+    conclude(&args.target, remote, view, &given_up).await
 }
 
 /// Takes the kept members into the new generation, and so away from all others.
@@ -100,10 +136,12 @@ async fn enter(poll: &ClusterPoll, keep: &[MemberId], generation: Generation) ->
     JoinSet::from_iter(entries).join_all().await.into_iter().try_for_each(|entered| entered.map(drop))
 }
 
-/// Does to the operator's files what `synod member remove` would.
-async fn record_removals(target: &Target, forced: &Membership, given_up: &[MemberId]) -> Result<()> {
+/// Gives the kept members' folders the generation, and does to the operator's files what `synod member remove` would.
+async fn record(target: &Target, forced: &Membership, given_up: &[MemberId]) -> Result<()> {
     let remote = target.remote()?;
     if let Some(folder) = target.folder()? {
+        let mut kept = folder.members().into_iter().filter(|&id| forced.get(id).is_some());
+        kept.try_for_each(|id| folder.pass_on_generation(&folder.member_folder(id)))?;
         for &id in given_up {
             cert::revoke_removed(&folder, &remote, id).await?;
             // `synod up` must not start it.
