@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use synod_paxos::{Config, Envelope, Message, Role};
+use synod_paxos::{Config, Envelope, Halt, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Epoch, MemberId};
 
@@ -51,7 +51,17 @@ fn assert_recovers(mut cluster: Cluster) {
         let leader = settled.expect("the cluster does not recover");
         let payment = cluster.append(leader);
         cluster.settle(&[A, B, C]);
-        assert_eq!(cluster.committed(), payment);
+        // The oracle does not watch a cluster with a liar.
+        let chosen =
+            if cluster.has_liar { cluster.core(leader).base().tip.position } else { cluster.committed() };
+        assert_eq!(chosen, payment);
+        assert!(
+            [A, B, C].iter().all(|&it| !cluster
+                .machine(it)
+                .outputs
+                .iter()
+                .any(|it| matches!(it, Output::Halt(_))))
+        );
         cluster.machine(leader).disk.verified = false;
         cluster.restart(leader);
         [A, B, C]
@@ -60,20 +70,32 @@ fn assert_recovers(mut cluster: Cluster) {
     }
 }
 
-/// Any number can be an epoch's nonce. A wrong one is like a wrong checksum: the member that gets it concludes that its log
-/// differs from a peer's, and stops. The other two must still choose a payment.
-fn assert_others_go_on(mut cluster: Cluster, misled: MemberId) {
-    cluster.run_for(4 * LEASE, &[A, B, C]);
+/// Any number can be an epoch's nonce, and one that differs is the sign of a forked log. So the member that gets it may stop, as
+/// for a wrong checksum. No other may, and they must choose a payment without it. It then gets empty folders, as the manual says.
+fn replace_if_stopped(cluster: &mut Cluster, misled: MemberId) {
+    let halts = |cluster: &mut Cluster, member| {
+        let halt = |it: &Output| if let Output::Halt(halt) = it { Some(*halt) } else { None };
+        Vec::from_iter(cluster.machine(member).outputs.iter().filter_map(halt))
+    };
     let others = Vec::from_iter([A, B, C].into_iter().filter(|&member| member != misled));
-    cluster.run_for(4 * LEASE, &others);
-    let leader = others
-        .iter()
-        .copied()
-        .find(|&member| cluster.role(member) == Role::Leader)
-        .expect("one of them leads");
-    let payment = cluster.append(leader);
-    cluster.settle(&others);
-    assert_eq!(cluster.core(leader).base().tip.position, payment);
+    let has_stopped = (0..40).any(|_| {
+        !halts(cluster, misled).is_empty() || {
+            cluster.run_for(LEASE / 10, &[A, B, C]);
+            false
+        }
+    });
+    if has_stopped {
+        assert!(matches!(halts(cluster, misled)[0], Halt::Differs { .. }));
+        cluster.run_for(4 * LEASE, &others);
+        let leader = others.iter().copied().find(|&member| cluster.role(member) == Role::Leader);
+        let payment = cluster.append(leader.expect("one of them leads"));
+        cluster.settle(&others);
+        assert_eq!(cluster.core(leader.unwrap()).base().tip.position, payment);
+        cluster.start_empty(misled);
+        cluster.run_for(LEASE, &[A, B, C]);
+        cluster.fill(misled);
+    }
+    others.into_iter().for_each(|member| assert_eq!(halts(cluster, member), []));
 }
 
 #[test]
@@ -90,7 +112,10 @@ fn no_number_in_any_message_stops_the_cluster() {
             let attempt = move || {
                 cluster.has_liar |= is_nonce_of_epoch;
                 cluster.receive(*to, [forged, envelope.clone()]);
-                if is_nonce_of_epoch { assert_others_go_on(cluster, *to) } else { assert_recovers(cluster) }
+                if is_nonce_of_epoch {
+                    replace_if_stopped(&mut cluster, *to);
+                }
+                assert_recovers(cluster);
             };
             if catch_unwind(AssertUnwindSafe(attempt)).is_err() {
                 harmful.push(format!("{}: {change}", kind(envelope)));
