@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use synod_telemetry::Metrics;
-use synod_types::{ClusterId, Generation, Identity, Revocations, Serial};
+use synod_types::{ClusterId, Epoch, Generation, Identity, Revocations, Serial};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -151,8 +151,18 @@ impl Credentials {
         self.current.lock().advance_to(generation);
     }
 
-    /// Moves on to the generation that the file names by now.
+    /// The epoch of the last recovery below level 4 that their [files record](generation::forced_epoch_beside), or 0.
+    pub fn forced_epoch(&self) -> Epoch {
+        self.current.lock().forced_epoch
+    }
+
+    /// Moves on to the generation and the forced epoch that the files name by now.
     pub fn reload_generation(&self) -> Result<(), Error> {
+        if let Some(authority) = self.authority_file() {
+            let recorded = Epoch(generation::read_number(&generation::forced_epoch_beside(&authority))?);
+            let mut current = self.current.lock();
+            current.forced_epoch = current.forced_epoch.max(recorded);
+        }
         self.generation_file()
             .map_or(Ok(()), |file| generation::read(&file).map(|named| self.advance_to(named)))
     }

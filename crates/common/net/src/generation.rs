@@ -2,12 +2,14 @@
 //!
 //! The file lies beside the process's configuration file, and holds one number. Without it the generation is 0. Its name
 //! has the cluster's ID, so that the files of several clusters can share a folder.
+//!
+//! A recovery below format level 4 founded no generation. It left its epoch in a file beside the CA file, which is still read.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use synod_types::{ClusterId, Generation};
+use synod_types::{ClusterId, Epoch, Generation};
 
 use crate::Error;
 use crate::socket::{Socket, WeakSocket};
@@ -17,11 +19,20 @@ pub fn file_in(folder: &Path, cluster: ClusterId) -> PathBuf {
     folder.join(format!("generation-{cluster}"))
 }
 
+/// Where a recovery below level 4 has recorded its epoch, for the holder of the CA file at `authority`.
+pub fn forced_epoch_beside(authority: &Path) -> PathBuf {
+    authority.with_file_name("forced-epoch")
+}
+
 /// Reads the file.
 pub fn read(file: &Path) -> Result<Generation, Error> {
+    read_number(file).map(Generation)
+}
+
+pub(crate) fn read_number(file: &Path) -> Result<u64, Error> {
     let parsed = match fs::read_to_string(file) {
-        Ok(text) => text.trim().parse().map(Generation).map_err(|_| "it is not a number".into()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Generation(0)),
+        Ok(text) => text.trim().parse().map_err(|_| "it is not a number".into()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
         Err(error) => Err(error.to_string()),
     };
     parsed.map_err(|why: String| Error::Setup(format!("cannot read {}: {why}", file.display())))
@@ -33,7 +44,8 @@ pub fn record(file: &Path, generation: Generation) -> Result<(), Error> {
         return Ok(());
     }
     let write = || {
-        let draft = file.with_extension(std::process::id().to_string());
+        // Operators copy `generation-*`, which must not match a draft that a crash has left.
+        let draft = file.with_file_name(format!(".generation.{}", std::process::id()));
         let mut written = File::create(&draft)?;
         writeln!(written, "{generation}")?;
         written.sync_all()?;
@@ -48,6 +60,8 @@ pub fn record(file: &Path, generation: Generation) -> Result<(), Error> {
 pub(crate) struct Current {
     pub generation: Generation,
     pub file: Option<PathBuf>,
+    /// See [`Credentials::forced_epoch`](crate::Credentials::forced_epoch).
+    pub forced_epoch: Epoch,
     connections: Vec<WeakSocket>,
 }
 

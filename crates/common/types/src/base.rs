@@ -88,9 +88,18 @@ impl Base {
                     primary,
                     nonce,
                 });
+                self.learn_level();
             }
             Record::Membership(membership) => self.membership = membership.clone(),
             Record::Batch(batch) => self.tip = batch.through(),
+        }
+    }
+
+    /// Each founder writes its own first level, and a leader raises only its own. The nonce of its epoch tells the others.
+    pub fn learn_level(&mut self) {
+        if self.membership.level() < Record::NONCE_LEVEL && self.epochs.last().is_some_and(|it| it.nonce != 0)
+        {
+            self.membership = self.membership.raised_to(Record::NONCE_LEVEL);
         }
     }
 

@@ -61,7 +61,10 @@ pub struct View {
     pub membership: Membership,
     /// The lease period.
     pub lease: Duration,
-    // Tags 640 and 641 stay unused, since builds of level 3 send them here.
+    /// Below level 4, its log has no forced recovery later than this epoch.
+    #[serde(default, with = "Added::<640>")]
+    pub last_recovery: Option<Epoch>,
+    // Tag 641 stays unused, since builds of level 3 send it here.
 }
 
 impl View {

@@ -34,7 +34,7 @@ pub(crate) struct FollowerState {
 pub(crate) enum Mismatch {
     /// This log lacks the entry that the slice follows, or can no longer tell.
     Gap,
-    /// The slice contradicts an entry that this node knows to be chosen.
+    /// The slice contradicts an entry that this node knows to be chosen, or an earlier release's recovery has given one up.
     Diverged,
     /// Both logs have this slot with the same epoch, and yet they differ there or before.
     Differs(Slot),
@@ -84,7 +84,10 @@ impl Core {
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
         Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
-        self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
+        // Across a recovery, the same positions may mean other transactions.
+        if !heartbeat.epoch.is_forced_since(self.local.log.last_epoch()) {
+            self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
+        }
         if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.local.leader_lease))
         {
             self.state = State::Follower;
@@ -122,6 +125,9 @@ impl Core {
 
     /// Makes this log agree with a slice of another, and returns the slot up to which it does.
     pub(crate) fn take_slice(&mut self, now: Time, slice: LogSlice) -> Result<Slot, Mismatch> {
+        if self.is_given_up_by(&slice) {
+            return Err(Mismatch::Diverged);
+        }
         if let Some(slot) = self.first_difference(&slice) {
             return Err(Mismatch::Differs(slot));
         }
@@ -150,6 +156,14 @@ impl Core {
             matched = matched.next();
         }
         Ok(matched)
+    }
+
+    /// Whether a recovery below level 4 went on from a lower log than this one. What it lacks may be the only copy of an
+    /// acknowledged commit, even if this node does not know that it is chosen.
+    fn is_given_up_by(&self, slice: &LogSlice) -> bool {
+        let log = &self.local.log;
+        let missed = slice.forks.iter().find(|fork| fork.epoch.is_forced_since(log.last_epoch()));
+        missed.is_some_and(|fork| fork.from < log.height())
     }
 
     /// Paxos lets an epoch write each slot only once, so logs are matched by their epochs. Disks that have

@@ -36,7 +36,8 @@ struct PendingChange {
 }
 
 impl Log {
-    pub fn new(base: Base) -> Self {
+    pub fn new(mut base: Base) -> Self {
+        base.learn_level();
         let (floor, tip) = (base.slot, base.tip);
         let entries = VecDeque::new();
         Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None }
@@ -231,7 +232,7 @@ impl Log {
     }
 
     /// See [`LogSlice::forks`]. A cluster is upgraded while it works, so its recoveries are chosen.
-    fn forks(&self) -> Vec<Fork> {
+    pub fn forks(&self) -> Vec<Fork> {
         let base = &self.base;
         if base.membership.level() >= Generation::LEVEL || !base.epoch().is_forced_since(Epoch(0)) {
             return Vec::new();

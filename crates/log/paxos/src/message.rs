@@ -143,8 +143,8 @@ pub struct LogSlice {
     pub after_epoch: Epoch,
     /// Consecutive entries, or none.
     pub entries: Vec<Entry>,
-    /// Every forced recovery in the whole log, oldest first. Only a build below level 4 reads it, and would ignore a leader
-    /// that left out a recovery which it knows of.
+    /// Every forced recovery in the whole log, oldest first. It is empty from level 4 on, where generations keep the
+    /// members that were given up apart.
     pub forks: Vec<Fork>,
     /// The running checksum at `after`, to catch a log that has that slot and epoch but other transactions. A
     /// leader leaves it out once the follower has matched, since each later batch names the tip that it follows.

@@ -111,6 +111,7 @@ fn is_sound_slice(slice: &LogSlice, epoch: Epoch, generation: Generation) -> boo
         Record::Epoch { .. } | Record::Batch(_) => true,
     };
     slice.after_epoch <= epoch
+        && slice.forks.iter().all(|fork| fork.epoch <= epoch)
         && slice.base.as_ref().is_none_or(|base| is_sound_base(base, generation) && follows(base))
         && slice.entries.iter().all(is_sound_entry)
 }

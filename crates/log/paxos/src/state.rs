@@ -121,7 +121,8 @@ impl Core {
             return;
         }
         let Envelope { from, witnesses, message } = envelope;
-        self.election_timer.hear(from.reached.promised);
+        let log = if let Message::ProbeGranted { summary } = &message { Some(summary) } else { None };
+        self.hear_epoch(from.reached.promised, log);
         let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
         match message {

@@ -26,7 +26,7 @@ pub struct Route {
     pub logs: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
-    /// What an operator must do, if a member is in a later generation than this process.
+    /// What an operator must know, if a forced recovery keeps this process from every member.
     pub advice: Option<String>,
 }
 
@@ -66,11 +66,8 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
     let mut views = Views::new(credentials.clone(), peers);
     loop {
         let mut route = Route::default();
-        if let Some(Weighed { views: believed, highest, later }) = views.weigh() {
+        if let Some(Weighed { views: believed, highest, advice }) = views.weigh() {
             credentials.revoke(&agreed_revocations(&believed));
-            let advice = later.map(|(member, later)| {
-                format!("at member {member}, {}", credentials.explain_generation(later))
-            });
             route = Route { highest: Some(highest), advice, ..directory.route(believed) };
         }
         if publish.borrow().health() != route.health() {
@@ -163,7 +160,7 @@ mod tests {
         let view = |epoch, primary, port| {
             let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
             let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
-            View { epoch: Epoch(epoch), primary: Some(primary), membership, lease }
+            View { epoch: Epoch(epoch), primary: Some(primary), membership, lease, last_recovery: None }
         };
         let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
         let mut leads_to = |views| directory.route(views).primary.unwrap().1;
@@ -181,6 +178,7 @@ mod tests {
             primary: None,
             membership: both.removing(member),
             lease: Duration::from_secs(1),
+            last_recovery: None,
         };
         assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());
         assert_eq!(&agreed_revocations(&[without(A), without(B), without(B)]), both.removing(B).revoked());

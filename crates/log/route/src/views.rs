@@ -10,7 +10,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
-use synod_client::{Client, Credentials, Identity, View};
+use synod_client::{Client, Credentials, Identity, OlderRecoveries, View};
 use synod_config::Peer;
 use synod_types::{Epoch, Generation, Hearsay, MemberId, Revocations, Serial};
 use tokio::sync::watch;
@@ -32,8 +32,8 @@ pub(crate) struct Weighed {
     pub views: Vec<View>,
     /// The highest epoch that their senders have ever reported.
     pub highest: Epoch,
-    /// A member that is in a later generation, and that generation. Nothing else counts then.
-    pub later: Option<(MemberId, Generation)>,
+    /// What an operator must know, if a forced recovery keeps a member from counting.
+    pub advice: Option<String>,
 }
 
 pub(crate) struct Views {
@@ -137,6 +137,11 @@ impl Views {
             watch.newest.take_if(|(_, shown)| is_removed(member, *shown));
             present.push(view);
         }
+        let newest =
+            self.watches.iter().filter_map(|(&(member, _), it)| Some((member, it.newest.as_ref()?.0.epoch)));
+        let filed = self.filed.iter().map(|&(member, _)| member);
+        let (older, mut advice) =
+            (OlderRecoveries::new(&self.credentials, filed.collect(), newest.collect()), None);
         let heard = self.watches.iter().zip(present).filter_map(|((&(member, _), watch), present)| {
             let shown = watch.client.shown();
             if let Some(later) = watch.client.later_generation().filter(|_| !is_removed(member, shown)) {
@@ -145,6 +150,10 @@ impl Views {
             }
             let (newest, shown) = watch.newest.as_ref()?;
             let hearsay = Hearsay { member, shown: *shown, revoked: newest.membership.revoked() };
+            if let Some(doubt) = older.doubt(member, newest) {
+                advice = Some(doubt);
+                return Some((hearsay, Ok((Epoch(0), None))));
+            }
             Some((hearsay, Ok((newest.epoch, present.map(|view| (member, view))))))
         });
         let (hearsay, heard): (Vec<_>, Vec<_>) = heard.unzip();
@@ -152,15 +161,17 @@ impl Views {
             heard.into_iter().zip(Hearsay::believed(&hearsay)).filter(|(_, is)| *is).map(|(it, _)| it);
         let (epochs, present): (Vec<_>, Vec<_>) = match believed.collect() {
             Ok(believed) => believed,
-            Err(later) => {
+            Err((member, later)) => {
                 self.waits_until = None;
-                return Some(Weighed { later: Some(later), ..Weighed::default() });
+                let advice = format!("at member {member}, {}", self.credentials.explain_generation(later));
+                return Some(Weighed { advice: Some(advice), ..Weighed::default() });
             }
         };
         let highest = epochs.into_iter().max().unwrap_or_default();
-        // A recovery below level 4 founded no generation, so the members that it gave up show only by their epochs.
-        let counts = |(_, view): &(_, View)| !highest.is_forced_since(view.epoch);
-        let mut views: Vec<_> = present.into_iter().flatten().filter(counts).collect();
+        let missed = |(member, view): &(_, View)| older.missed(*member, view.epoch, highest);
+        let (mut views, behind): (Vec<_>, Vec<_>) =
+            present.into_iter().flatten().partition(|it| missed(it).is_none());
+        let advice = advice.or_else(|| behind.iter().find_map(missed)).filter(|_| views.is_empty());
         // A member that answers at two addresses is not two witnesses.
         views.sort_by_key(|(member, view)| (*member, Reverse(view.epoch)));
         views.dedup_by_key(|(member, _)| *member);
@@ -175,6 +186,6 @@ impl Views {
             }
             self.waits_until = None;
         }
-        Some(Weighed { views: views.into_iter().map(|(_, view)| view).collect(), highest, later: None })
+        Some(Weighed { views: views.into_iter().map(|(_, view)| view).collect(), highest, advice })
     }
 }

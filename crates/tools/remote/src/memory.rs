@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use synod_client::Credentials;
+use synod_client::{Credentials, OlderRecoveries, View};
 use synod_types::{Epoch, Generation, Hearsay, Identity, MemberId, Revocations, Serial};
 
 use crate::PolledMember;
@@ -18,9 +18,8 @@ pub(crate) struct Memory {
 
 #[derive(Default)]
 struct Heard {
-    /// The highest epoch that it has reported, and the revocations that it knew of then.
-    epoch: Epoch,
-    revoked: Revocations,
+    /// The view with the highest epoch that it has reported.
+    view: Option<View>,
     shown: Option<Serial>,
     /// The later generation that it was in when it was last reached.
     later: Option<Generation>,
@@ -28,8 +27,13 @@ struct Heard {
 
 impl Memory {
     /// Notes the answers, and strikes out those of removed members. If a member that is believed has gone on to a later
-    /// generation, it strikes out all: the others may have been given up.
-    pub fn weigh(&mut self, credentials: &Credentials, asked: &mut [(MemberId, PolledMember)]) {
+    /// generation, it strikes out all: the others may have been given up. `filed` are the members in the configuration file.
+    pub fn weigh(
+        &mut self,
+        credentials: &Credentials,
+        filed: Vec<MemberId>,
+        asked: &mut [(MemberId, PolledMember)],
+    ) {
         if self.generation != credentials.generation() {
             *self = Self { generation: credentials.generation(), heard: BTreeMap::new() };
         }
@@ -38,22 +42,44 @@ impl Memory {
         self.heard.retain(|&(member, _), it| {
             it.later.is_none() || !it.shown.is_some_and(|shown| is_revoked(member, shown))
         });
-        let hearsay = self.heard.iter().map(|(&(member, _), Heard { shown, revoked, .. })| Hearsay {
+        let nothing = Revocations::default();
+        let hearsay = self.heard.iter().map(|(&(member, _), Heard { shown, view, .. })| Hearsay {
             member,
             shown: *shown,
-            revoked,
+            revoked: view.as_ref().map_or(&nothing, |view| view.membership.revoked()),
         });
+        let epochs =
+            self.heard.iter().filter_map(|(&(member, _), it)| Some((member, it.view.as_ref()?.epoch)));
+        let (older, mut highest) = (OlderRecoveries::new(credentials, filed, epochs.collect()), Epoch(0));
         for (((id, log), heard), is_believed) in
             self.heard.iter().zip(Hearsay::believed(&Vec::from_iter(hearsay)))
         {
+            let distrust = match is_believed {
+                true => heard.view.as_ref().and_then(|view| older.doubt(*id, view)),
+                false => Some(format!("another member says that member {id} was removed")),
+            };
+            if let Some(view) = heard.view.as_ref().filter(|_| distrust.is_none()) {
+                highest = highest.max(view.epoch);
+            }
             for (member, polled) in asked.iter_mut() {
                 let has_answered = polled.log.is_ok() || heard.later.is_some();
-                if !is_believed && member == id && polled.addresses.log == *log && has_answered {
-                    strike_out(polled, format!("another member says that member {id} was removed"));
-                } else if let Some(later) = heard.later.filter(|_| is_believed) {
+                if let Some(later) = heard.later.filter(|_| is_believed) {
                     strike_out(polled, format!("at member {id}, {}", credentials.explain_generation(later)));
+                } else if let Some(why) = &distrust
+                    && member == id
+                    && polled.addresses.log == *log
+                    && has_answered
+                {
+                    strike_out(polled, why.clone());
                 }
             }
+        }
+        // Such answers do no harm beside one that outranks them, and a newcomer's looks the same.
+        let answers = asked.iter().filter_map(|(id, it)| Some((*id, it.log.as_ref().ok()?.promised)));
+        if let Some((id, promised)) = answers.max_by_key(|&(_, promised)| promised)
+            && let Some(why) = older.missed(id, promised, highest)
+        {
+            asked.iter_mut().for_each(|(_, polled)| strike_out(polled, why.clone()));
         }
     }
 
@@ -70,8 +96,8 @@ impl Memory {
             *heard = Heard::default();
         }
         (heard.shown, heard.later) = (shown, later);
-        if let Some(view) = view.filter(|view| view.epoch >= heard.epoch) {
-            (heard.epoch, heard.revoked) = (view.epoch, view.membership.revoked().clone());
+        if let Some(view) = view.filter(|view| heard.view.as_ref().is_none_or(|it| it.epoch <= view.epoch)) {
+            heard.view = Some(view.clone());
         }
     }
 }

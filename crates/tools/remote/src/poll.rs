@@ -80,7 +80,7 @@ impl Remote {
                 PollAnswer::Store(answer) => polled.store = answer,
             }
         }
-        self.memory.lock().weigh(&self.credentials, &mut asked);
+        self.memory.lock().weigh(&self.credentials, self.peers.keys().copied().collect(), &mut asked);
         // Of several answers for one member the last is kept, so the newest goes there.
         asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));
         let poll = ClusterPoll(asked.into_iter().collect());

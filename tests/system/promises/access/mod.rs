@@ -3,6 +3,7 @@
 mod certificates;
 mod crowds;
 mod messages;
+mod older_recoveries;
 mod removal;
 mod stale_member;
 pub mod strays;

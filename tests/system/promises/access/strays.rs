@@ -14,24 +14,24 @@ use tokio::process::{Child, Command};
 use super::removal::THREE;
 use super::*;
 
-const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY)";
+pub const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY)";
 
 /// Runs a command as on an operator's own machine, where no other folder is within its reach.
-async fn operator(cluster: &Cluster, line: &str) -> Run {
+pub async fn operator(cluster: &Cluster, line: &str) -> Run {
     synod(&format!("{line} --config {}", cluster.folder.admin_file().display())).await
 }
 
-async fn is_primary(cluster: &Cluster, member: u8) -> bool {
+pub async fn is_primary(cluster: &Cluster, member: u8) -> bool {
     let Ok(mut session) = Connection::open(&cluster.options(member)).await else { return false };
     session.query("SELECT synod_txn_id()").await.is_ok()
 }
 
-async fn assert_no_route(cluster: &Cluster) {
+pub async fn assert_no_route(cluster: &Cluster) {
     assert_eq!(Connection::open(&cluster.router_options()).await.err().and_then(|it| it.code()), Some(1040));
 }
 
 /// Commits a row through the router, and returns the transaction's ID.
-async fn pay(cluster: &Cluster, row: u32) -> String {
+pub async fn pay(cluster: &Cluster, row: u32) -> String {
     let sql = format!(
         "BEGIN; DELETE FROM t WHERE id = {row}; INSERT INTO t VALUES ({row}); SELECT synod_txn_id(); COMMIT"
     );

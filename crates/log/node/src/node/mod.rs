@@ -156,6 +156,7 @@ fn view_of(core: &Core, now: Time) -> View {
         primary: core.primary(now).map(|(_, member)| member),
         membership: core.base().membership.clone(),
         lease: core.config().lease,
+        last_recovery: core.last_recovery(),
     }
 }
 

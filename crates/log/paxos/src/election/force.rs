@@ -9,7 +9,7 @@
 //!
 //! Between the two steps no ordinary election can be won, so a recovery that fails is simply forced again.
 
-use synod_types::{Entry, Generation, NodeId, Position, Revocations, Survivor};
+use synod_types::{Entry, Epoch, Generation, NodeId, Position, Revocations, Survivor};
 
 use super::Forced;
 use crate::{Accept, Core, Heartbeat, Message, Time};
@@ -32,6 +32,12 @@ impl Core {
             generation: self.local.generation,
             promised: self.local.promised,
         }
+    }
+
+    /// Below level 4, the latest epoch of this log that may have been a recovery, or 0.
+    pub fn last_recovery(&self) -> Option<Epoch> {
+        let last = self.local.log.forks().last().map_or(Epoch(0), |fork| fork.epoch);
+        (self.base().membership.level() < Generation::LEVEL).then_some(last)
     }
 
     /// The generation that this node is in.

@@ -4,11 +4,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use synod_types::{Epoch, MemberId, Position, Preference, Slot};
+use synod_types::{Epoch, Generation, MemberId, Position, Preference, Slot};
 
 use crate::local::Local;
 use crate::state::State;
-use crate::{Config, Core, Time};
+use crate::{Config, Core, LogSummary, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ElectionTimer {
@@ -39,11 +39,6 @@ impl ElectionTimer {
             wanted,
             yields_to_the_sick: false,
         }
-    }
-
-    /// Notes that a peer has promised `epoch`, so that this node's next candidacy goes above it.
-    pub fn hear(&mut self, epoch: Epoch) {
-        self.highest_seen = self.highest_seen.max(epoch);
     }
 
     /// Notes that this node begins to fetch a log of that height. That counts against it only until every member
@@ -91,6 +86,20 @@ impl ElectionTimer {
 }
 
 impl Core {
+    /// Notes that a peer has promised `epoch`, so that this node's next candidacy goes above it.
+    ///
+    /// Below level 4 a later era may be a recovery that gave this node up, which it must not outbid. So that counts only if
+    /// the peer has described its `log`, and that lacks the recovery.
+    pub(crate) fn hear_epoch(&mut self, epoch: Epoch, log: Option<&LogSummary>) {
+        let (own, promised) = (&self.local.log, self.local.promised);
+        if own.membership().level() >= Generation::LEVEL
+            || !epoch.is_forced_since(promised)
+            || log.is_some_and(|log| !log.last_epoch.is_forced_since(own.last_epoch()))
+        {
+            self.election_timer.highest_seen = self.election_timer.highest_seen.max(epoch);
+        }
+    }
+
     /// When this node will stand unless something changes, and whether for a vacant epoch.
     pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
         // A leader stands too, if its epoch has no primary, or none any more: a new lease takes a new

@@ -116,7 +116,7 @@ impl Core {
     pub(crate) fn handle_preempted(&mut self, now: Time, promised: Epoch) {
         // Resign even if that epoch has no leader, because the sender accepts nothing until an election
         // goes above it.
-        self.election_timer.hear(promised);
+        self.hear_epoch(promised, None);
         if matches!(self.state, State::Leader(_)) && promised > self.local.promised {
             self.resign(now, Reason::Preempted);
         }

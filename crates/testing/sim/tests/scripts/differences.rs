@@ -139,6 +139,28 @@ fn a_leader_raises_an_old_level_before_it_grants_a_lease() {
     }
 }
 
+/// No store serves below level 3, and a leader that was created at it raises nothing.
+#[test]
+fn a_founder_that_was_created_below_level_3_learns_it_from_a_leader_that_was_not() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    let founders = Membership::founding([A, B, C].map(|it| (it, Default::default()))).raised_to(Level(2));
+    let mut disk = cluster.machine(B).disk.clone();
+    disk.durable.base.membership = founders.clone();
+    cluster.start_on(B, disk);
+    cluster.has_liar = true;
+    cluster.settle(&[A, B, C]);
+    cluster.elect(A, &[A, B, C]);
+    cluster.run_for(LEASE, &[A, B, C]);
+    assert_eq!(cluster.core(B).base().membership.level(), Level::SERVED);
+
+    // 0f3f3aec has followed that leader, and stayed at level 2.
+    let Recovered { durable, entries, .. } = &mut cluster.machine(B).disk;
+    entries.drain(..).for_each(|entry| durable.base.advance(&entry));
+    durable.base.membership = founders;
+    cluster.restart(B);
+    assert_eq!(cluster.core(B).base().membership.level(), Level::SERVED);
+}
+
 /// Each founder writes its own first state, at the newest level of the build that it then has.
 #[test]
 fn founders_that_were_created_at_different_levels_follow_each_other() {

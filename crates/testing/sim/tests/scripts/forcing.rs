@@ -281,19 +281,14 @@ fn a_kept_member_without_the_forced_log_does_not_help_the_others_to_outbid_it() 
     assert!([C, D, E].iter().all(|&member| cluster.core(member).base().tip.position == payment));
 }
 
-/// Below level 4 a recovery left the members that it gave up in the membership, without votes. A is still away, C has come
-/// back, and D has been added since and has yet to start.
-#[test]
-fn a_member_that_an_earlier_release_gave_up_is_removed_if_it_is_still_away() {
-    let mut cluster = Cluster::led_by_a(3, Cluster::config());
-    cluster.run_for(2 * LEASE, &[A, B, C]);
+/// Gives B the log that a recovery below level 4 has left, and returns its epoch. The `others` stay, without votes.
+fn force_b_as_before_level_4(cluster: &mut Cluster, others: &[MemberId]) -> Epoch {
     // The oracle knows nothing of these entries.
     cluster.has_liar = true;
     let Recovered { durable, entries, .. } = &mut cluster.machine(B).disk;
     entries.drain(..).for_each(|entry| durable.base.advance(&entry));
     let learner = |id| Member { id, vote: None, addresses: Default::default() };
-    let membership =
-        [A, C, D].into_iter().fold(durable.base.membership.clone(), |it, id| it.with(learner(id)));
+    let membership = others.iter().fold(durable.base.membership.clone(), |it, &id| it.with(learner(id)));
     assert!(membership.level() < Generation::LEVEL);
     let epoch = Epoch(11).forced_for(B, SINCE_1970);
     for record in [
@@ -302,11 +297,99 @@ fn a_member_that_an_earlier_release_gave_up_is_removed_if_it_is_still_away() {
     ] {
         durable.base.advance(&Entry { slot: durable.base.slot.next(), epoch, position: Position(0), record });
     }
-    let witness = durable.witnesses.iter_mut().find(|seen| seen.node.member == C).unwrap();
-    witness.reached.promised = epoch;
+    epoch
+}
+
+/// A is still away, C has come back, and D has been added since and has yet to start.
+#[test]
+fn a_member_that_an_earlier_release_gave_up_is_removed_if_it_is_still_away() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.run_for(2 * LEASE, &[A, B, C]);
+    let epoch = force_b_as_before_level_4(&mut cluster, &[A, C, D]);
+    let witnesses = &mut cluster.machine(B).disk.durable.witnesses;
+    witnesses.iter_mut().find(|seen| seen.node.member == C).unwrap().reached.promised = epoch;
 
     cluster.restart(B);
     cluster.elect(B, &[B]);
     cluster.run_for(2 * LEASE, &[B]);
     assert_eq!(Vec::from_iter(cluster.core(B).base().membership.members().iter().map(|it| it.id)), [B, C, D]);
+}
+
+/// A and C have acknowledged a payment, which C does not know to be chosen. B removes nobody, as a leader of 0f3f3aec would not.
+#[test]
+fn a_member_that_an_earlier_release_gave_up_keeps_what_the_recovery_lacks() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let payment = cluster.append(A);
+    cluster.deliver(A, C);
+    cluster.deliver(C, A);
+    assert_eq!(cluster.core(A).base().tip.position, payment);
+    cluster.in_flight.clear();
+    force_b_as_before_level_4(&mut cluster, &[A, C]);
+    cluster.machine(B).disk.durable.witnesses.clear();
+    cluster.restart(B);
+    cluster.elect(B, &[B]);
+    let flushed = cluster.append(B);
+    cluster.machine(B).store.as_mut().unwrap().flushed = flushed;
+
+    for member in [A, C] {
+        cluster.restart(member);
+        cluster.run_for(2 * LEASE, &[B, member]);
+        let outputs = &cluster.machine(member).outputs;
+        let is_loss = |it: &Output| matches!(it, Output::Event(Event::Cut { .. }) | Output::Skipped { .. });
+        assert!(!outputs.iter().any(is_loss), "member {member} has dropped the payment");
+        assert!(outputs.iter().any(|it| matches!(it, Output::Halt(_))), "member {member} goes on");
+        assert_eq!(cluster.core(B).retention().flushed, flushed);
+        assert_eq!(cluster.core(member).retention().flushed, Position(0), "member {member} may trim it");
+    }
+}
+
+/// A and C have gone on by themselves. B comes back and deposes A, and nothing else of it gets through.
+#[test]
+fn members_that_an_earlier_release_gave_up_do_not_outbid_the_recovery_that_they_hear_of() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let forced = force_b_as_before_level_4(&mut cluster, &[A, C]);
+    cluster.machine(B).disk.durable.promised = forced;
+    cluster.in_flight.clear();
+    cluster.restart(B);
+    cluster.now += LEASE / 5;
+    cluster.poll(A);
+    cluster.deliver(A, B);
+    let mut answers = cluster.intercept(B, A);
+    answers.retain(|it| matches!(it.message, Message::Preempted { .. }));
+    cluster.receive(A, answers);
+    cluster.sends_probes = true;
+    assert!(!cluster.core(A).has_joined_leader());
+    cluster.now += 2 * LEASE;
+    cluster.step(A, Core::campaign);
+
+    cluster.run_for(3 * LEASE, &[A, C]);
+    assert!(leader_among(&cluster, &[A, C]).is_some());
+    for member in [A, C] {
+        assert!(cluster.core(member).promised() < forced, "member {member} outranks the recovery");
+    }
+}
+
+/// D has promised the epoch of an earlier release's force that failed, and its answers to probes come only after the others' have elected.
+#[test]
+fn a_member_that_has_promised_a_failed_force_is_led_again_though_it_answers_late() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.now += LEASE;
+    let tried = Epoch(11).forced_for(C, SINCE_1970);
+    cluster.machine(D).disk.durable.promised = tried;
+    cluster.restart(D);
+    cluster.in_flight.clear();
+
+    cluster.sends_probes = true;
+    for _ in 0..100 {
+        cluster.now += LEASE / 20;
+        for member in [A, B, E] {
+            let _ = cluster.step(member, |core, now| core.renew(now, core.promised()));
+        }
+        while !cluster.in_flight.is_empty() {
+            let next = cluster.in_flight.iter().position(|(_, sent)| sent.from.node.member != D);
+            let (to, envelope) = cluster.in_flight.remove(next.unwrap_or(0));
+            cluster.receive(to, (to != C).then_some(envelope));
+        }
+    }
+    assert!(cluster.core(A).promised() > tried && cluster.core(D).has_joined_leader());
 }

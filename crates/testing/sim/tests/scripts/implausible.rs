@@ -1,6 +1,6 @@
 //! Messages that no sound peer can have sent are dropped whole, and reported.
 
-use synod_paxos::{Accept, Envelope, Event, LogSlice, Message, Output};
+use synod_paxos::{Accept, Envelope, Event, Fork, LogSlice, Message, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Base, Epoch, EpochStart, MemberId, Membership, Position, Record, Slot};
 
@@ -43,7 +43,10 @@ fn listing_a_twice() -> Membership {
 #[test]
 fn a_slice_that_no_log_could_hold_is_refused_from_a_leader_and_from_a_voter() {
     type Flaw = (&'static str, fn(&mut LogSlice));
-    let flaws: [Flaw; 11] = [
+    let flaws: [Flaw; 12] = [
+        ("a recovery forced in a later epoch", |slice| {
+            slice.forks.push(Fork { epoch: Epoch(9_000_001), from: (Epoch(0), Slot(1)) });
+        }),
         ("an epoch above the sender's", |slice| (slice.base, slice.after_epoch) = (None, Epoch(91))),
         ("entries that do not follow the base", |slice| slice.after = slice.after.next()),
         ("a record of no voters", |slice| {

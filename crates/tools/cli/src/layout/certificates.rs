@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
-use synod_net::{Authority, Certificate, CertificateInfo, CertificateOptions, Identity, revocation_list};
+use synod_net::{
+    Authority, Certificate, CertificateInfo, CertificateOptions, Identity, generation, revocation_list,
+};
 use synod_types::{ClusterId, Revocations, Serial};
 
 use super::Folder;
@@ -151,6 +153,11 @@ impl Folder {
             self.copy_named_files(member, to, member)?;
         }
         self.pass_on_generation(files(to)[0].parent().expect("it is inside the folder"))?;
+        let forced_epoch =
+            |folder: &Self, holder| generation::forced_epoch_beside(&folder.files_of(holder).ca);
+        if forced_epoch(self, Identity::Admin).exists() {
+            write_secret(&forced_epoch(to, holder), &read(&forced_epoch(self, Identity::Admin))?)?;
+        }
         to.write_revocations(holder, &self.revocations()?)
     }
 
