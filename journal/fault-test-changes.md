@@ -2103,7 +2103,9 @@ At level 1 an epoch has no nonce, so `no_number_in_any_message_stops_the_cluster
 makes its recipient conclude that its log has forked, and stop. 0f3f3aec does the same. For those 16 copies of a message the test now demands that the other two members still choose a payment.
 All other numbers are judged as before.
 
-*Check: pending*
+*Check,* by reading and by a run: the new level is right, but the 16 cases were weaker than they had to be. They did not look at which members had stopped, and dropped the restarts and the demand that all three end level.
+The old demand cannot stand whole. At level 3 a leader draws any number as its nonce, and a member that meets another one [must stop](../docs/operating/incidents.md#logs-that-contradict-each-other), since its log may have forked.
+The old test passed only at a level at which no cluster serves. See [the stricter form](#a-wrong-nonce-stops-only-the-member-that-gets-it).
 
 ### Tests of clusters that serve below format level 3 are gone
 
@@ -2118,7 +2120,9 @@ No store serves below level 3, so these tests could no longer set their clusters
 
 `a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log` now attaches its store before the first election, since that raises the level. Its three assertions are the same.
 
-*Check: pending*
+*Check,* by reading and by runs: weaker by the two cases that it names, which can both still happen. They are back, as `a_statement_about_accounts_does_not_stand_in_for_the_first_logging_of_the_users` and
+`a_member_that_has_caught_up_logs_the_users_unless_its_entries_have_changed` in `older_folders::accounts`. The recordings hold the statements of the other eight, and their expected failures have become demands.
+The two that restarted a member in doubt had no successor either, and [that hid a bug](bugs/old-password-works-as-a-member-starts.md), which has its test now. The last two rows tested code that is gone.
 
 ### A call's second try reads `unclear`
 
@@ -2197,7 +2201,9 @@ See [the decision](force.md#generations). Every call of `member force` now names
 | `strays::a_reader_that_has_followed_a_recovery...` | The reader is given the file. In this and two other tests of `strays`, the expected message is the new one |
 | `backup::interruptions::a_backup_whose_rows_are_given_up...` | The source's store stays up as before, at an address that the operator's file no longer has. A second test powers it off |
 
-*Check: pending*
+*Check,* by reading and by runs: as strict for a force of this release. Where two histories used to meet, the tests now demand that they never do and that no file moves, which is more.
+It was weaker for a cluster that 0f3f3aec has forced, where they can still meet, and [four protections had gone with their tests](bugs/upgrade-forgets-an-older-force.md). Those are back, in `access::older_recoveries`,
+the scripts about an earlier release, the script about a failed force's promise, and the case of `implausible`. The scripts about a rival are not: below level 4 a kept member no longer tells a rival apart, which that entry lists as left.
 
 ### The start of the file after a void record must be refused
 
@@ -2273,5 +2279,12 @@ In `doctor.py`, "commits without an answer" also removes the waits that could ex
 
 `a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_rejoins` passed without the erasing of an unfinished record, which it is meant to check. It now kills the old primary's store and removes
 the last segment that has part of the record, as a power cut can. It waits for three segments with parts, where it waited for 32 MiB. The final assertions are the same, and without the erasing the member never catches up.
+
+*Check: pending*
+
+### A wrong nonce stops only the member that gets it
+
+For its 16 inflated nonces, `no_number_in_any_message_stops_the_cluster` now demands that no other member stops, and that the recipient stops only because its log differs. If it does, the others must choose a payment, and it gets an empty disk.
+Then comes the same demand as for every other number: all three are level and vote, and choose a payment before and after a restart of the primary. No member may stop during that, for any number.
 
 *Check: pending*

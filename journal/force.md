@@ -138,8 +138,8 @@ folders. On one run with MariaDB and three members the command took 2.4 s, of wh
 **Clusters that an older build has forced** stay in generation 0. Two things serve them. Below level 4 a slice still lists the
 recoveries in its log. I had meant to delete that, but a follower of 0f3f3aec takes a leader that leaves one out for a rival, and ignores it.
 And a leader removes a member that has no vote, and that it has witnessed only before the recovery. Waiting for `finish-upgrade` would have left
-the whole upgrade with neither the old rules nor a wall. A member that returns before any new build has led stops as contradicted, or cuts
-the entries that it does not know to be chosen. Its store keeps its rows in either case.
+the whole upgrade with neither the old rules nor a wall. Those two were not enough, and
+[some of the old rules came back](bugs/upgrade-forgets-an-older-force.md).
 
 I tried this by hand on both engines: 0f3f3aec forced one of four members, and two came back. Then each member was upgraded and made the
 primary under 200 payments a second through an old router, beside an old archiver and, on MariaDB, an old binlog server with a reader.
@@ -158,12 +158,24 @@ the runs they vote as if they had never been powered off. One force in five is b
 simulator's own code, so only the tests on real processes show that the handshake has it. `GenerationsTalk` takes it out, and seed 0 then fails.
 Of 24,100 seeds from the six ranges of `make sim`, 6,376 forced, the given-up members opened 829 epochs of their own, and none failed.
 
+**An attempt to break it,** on real processes. It found [two forces that could not be finished](bugs/force-cannot-be-finished.md), and the upgrade above. The rest held:
+
+| scene | engines | result |
+|---|---|---|
+| The command is killed at seven points, at three of them with a kept log node, under load | row store | No acknowledged commit was lost, and a second run went on |
+| Two forces in a row, and then two new members, under load | both | No loss, and `verify` passes |
+| A half-done force is abandoned as the manual says, with and without a reboot of the others | both | No loss. Until then the router leads nowhere |
+| A kept member's whole folder goes back to before the force | both | It serves nobody. Given the file it refuses its log, and with an empty log it catches up |
+| A force on the folders of 4d1d0fb and da5c29de | both | It goes straight to level 4 with all rows |
+
+By reading, only an administrator's certificate crosses generations, and only `member force` asks to. The shipped units may write to the folder of the configuration file.
+
 ## What is left
 
 - Given-up members that were never powered off, and are a majority of the old voters, serve whoever knows only them. They see just what
   they would if the kept members had died, and must then go on. So it is after a reboot too, if no kept member was among their voters.
-- A removed member's keeper can still force it in generation 0 with the older release, if its disk is from level 3. A router follows it
-  if it has no list of revocations and hears no other member. The doubt of a lone voter used to cover some of that, and is gone.
+- A removed member's keeper can still force it in generation 0 with the older release, if its disk is from level 3. A router that has no
+  list of revocations, and hears no other member, doubts it only while it votes alone below level 4.
 - If the only copy of the rows is a store that is ahead of every log, the command refuses.
   [A new cluster can adopt that store](bugs/force-throws-away-the-survivors-commits.md).
 - A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.

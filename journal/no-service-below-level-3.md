@@ -51,7 +51,21 @@ What we got wrong:
 - The recordings found [two ways](bugs/rebuilt-member-has-another-owner.md) in which a rebuilt member differed from the rows of 4d1d0fb. Only one was known.
 - The simulator's scripts had always run at level 1, where an epoch has no nonce. At level 3 an altered nonce stops the member that gets it, as an altered checksum would. The other two go on.
 
-## What is left
+## An attempt to break it
 
-Founders that were created by different builds may have different first levels. If one at level 3 leads first, it proposes nothing, and the stores of the others wait until the next change of the membership or `finish-upgrade`.
-This comes from reading, and was not tried.
+Two things broke, on real processes.
+
+- A member in doubt [took an old password as it started](bugs/old-password-works-as-a-member-starts.md).
+- Founders that were created by different builds have different first levels. When the newer one led, it proposed nothing, the others' stores waited for ever, and `finish-upgrade` said that all was done.
+  A nonce in an epoch record shows that its leader was at level 3, so a log that has one now counts as that level. That needs no new record, which a leader could not know to be due.
+  The script `a_founder_that_was_created_below_level_3_learns_it_from_a_leader_that_was_not` failed without it.
+
+| scene that held | engines | result |
+|---|---|---|
+| One, two or all stores are killed during the reset | MariaDB | The reset is done again, and all members end alike |
+| An archive is restored across a reset | MariaDB | It has all rows, and no old password works |
+| Folders of 4d1d0fb and da5c29de with their certificates | both | They open, finish the upgrade and take a new member |
+| A cluster of 0f3f3aec at level 2 is upgraded one member at a time, under load | both | Upgraded stores wait and say why, so `member wait` does not return. Once a new log node leads, all serve. No commit was lost |
+| The same, and the last old member is killed | both | Writes went on after 0.7 s, and no commit was lost |
+
+`dispute void` on the void result of an old change was not tried.
