@@ -2287,4 +2287,10 @@ the last segment that has part of the record, as a power cut can. It waits for t
 For its 16 inflated nonces, `no_number_in_any_message_stops_the_cluster` now demands that no other member stops, and that the recipient stops only because its log differs. If it does, the others must choose a payment, and it gets an empty disk.
 Then comes the same demand as for every other number: all three are level and vote, and choose a payment before and after a restart of the primary. No member may stop during that, for any number.
 
+### The SQL fuzzer knows the second wording of an interrupted foreign key check
+
+Seed 120038 failed on the server's line `WSREP: Foreign key check fail: 12 on table PRIMARY`. The session that logged it had got 1969 for that `DELETE`, and nothing else was found.
+12 is InnoDB's number for an interruption. The same line for a secondary index spells the error out, and was excused already. This one is now excused on the same terms: only if that very session
+was told 1213, 1317, 1927 or 1969.
+
 *Check: pending*
