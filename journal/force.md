@@ -162,13 +162,15 @@ Of 24,100 seeds from the six ranges of `make sim`, 6,376 forced, the given-up me
 
 | scene | engines | result |
 |---|---|---|
-| The command is killed at seven points, at three of them with a kept log node, under load | row store | No acknowledged commit was lost, and a second run went on |
+| The command is killed at seven points, at three of them with a kept log node, under load | both | No acknowledged commit was lost. After the fix, a second run finished each |
 | Two forces in a row, and then two new members, under load | both | No loss, and `verify` passes |
 | A half-done force is abandoned as the manual says, with and without a reboot of the others | both | No loss. Until then the router leads nowhere |
 | A kept member's whole folder goes back to before the force | both | It serves nobody. Given the file it refuses its log, and with an empty log it catches up |
 | A force on the folders of 4d1d0fb and da5c29de | both | It goes straight to level 4 with all rows |
 
 By reading, only an administrator's certificate crosses generations, and only `member force` asks to. The shipped units may write to the folder of the configuration file.
+After the fixes, 16,700 new seeds from the six ranges passed, with 4,451 forces. `nor_does_one_that_guesses_within_tls` had failed once on crowded cores since the handshake changed.
+It passed 12 times on each engine beside other load, and its clients never make that handshake. So the failure is not explained.
 
 ## What is left
 

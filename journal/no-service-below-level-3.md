@@ -68,4 +68,4 @@ Two things broke, on real processes.
 | A cluster of 0f3f3aec at level 2 is upgraded one member at a time, under load | both | Upgraded stores wait and say why, so `member wait` does not return. Once a new log node leads, all serve. No commit was lost |
 | The same, and the last old member is killed | both | Writes went on after 0.7 s, and no commit was lost |
 
-`dispute void` on the void result of an old change was not tried.
+`dispute void` on the void result of an old change was only read. A member that replays it then runs the change, as the store that stopped there has.

@@ -7,6 +7,6 @@ In one of eight runs it logged in on a member that had just started again.
 
 **Fix.** The doubt is read before the proofs count as done, and a login waits for them. Starting out in doubt would also do, but every member would then refuse its first logins with 1040.
 
-**Test.** `older_folders::accounts::a_member_that_has_replayed_old_passwords_admits_nobody_as_it_starts_again` connects as soon as the port opens. Without the fix that login succeeded.
+**Test.** `older_folders::accounts::a_member_that_has_replayed_old_passwords_admits_nobody_as_it_starts_again` connects as soon as the port opens. Without the fix that login succeeded. Eight more runs with the kills let no old password in.
 
 **Cost.** None, since each session waited at that point anyway.
