@@ -20,4 +20,13 @@ We then replaced the error in the audit plugin, and `DESCRIBE` still said 1146: 
 **Tests,** in `mariadb::commit::failing_disks`. Each of `nor_is_it_when_its_columns_are_listed`, `no_trigger_and_no_database_that_cannot_be_looked_up_is_called_missing` and `no_row_passes_unjudged_while_the_foreign_keys_cannot_be_read` failed without the fix.
 
 **Cost.** Like any 1040, that error keeps an open transaction from committing. One definition that cannot be read fails each listing that includes it, and the first writes after a schema change if it has a foreign key.
-A definition that can be read but is damaged still gives the server's own 1033, or a warning in a listing.
+
+**An independent check** found two faults, and each has a test that failed without its fix.
+
+- A name that no database can have, such as `ibdata1` or 60 Chinese characters, got 1040 from `information_schema` where 0f3f3aec found no rows. A client would have retried for ever.
+  The server raises one error for any folder that it cannot list, so the system's number in that message is now read too (`a_name_that_no_database_can_have_is_not_taken_for_a_failing_disk`).
+- A definition that could be read but was damaged still counted as "nothing there". A listing left out its columns and said OK. And the server goes on writing a table that it has open, so Synod's rules judged it as having none:
+  two writers overlapped in a `FULLTEXT` index, and a phrase missed a row. A file that does not parse now counts as not read. A plain use keeps its 1033, which starts the search for damage
+  (`a_damaged_definition_is_not_taken_for_one_without_rules_or_columns`). Damage that leaves a file well-formed is not seen here, since it has no checksum.
+
+A login to a database that cannot be looked up got 1040 and harmed no other session. A procedure that committed and then met such a table got 1180, which named that commit.

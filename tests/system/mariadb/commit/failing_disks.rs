@@ -235,3 +235,41 @@ async fn no_row_is_written_without_a_trigger_that_cannot_be_looked_up() {
     let unaudited = "SELECT COUNT(*) FROM t WHERE id NOT IN (SELECT id FROM audit)";
     assert_eq!(ask(&mut session, unaudited).await, "0");
 }
+
+/// The server cannot list such a folder either, but trying again would never help.
+#[tokio::test]
+async fn a_name_that_no_database_can_have_is_not_taken_for_a_failing_disk() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, "SET NAMES utf8mb4").await;
+    for name in ["ibdata1".into(), "名".repeat(60)] {
+        let count = format!("SELECT COUNT(*) FROM information_schema.TABLES WHERE TABLE_SCHEMA = '{name}'");
+        assert_eq!(ask(&mut session, &count).await, "0");
+        play(&mut session, &format!("1018 SHOW TABLES FROM {name}")).await;
+    }
+}
+
+/// The server goes on writing a table that it has open, whatever has become of the file.
+#[tokio::test]
+async fn a_damaged_definition_is_not_taken_for_one_without_rules_or_columns() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, words TEXT, FULLTEXT (words)); CREATE TABLE u (id INT PRIMARY KEY);
+        SELECT * FROM t";
+    cluster.write(schema).await;
+    as_owner(&cluster, 1, "FLUSH LOCAL TABLES u").await.ok();
+    let files = ["t.frm", "u.frm"].map(|name| cluster.data(store(1)).join("engine/synod").join(name));
+    let kept = files.each_ref().map(|file| std::fs::read(file).unwrap());
+    files.iter().for_each(|file| std::fs::write(file, [0; 512]).unwrap());
+    let mut session = cluster.connect(1).await;
+    let columns =
+        "SELECT * FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'synod' AND TABLE_NAME = 'u'";
+    let mut errors = Vec::new();
+    for sql in ["INSERT t VALUES (1, 'without its turn')", columns] {
+        errors.push(session.query(sql).await.err().and_then(|it| it.code()));
+    }
+    assert_eq!(errors, [Some(1040); 2]);
+    // That is the error which has the member look for damage.
+    play(&mut session, "1033 SELECT * FROM u").await;
+    files.iter().zip(kept).for_each(|(file, bytes)| std::fs::write(file, bytes).unwrap());
+    play(&mut session, "INSERT t VALUES (1, 'in its turn')").await;
+}

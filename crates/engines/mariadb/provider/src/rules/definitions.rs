@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use synod_mariadb_server::{Definition, Indexes};
+
 use crate::client_error::{self, ClientError};
 
 thread_local! {
@@ -11,9 +13,17 @@ thread_local! {
     static FAILURES: Cell<u64> = const { Cell::new(0) };
 }
 
-/// The contents of a file, or `None`. Whoever decides by that must run under [`if_all_are_read`].
+/// The contents of a file, or `None`. One that is damaged counts as not read.
+/// Whoever decides by that must run under [`if_all_are_read`].
 pub fn read(path: impl AsRef<Path>) -> Option<Vec<u8>> {
-    noted(std::fs::read(path))
+    // Only the last understands the formats of before MariaDB 10.2.
+    let is_whole = |file: &[u8]| {
+        file.starts_with(b"TYPE=VIEW") || Definition::parse(file).is_some() || Indexes::parse(file).is_some()
+    };
+    noted(
+        std::fs::read(path)
+            .and_then(|file| if is_whole(&file) { Ok(file) } else { Err(ErrorKind::InvalidData.into()) }),
+    )
 }
 
 /// The same for any other result of the file system.

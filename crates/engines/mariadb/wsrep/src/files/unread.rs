@@ -5,7 +5,7 @@
 //! gets 1040 in place of whichever error comes of that.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_uint, c_ulong, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_ulong, c_void};
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::Thread;
@@ -14,8 +14,13 @@ use crate::sys::symbols::{is_loaded, symbols};
 
 /// The extensions of the files that define tables, views, partitions, triggers and databases.
 const DEFINITIONS: [&str; 5] = [".frm", ".par", ".TRG", ".TRN", ".opt"];
-/// The server's errors for a file that it cannot look up, a folder that it cannot list, and a definition that it cannot read.
-const READ_ERRORS: [u32; 3] = [13, 1018, 1024];
+/// The server's errors for a file that it cannot look up, a folder that it cannot list, and a definition that it cannot read or
+/// understand.
+const READ_ERRORS: [u32; 4] = [13, 1018, 1024, DAMAGED];
+/// This error is kept, since it has the member look for damage.
+const DAMAGED: u32 = 1033;
+/// The system's errors that show that there is no such file.
+const ABSENT: [c_int; 4] = [libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG, libc::EFAULT];
 /// These say what has become of the transaction, which the client must learn in any case.
 const OUTCOMES: [u32; 4] = [1020, 1180, 1213, 1290];
 const UNAVAILABLE: u32 = 1040;
@@ -38,7 +43,7 @@ pub(crate) fn install() -> Result<(), String> {
 /// Whether the call of the C library that has just failed leaves open if its file exists.
 pub(crate) fn may_exist() -> bool {
     let error = std::io::Error::last_os_error().raw_os_error().unwrap_or(0);
-    ![libc::ENOENT, libc::ENOTDIR, libc::ENAMETOOLONG, libc::EFAULT].contains(&error)
+    !ABSENT.contains(&error)
 }
 
 /// The C library has failed to open or look up a file that [may exist](may_exist). This leaves `errno` as it is.
@@ -59,18 +64,22 @@ unsafe extern "C" fn raise(code: c_uint, message: *const c_char, flags: c_ulong)
     // SAFETY: the server passes a C string, and its own function gets another or the same.
     guarded(|| unsafe {
         let is_replaced = |thread: Thread| {
-            // Such a message quotes the file.
-            if READ_ERRORS.contains(&code)
-                && CStr::from_ptr(message).to_bytes().windows(3).any(|it| it == b"'./")
+            if READ_ERRORS.contains(&code) && is_of_existing_file(&CStr::from_ptr(message).to_string_lossy())
             {
                 stop(&thread);
             }
-            is_stopped(&thread) && !OUTCOMES.contains(&code)
+            is_stopped(&thread) && !OUTCOMES.contains(&code) && code != DAMAGED
         };
         let is_replaced = flags & NO_ERROR == 0 && Thread::current_if_any().is_some_and(is_replaced);
         let (code, message) = if is_replaced { (UNAVAILABLE, MESSAGE.as_ptr()) } else { (code, message) };
         (symbols().my_message_sql)(code, message, flags)
     })
+}
+
+/// In each language, the message of a read error quotes the file, and has the system's number before its quoted text.
+/// The server spells out any blank or quote in a file's name.
+fn is_of_existing_file(message: &str) -> bool {
+    message.contains("'./") && !ABSENT.iter().any(|number| message.contains(&format!(" {number} \"")))
 }
 
 /// A schema change keeps its own error, which is logged. So does the owner, who must see the cause.
