@@ -32,5 +32,8 @@ Finding the `WHERE` from the function would need three offsets in classes that c
 **Cost.** A row that a constant finds through an index that is not unique is compared once more. `MAX()` at such a bound reads its whole range. Neither was measured. An `UPDATE` or an `INSERT` of one table runs none of these checks.
 Each start tries out the two equalities and `MAX()`, so a build of the server that has inlined the function in question is refused. The assembly for AArch64 has not been run.
 
-**What that script still finds.** A `BIGINT` above 2^53 equals several integers as a `DOUBLE`, and an index finds only one of them. `MIN()` of a `BIT` by groups is sent as digits or as bytes, depending on the plan.
-And `-1 IN (SELECT b ...)` for a `BIT` that has a `NULL` is false when no index is used. None of these has been mended. A last run of 11,200 queries, without the first, found only the other two.
+**What that script found next.** A `BIGINT` above 2^53 equals several integers as a `DOUBLE`, and an index finds only one of them. `MIN()` of a `BIT` by groups is sent as digits or as bytes, depending on the plan.
+And `-1 IN (SELECT b ...)` for a `BIT` that has a `NULL` is false when no index is used. A last run of 11,200 queries, without the first, found only the other two. All three [have since been mended](index-finds-one-of-several-equal-numbers.md).
+
+**An independent check** ran 506 ordinary statements on this build and on 0f3f3aec: 23 conditions over 11 types, in joins, subqueries, groups, `ORDER BY ... LIMIT`, locking reads, updates and deletions.
+All had the same rows, access types, keys, estimates and counts of handler reads. `EXPLAIN` only adds "Using where" or "Using index condition". Five locking statements blocked the same of 128 probes.

@@ -1,5 +1,6 @@
 //! What a query sees.
 
 mod freshness;
+mod numbers;
 mod plans;
 mod snapshots;

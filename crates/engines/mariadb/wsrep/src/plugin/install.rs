@@ -13,8 +13,8 @@ use crate::session::{cleared, interruptions, logins, returning};
 use crate::sys::engines::{self, Engines};
 use crate::sys::symbols;
 use crate::workarounds::{
-    between, bounds, equalities, extremes, hazards, lookups, plans, ranges, reopening, row_types, sequences,
-    unsound_keys, walks,
+    between, bits, bounds, doubles, equalities, extremes, hazards, lookups, plans, ranges, reopening,
+    row_types, sequences, unsound_keys, walks,
 };
 
 /// The first part, as the provider is loaded.
@@ -41,7 +41,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         uncached::prove()?;
         unsound_keys::prove()?;
 
-        // These change method tables. `ranges` and `temporary` need the engines as the server has made them.
+        // These change method tables. `ranges`, `temporary` and `lookups` need the engines as the server has made them.
         ranges::install()?;
         reopening::install()?;
         hazards::install()?;
@@ -51,6 +51,9 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         extremes::install()?;
         equalities::install()?;
         bounds::install()?;
+        // This hides the method by which `bounds` finds a place.
+        doubles::install()?;
+        bits::install()?;
         temporary::install()?;
         sequence_defaults::install()?;
         returning::install()?;

@@ -61,6 +61,11 @@ impl<F: Copy> Wrapped<F> {
         }
     }
 
+    /// Whether [that class](class_of) is one of these.
+    pub(crate) fn has(&self, class: usize) -> bool {
+        self.own.get().is_some_and(|all| all.iter().any(|(its_class, _)| *its_class == class))
+    }
+
     /// # Safety
     /// `object` must be one for which the server has called our function.
     pub(crate) unsafe fn own(&self, object: Opaque) -> F {

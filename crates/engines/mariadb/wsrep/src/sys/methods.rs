@@ -1,6 +1,6 @@
 //! The server's virtual methods that this library calls or replaces. Each has its type, for which its mangled name vouches.
 
-use std::ffi::{c_char, c_int, c_uint};
+use std::ffi::{c_char, c_int, c_uint, c_ulong};
 
 use crate::sys::abi::Opaque;
 use crate::sys::vtable::Method;
@@ -37,6 +37,10 @@ pub(crate) type ListRanges = unsafe extern "C" fn(Opaque, Opaque, bool, Opaque) 
 /// The server's `multi_range_read_info_const`.
 pub(crate) type Estimate =
     unsafe extern "C" fn(Opaque, c_uint, Opaque, Opaque, c_uint, Opaque, Opaque, Opaque) -> u64;
+/// The server's `val_str`, which takes a buffer and gives a text, or null for `NULL`.
+pub(crate) type AsText = unsafe extern "C" fn(Opaque, Opaque) -> Opaque;
+/// The server's `handler::index_read_map`.
+pub(crate) type ReadByKey = unsafe extern "C" fn(Opaque, Opaque, Opaque, c_ulong, c_int) -> c_int;
 /// The server's `handler::create`.
 pub(crate) type Create = unsafe extern "C" fn(Opaque, *const c_char, Opaque, Opaque) -> c_int;
 
@@ -69,6 +73,14 @@ pub(crate) const WALK: Method<Walk> = Method::new("Item_cond_and", "_ZN9Item_con
 pub(crate) const CLEAN_UP_CALL: Method<Ask<()>> = Method::new("Item_func_sp", "_ZN12Item_func_sp7cleanupEv");
 pub(crate) const IS_EXPENSIVE: Method<Ask<bool>> =
     Method::new("Item_func_sp", "_ZN12Item_func_sp12is_expensiveEv");
+pub(crate) const IS_CONSTANT: Method<Ask<bool>> = Method::new("Item_ref", "_ZNK8Item_ref10const_itemEv");
+pub(crate) const TYPE_OF: Method<Ask<Opaque>> = Method::new("Item_float", "_ZNK10Item_float12type_handlerEv");
+pub(crate) const VALUE_AS_DOUBLE: Method<Ask<f64>> =
+    Method::new("Item_cache_int", "_ZN14Item_cache_int8val_realEv");
+pub(crate) const KEPT_AS_INTEGER: Method<Ask<i64>> =
+    Method::new("Item_cache_int", "_ZN14Item_cache_int7val_intEv");
+pub(crate) const KEPT_AS_TEXT: Method<AsText> =
+    Method::new("Item_cache_int", "_ZN14Item_cache_int7val_strEP6String");
 pub(crate) const COLUMN_OF: Method<Ask<Opaque>> =
     Method::new("Item_ref", "_ZN8Item_ref19get_tmp_table_fieldEv");
 pub(crate) const RUN_SUBQUERY: Method<Ask<bool>> =
@@ -97,6 +109,9 @@ pub(crate) const IS_BINARY: Method<Ask<bool>> = Method::new("Field", "_ZNK5Field
 pub(crate) const IS_TEXT_BINARY: Method<Ask<bool>> = Method::new("Field_string", "_ZNK9Field_str6binaryEv");
 pub(crate) const COLLATION_OF: Method<Ask<Opaque>> = Method::new("Field_long", "_ZNK9Field_num7charsetEv");
 pub(crate) const PACKED_LENGTH: Method<Ask<u32>> = Method::new("Field", "_ZNK5Field11pack_lengthEv");
+pub(crate) const DECIMALS: Method<Ask<u16>> = Method::new("Field_long", "_ZNK9Field_num8decimalsEv");
+pub(crate) const CAN_LOOK_UP: Method<CanScan> =
+    Method::new("Field", "_ZNK5Field24can_optimize_keypart_refEPK14Item_bool_funcPK4Item");
 pub(crate) const HAS_RANGES: Method<HasRanges> = Method::new("Field", "_ZNK5Field14optimize_rangeEjj");
 pub(crate) const CAN_SEARCH: Method<CanSearch> =
     Method::new("Field", "_ZNK5Field18can_optimize_rangeEPK14Item_bool_funcPK4Itemb");
@@ -118,12 +133,16 @@ pub(crate) const LIST_LOOSE_RANGES: Method<ListRanges> =
     Method::new("TRP_GROUP_MIN_MAX", "_ZN17TRP_GROUP_MIN_MAX10make_quickEP5PARAMbP11st_mem_root");
 pub(crate) const SEARCH_FOR_SUBQUERY: Method<Ask<c_int>> =
     Method::new("subselect_indexsubquery_engine", "_ZN30subselect_indexsubquery_engine4execEv");
+pub(crate) const SEARCH_COPY: Method<Ask<c_int>> =
+    Method::new("subselect_partial_match_engine", "_ZN30subselect_partial_match_engine4execEv");
 pub(crate) const STORE_KEY: Method<Ask<c_int>> =
     Method::new("store_key_item", "_ZN14store_key_item10copy_innerEv");
 
 // The handlers of all engines.
 pub(crate) const CREATE_TABLE: Method<Create> =
     Method::new("ha_maria", "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO");
+pub(crate) const READ_BY_KEY: Method<ReadByKey> =
+    Method::new("ha_maria", "_ZN8ha_maria14index_read_mapEPhPKhm16ha_rkey_function");
 pub(crate) const RELEASE_TABLE: Method<Ask<()>> = Method::new("handler", "_ZN7handler10unbind_psiEv");
 pub(crate) const ESTIMATE_RANGES: Method<Estimate> = Method::new(
     "handler",

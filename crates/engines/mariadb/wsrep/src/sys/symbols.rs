@@ -155,6 +155,8 @@ symbols! {
     split_comparison = "_Z11simple_predP9Item_funcPP4ItemPb": unsafe extern "C" fn(Opaque, &mut [Opaque; 3], &mut bool) -> bool,
     store_in_column = "_ZN4Item25save_in_field_no_warningsEP5Fieldb": unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int,
     compare_with_stored = "_Z24stored_field_cmp_to_itemP3THDP5FieldP4Item": unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int,
+    width_of_bits = "_ZNK16Type_handler_bit18max_display_lengthEPK4Item": unsafe extern "C" fn(Opaque, Opaque) -> u32,
+    copy_text = "_ZN6String4copyEPKcmPK15charset_info_stS4_Pj": unsafe extern "C" fn(Opaque, *const u8, usize, Opaque, Opaque, &mut c_uint) -> bool,
     type_of_extreme = "_ZNK16Item_sum_min_max17real_type_handlerEv": unsafe extern "C" fn(Opaque) -> Opaque,
     collation_of_text = "_ZNK26Type_handler_string_result20charset_for_protocolEPK4Item": unsafe extern "C" fn(Opaque, Opaque) -> Opaque,
     kind_of_bit_aggregate = "_ZNK12Item_sum_bit8sum_funcEv": unsafe extern "C" fn(Opaque) -> c_int,

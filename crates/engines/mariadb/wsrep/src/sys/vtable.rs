@@ -131,6 +131,11 @@ pub(crate) unsafe fn is_sequence_handler(object: Opaque) -> bool {
     unsafe { CStr::from_ptr(*(class_of(object) as *const *const c_char).add(1)) == c"11ha_sequence" }
 }
 
+/// What [`class_of`] gives for the objects that have this table.
+pub(crate) fn class_in(table: Table) -> usize {
+    table[HEADER - 1]
+}
+
 /// The first word of each object of the class whose table begins at `start`.
 pub(crate) fn first_word(start: &usize) -> usize {
     std::ptr::from_ref(start).wrapping_add(HEADER) as usize

@@ -5,7 +5,7 @@
 //! - The shortcut for `MIN()` or `MAX()` reads one entry from there, and tests the condition no more. The server leaves it out if a
 //!   comparison says that it is expensive, so one with such a bound says that.
 //! - A loose scan for those by groups reads one entry of each, and loses the group if that fails the condition. It is dropped.
-//! - A `YEAR` stores 0 for what is too large, so `y < 9999` finds nothing. Such a comparison narrows no range.
+//! - A `YEAR` stores 0 for what is too large, so `y < 9999` finds nothing, and 2005 for another column's 5. Such a comparison narrows no range.
 //!
 //! The first two look only at a statement that has one of those functions, and any other bound keeps its plan.
 
@@ -23,6 +23,7 @@ use crate::sys::methods::{self, Ask, CanSearch, Interval, Narrow};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::{Slot, methods_of};
+use crate::workarounds::doubles::{as_double, is_coarse};
 use crate::workarounds::plans::LAST_EQUALITY;
 
 /// Those that the shortcut understands. The last stands for several equalities.
@@ -119,7 +120,9 @@ unsafe extern "C" fn narrow_years(
 ) -> Opaque {
     // SAFETY: the server's own method gets the server's arguments, and stores the value in the column too.
     guarded(|| unsafe {
-        if operator > LAST_EQUALITY && !survives(&Thread::current(), column, value) {
+        if operator > LAST_EQUALITY
+            && (as_double(value) < 100.0 || !survives(&Thread::current(), column, value))
+        {
             return null_mut();
         }
         NARROW_YEARS.own(column)(column, search, part, comparison, operator, value)
@@ -160,7 +163,9 @@ unsafe fn loses_bound(thread: &Thread, comparison: Opaque) -> bool {
             (std::slice::from_raw_parts(value, length).to_vec(), null_byte.as_ref().copied());
         let is_lost = bounds.into_iter().filter(|it| !it.is_null()).any(|bound| {
             // The first fails if the two are compared in another order than the index has, as text with a number.
-            can_search(column, comparison, bound, false) != known.yes || !survives(thread, column, bound)
+            can_search(column, comparison, bound, false) != known.yes
+                || is_coarse(column, bound)
+                || !survives(thread, column, bound)
         });
         value.copy_from(kept_value.as_ptr(), length);
         kept_nulls.into_iter().for_each(|it| null_byte.write(it));

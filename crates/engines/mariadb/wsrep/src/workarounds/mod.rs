@@ -1,7 +1,9 @@
 //! Works around bugs of the stock server, which would give a wrong answer or end the process.
 
 pub(crate) mod between;
+pub(crate) mod bits;
 pub(crate) mod bounds;
+pub(crate) mod doubles;
 pub(crate) mod equalities;
 pub(crate) mod extremes;
 pub(crate) mod hazards;
