@@ -2227,7 +2227,9 @@ Each of these now waits or is refused, so the tests that used them have changed.
 - The fuzzer's `scratch_engine` is InnoDB in three cases of four, where it was in one, so that as many temporary tables exist.
 - The expected failure `mariadb::legacy::inherited::a_default_from_a_sequence_in_a_prepared_insert_harms_no_other_session` has become a test that the `PREPARE` is refused, as are the other ways to run such a write again.
 
-*Check: pending*
+*Check: as strict.* Compared with the diffs of 5db596d1 and c888177c by somebody who wrote neither. Each scene that is gone can no longer be reached, and a test demands the wait or the refusal in its place.
+The crash test keeps the script's tables, rows and kill, and also searches for a phrase. The test of savepoints no longer opens with a write to a table that cannot roll back, since no client can make one.
+The hooks for ranges over 32 parts in `MEMORY`, MyISAM and Aria now have no test, and only the machine's owner can make such a table.
 
 ### The general tests run on every engine
 
@@ -2248,7 +2250,10 @@ Tests that had a copy or a loop for each engine use the macro too. That changes 
 
 The fault harness now reaches each engine through `dialect/`. It sends the same requests and makes the same checks. The fuzzer no longer writes `waits-N.txt` for the row store, where that held only an error.
 
-*Check: pending*
+*Check: as strict.* Compared with the diffs of 1d1b9bd1 and 2ccd1ebb by somebody who wrote neither. Every allowance for MariaDB hangs on a field that is off for the row store, and no limit, count or workload has changed.
+Of the two changes for both engines, the moved folder has the same bytes as the copied one, and the wait comes before a command whose assertions are the same.
+On MariaDB the test of a deposed primary's requests passes even if no answer comes, so there it proves only that nothing is committed.
+In the harness each branch on the engine has become a field with the same value. The row store's `deadline_error`, 3024, already counted as not committed.
 
 ### A backup is confirmed from the last rewrite on
 

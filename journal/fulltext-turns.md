@@ -25,3 +25,7 @@ While a schema change runs, each statement reads its table's definition again, s
 Of about 4,600 transactions 58 got 1213 for the turn, and none waited until its limit. Each member then found all 2,715 rows by a word and by a phrase. Each such deadlock stops these writers for 250 ms, so that load lost about a third of its time to them.
 
 **For early commit.** The turn must last until InnoDB has indexed the documents. It passes on when the server releases the transaction, which is later than that. It need not wait for the log.
+
+**An independent check** found no fault in the turn. A holder was left open through a switchover and back, got 1180 while both followers were frozen, and was hit by `KILL` and by `KILL QUERY` during its commit, each time with another writer behind it.
+Then six clients mixed savepoints, cascades, `COMMIT AND CHAIN`, resets and dropped connections through three switchovers, three kills of a store and a frozen log node. In over 9,600 rounds none waited until its limit,
+and each member found all 8,989 rows by a word and by a phrase. Writers did overlap once a table's [definition was damaged](bugs/failed-disk-denies-a-table.md), which is mended.

@@ -16,3 +16,7 @@ A refusal as the table is locked, without the first, would come after the write 
 **Test.** `mariadb::legacy::inherited::a_default_from_a_sequence_is_refused_to_each_statement_that_may_run_again`. Without the fix the first `PREPARE` succeeds.
 
 **Cost.** A prepared `UPDATE` or `DELETE` of such a table is refused too, though most did no harm. Telling them apart would need two more offsets in the server's classes. Until such a table has been opened, other writes pay one atomic load.
+
+**An independent check** ran 20 statements three or four times each, as plain text, prepared, and in a loop with a handler, beside two sessions of plain inserts. They reached the table through views, triggers, cursors, a function
+in a `CALL`'s argument, and a variable's default. Nothing crashed, and no plain insert failed. It showed two more costs. A prepared `DELETE` from a parent that cascades into such a table is refused.
+And a session that was refused once also gets 1235 for a plain statement whose trigger or function writes that table, until it reconnects.

@@ -27,3 +27,5 @@ It would also have run for each column of every statement, so it was undone.
 The plan was to require `enforce_storage_engine`. But its refusal is 1290, which tells a client to try another member for ever. It also applies to lasting tables and to appliers, and in a trial it made Synod's own Aria tables InnoDB's.
 The cost is that `ENGINE = MEMORY` must go from a program's text, and that `CREATE OR REPLACE TEMPORARY TABLE` with such an engine has dropped the session's old table when it is refused.
 `mariadb::commit::dropped_errors::an_interrupted_deletion_from_a_temporary_table_fails` failed without the fix, at the first such table.
+
+**An independent check** of the refusal of temporary tables found no way around it: not by `ALTER TABLE`, `LIKE`, `default_tmp_storage_engine`, a temporary sequence, or a user's `SET wsrep_on`. Recursive queries under `big_tables` still ran.

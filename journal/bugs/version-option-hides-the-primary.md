@@ -22,3 +22,5 @@ directions and across a switchover. A router of 0f3f3aec still has the bug.
 **Tests.** `mariadb::server::settings::the_router_finds_a_primary_whose_version_does_not_name_mariadb`, and the router's `a_client_is_held_past_a_mariadb_replica_whatever_its_version_says`.
 
 **Cost.** None.
+
+**A review** of the router's `Protocol` found no change for MySQL's logins. Only round 0 can ask again, so they still take at most two turns.
