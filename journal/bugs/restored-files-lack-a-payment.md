@@ -17,7 +17,7 @@ A peer that is down is waited for, unless a force has given it up. Setting the c
 ## How a copy is noticed
 
 1. **The origin.** Each start notes the inode and birth time of `ibdata1`. That catches every copy into new files.
-2. **`ibtmp1`.** The server makes it at each start, so one that was written before it was born has been restored with its times. That catches some copies from before there were notes.
+2. **`ibtmp1`.** The server makes it at each start, so one that was written before it was born has been restored with its times. That catches some copies from before there were notes, and counts only where there is no pulse.
 3. **The pulse.** A restore over the old files keeps their inodes. So the server replaces a second note every second, by a rename, and its text is that new file's own inode and birth time. A restore puts an old text into another inode.
    The birth time matters, since ext4 hands out the same two inodes in turn.
 4. **The times of a stop.** When the server exits in good order, it lists each file's time of modification, and the next start demands the same. That catches single files. If only some differ, the copy is torn. If all do, it has merely not kept its times.
@@ -37,6 +37,22 @@ A peer that is down is waited for, unless a force has given it up. Setting the c
 
 **Cost.** One small write, sync and rename a second on each member, and a sync of each file at a stop; neither was measured. A harmless copy costs a rebuild, and a wait for every peer if none that is up has rows.
 A file that is edited by hand while its store is stopped, or a `mariadbd` that is run on it by hand, makes the rows a torn copy. Removing `synod-origin*` and `ibtmp1` before the start avoids all that.
+
+## False alarms
+
+A wrong "torn" on all members at once stops a cluster with a trimmed log until an operator acts. So these were tried on all three members of one:
+
+| what was done | taken for a copy |
+|---|---|
+| `chown -R` and `chmod -R`, after a stop and after a kill | no |
+| Kills 0.05 to 1.5 s after a start | no |
+| New files in the data directory, as a package upgrade leaves them; `tmp/` removed | no |
+| `touch` of every file | after a kill, no. After a stop, a stopped copy, and the cluster served by itself |
+| `touch` of only some files after a stop | torn, and the cluster waited. That cannot be told from files that were put back |
+| **`ibtmp1` last written before its birth, and then a kill** | **torn, and the cluster waited** |
+
+The last is what a clock leaves that is set back after a start, if the power then fails. The sign adds nothing to a true pulse, so it is now ignored beside one (`a_clock_that_is_set_back_before_a_crash_makes_no_copy`).
+An old copy that `cp -r` wrote over a killed member's files was noticed. File systems without times of birth, or with inode numbers that change at each mount, were not tried. On the latter every start after a reboot would find a copy.
 
 ## What no note can see
 

@@ -6,7 +6,7 @@
 //! - Each start notes the *origin*, which says which file `ibdata1` is. A copy in new files has another.
 //! - The [`pulse`] shows a copy that was written over the old files.
 //! - The [`times`] of an orderly stop show single files that were put back.
-//! - A restored `ibtmp1` was written before it was born.
+//! - A restored `ibtmp1` was written before it was born. That counts only where there is no pulse.
 //!
 //! Rows that Synod itself has copied have no origin yet, and an operator removes it from a copy that is known to be whole.
 //! The pulse and the times count only beside the origin for which they were written.
@@ -95,15 +95,19 @@ fn judge(store: &Path) -> io::Result<Option<Copy>> {
     let dir = &store.join(ROWS);
     let scratch = dir.join(SCRATCH).metadata();
     let copy = if scratch.is_ok() { Copy::Torn } else { Copy::Stopped };
-    // Only a restore that keeps times makes a file that was written before it was born.
-    if scratch.and_then(|file| Ok(file.modified()? < file.created()?)).unwrap_or(false) {
+    let noted = noted(dir)?;
+    let is_restored = noted.as_ref().map(|noted| pulse::is_restored(dir, noted)).transpose()?.flatten();
+    // A restore that keeps times makes a file that was written before it was born. So does a clock that is set back.
+    if is_restored.is_none()
+        && scratch.and_then(|file| Ok(file.modified()? < file.created()?)).unwrap_or(false)
+    {
         return Ok(Some(copy));
     }
-    let Some(noted) = noted(dir)? else { return Ok(None) };
+    let Some(noted) = noted else { return Ok(None) };
     Ok(match times::compare(store, &noted)? {
         Changed::Some => Some(Copy::Torn),
         Changed::All => Some(copy),
-        Changed::None => (noted != origin(dir)? || pulse::is_restored(dir, &noted)?).then_some(copy),
+        Changed::None => (noted != origin(dir)? || is_restored == Some(true)).then_some(copy),
     })
 }
 

@@ -50,10 +50,10 @@ pub(super) fn remove(dir: &Path) -> io::Result<()> {
     remove_if_present(&dir.join(FILE)).map(drop)
 }
 
-/// Whether the note was written for this `origin`, but into another file.
-pub(super) fn is_restored(dir: &Path, origin: &str) -> io::Result<bool> {
+/// Whether the note was written into another file, if there is one for this `origin`.
+pub(super) fn is_restored(dir: &Path, origin: &str) -> io::Result<Option<bool>> {
     let path = dir.join(FILE);
-    let Some(text) = read_if_present(&path)? else { return Ok(false) };
+    let Some(text) = read_if_present(&path)? else { return Ok(None) };
     let own = identity(&path.metadata()?);
-    Ok(text.strip_prefix(origin).is_some_and(|named| named != own))
+    Ok(text.strip_prefix(origin).map(|named| named != own))
 }

@@ -99,6 +99,16 @@ fn what_writes_no_file_makes_no_copy() {
     }
 }
 
+/// All members can lose their power at once, soon after their clocks were corrected.
+#[test]
+fn a_clock_that_is_set_back_before_a_crash_makes_no_copy() {
+    let machine = Machine::with_a_running_store();
+    machine.run("touch -d '1 hour ago' store/engine/ibtmp1");
+    assert_eq!(machine.verdict(), None);
+    machine.run("rm store/engine/synod-origin-pulse");
+    assert_eq!(machine.verdict(), Some(Copy::Torn), "without a pulse that is the only sign of a restore");
+}
+
 /// The release before these notes empties `tmp/`, renews only the origin, and leaves the pulse as it finds it.
 #[test]
 fn a_store_that_a_release_without_these_notes_has_run_in_between_is_no_copy() {
