@@ -2151,7 +2151,7 @@ and `long-name-stops-a-rebuild.py` has become `mariadb::server::copies::a_table_
 `adoption::a_prepared_transaction_cannot_be_ended_outside_the_log` runs a server by hand on a stopped store, and now removes `synod-origin` afterwards, as an operator would have to.
 The three tests of torn free pages in `mariadb::maintenance::false_alarms` keep the file's time too. Without that the member was rebuilt as a copy, and they mostly passed without meeting the page. So `assert_no_rows_were_replaced` now also fails for a copy.
 
-*Check: pending*
+*Check:* As strict. The diffs change no damaged byte, and the new test of the last copy is stricter than the old. The change missed three tests of torn pages, which passed on rebuilt rows until they kept the time too. A search of the system tests, the harness, the outside check and the known bugs for other writes to a stopped store found none that passes for that reason.
 
 ### No table is replaced any more
 
@@ -2165,7 +2165,7 @@ The three tests of torn free pages in `mariadb::maintenance::false_alarms` keep 
   One test of a name that is taken during the wait takes the place of the two in `private_state` that had the trial run again. The shim's knob `StarvedBy` has gone with its only user.
 - The fuzzer's grammars keep every alternative, and gain a `DROP` followed by a `CREATE`, so that tables and sequences are still made anew. The outside check is unchanged.
 
-*Check: pending*
+*Check:* Nearly as strict. The deleted tests played only the trial and the waiting, which are gone, and the new one demands that the rows survive. One gap: no test was left in which an applier replaces a table. The rolling upgrade now has that.
 
 ### A backup is confirmed as it is taken, and two limits have tests of their safe answers
 
@@ -2175,6 +2175,8 @@ The three tests of torn free pages in `mariadb::maintenance::false_alarms` keep 
 - `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later` was expected to fail. It now demands a refusal, also after a second backup of that member, and the wrong row only for `--backup`.
 - `a_place_that_was_never_told_of_a_ruling_does_not_restore_the_record` was expected to fail. Under a new name it demands that the command and status name the place, that a restore has the rows as that place knew them, and that it lacks the record once the place is told.
 - `aborted-turns-into-forgotten.py` has become `promises::lost_outcomes`, with the same damage. It demands `forgotten`, and also for an ID that has committed.
+
+*Check:* As strict. `--no-compare` gives those tests the backups that they had, and both limits assert their safe answers. The command that they pinned failed too often, though: see "A backup is confirmed from the last rewrite on".
 
 ### A force founds a generation, and removes the members that it gives up
 

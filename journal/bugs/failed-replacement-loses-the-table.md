@@ -24,3 +24,6 @@ Each of these was built and released. Together they took about 550 lines, which 
 Making the table under a spare name and swapping the two was not tried: a renaming takes along the foreign keys of the table's children, which a replacement does not.
 
 The wrong guess throughout was that the list of ways to fail after the drop would end.
+
+**Attack.** 32 statements were tried, with and without `lower_case_table_names`: other cases, `#mysql50#` names, reserved and long file names, comments within and around `OR REPLACE`, a second run of a prepared or stored statement,
+views and temporary tables of that name, and `CREATE ... SELECT`. None lost the table. A replacement that 0f3f3aec had logged was applied by a replica of this build, and replayed by its restore. `make upgrade` now demands the former.

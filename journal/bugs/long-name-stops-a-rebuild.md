@@ -13,3 +13,5 @@ A transfer that the previous release had begun has `.part` files among the rows,
 **Test.** `mariadb::server::copies::a_table_with_the_longest_name_is_rebuilt`.
 
 **Cost.** A rebuild that is under way when its member is upgraded fetches all files again.
+
+**Attack.** Tables whose files have names of 254 and 255 bytes were backed up, restored to three members, backed up from there, and verified.

@@ -64,6 +64,13 @@ async fn upgrade(engine: &str) {
                     "CREATE TABLE IF NOT EXISTS {name} (id INT PRIMARY KEY); DELETE FROM {name}; INSERT INTO {name} VALUES (1)"
                 ))
                 .await;
+            // Only the release replaces a table that exists. This build's applier must do the same.
+            if engine == "mariadb" && step == "one_new" && member != 1 {
+                let replacement = format!("CREATE OR REPLACE TABLE {name} (id INT PRIMARY KEY, n INT)");
+                cluster.write(&format!("{replacement}; REPLACE {name} VALUES (2, 2)")).await;
+                cluster.wait_until_settled().await;
+                assert!(!cluster.output(store(1)).contains("cannot apply"), "{}", cluster.output(store(1)));
+            }
             if engine == "mariadb" {
                 let grant = format!("GRANT SELECT ON {name} TO {name} IDENTIFIED BY 'own'");
                 wait_until(&grant, async || {
