@@ -14,7 +14,7 @@
 | The log from a founding without rows | It is replayed on empty rows. If the tables differ, the log alone is restored |
 
 The backup and the log lead to just the rows that its member has later. So a later comparison vouches for a restore of that later position. It also vouches for earlier ones, because a wrong row stays wrong: a transaction that meets it
-does not fit, and that costs the member its rows. Only a schema change checks no rows. So each store reports the last position at which one may have dropped, emptied, renamed or rewritten a table, and the backup is **confirmed from there on**.
+does not fit, and that costs the member its rows. Only schema changes and cascades check no rows. So each store reports the last position at which one may have removed or rewritten something, and the backup is **confirmed from there on**.
 If no archiver runs, `create` archives the log up to that position itself, and the checkpoint keeps that log meanwhile. An earlier position needs one of the other witnesses.
 On MariaDB a rewrite is told by the statement's words, which errs towards one. A store that has restarted knows nothing of the time before, so any store may answer.
 
@@ -38,6 +38,14 @@ table would have failed every nightly backup. That version also began its compar
 
 Only the last was built. On MariaDB each schema change still ends the snapshot. With changes back to back, a few milliseconds apart, the comparison got nowhere for 30 s, and `create` failed. With half a second between them it succeeds.
 Letting a snapshot hold the next change back would mend that, but would also stop all commits for that long, so `create` waits for a pause instead.
+
+## Other ways to erase a wrong row
+
+The first version looked only at schema changes. But the log has no row of a foreign key's cascade. A backup had a wrong fee, a `DELETE` of its account removed that on all members, the comparison confirmed the backup, and a restore had the wrong fee
+(`a_row_that_a_cascade_removes_before_the_comparison_is_not_restored`). While any foreign key cascades, every record now counts as a rewrite. Such a cluster's backups are confirmed from the comparison's end on, and need the log up to there.
+By reading, a `GRANT`, a `REVOKE`, a new password and a `CREATE ... IF NOT EXISTS` can mend a wrong object in the same way, so they count too. The value of a sequence is compared by no witness.
+
+Also tried by hand, with success: a backup by this build of members that all run 0f3f3aec, and of a mixed cluster, and its restore.
 
 ## The witnesses
 

@@ -78,6 +78,19 @@ async fn a_table_that_is_emptied_before_the_comparison_is_restored_only_from_the
     assert!(report.archives.iter().all(|it| it.archived.is_none()), "the cluster keeps log for the place");
 }
 
+/// The log has no row of a cascade, so no member checks those.
+#[tokio::test]
+async fn a_row_that_a_cascade_removes_before_the_comparison_is_not_restored() {
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
+    let fees = "CREATE TABLE fee (id INT PRIMARY KEY REFERENCES account (id) ON DELETE CASCADE, amount INT)";
+    cluster.write(&format!("{fees}; INSERT fee VALUES (1, 5)")).await;
+    cluster.wait_until_settled().await;
+    behind_the_logs_back(&cluster, wrong, "UPDATE fee SET amount = 6").await;
+    back_up_around(&cluster, &place, "DELETE FROM account WHERE id = 1").await.ok();
+    let restored = place.restore(1, "").await.write("SELECT amount FROM fee").await.text();
+    assert!(restored.is_empty(), "the restore has the wrong row: {restored:?}");
+}
+
 for_each_engine!(a_backup_beside_schema_changes_is_confirmed_and_restored);
 async fn a_backup_beside_schema_changes_is_confirmed_and_restored(engine: Engine) {
     let ((cluster, ..), place) = (ledger(engine, "0s").await, Place::folder());

@@ -219,7 +219,11 @@ pub async fn follow_definitions(provider: &'static ProviderState) {
     while !provider.closed.initialized() {
         let change = provider.schema.last_begun();
         if change <= provider.order.position() && checked.replace(change) != Some(change) {
-            let _ = tokio::task::spawn_blocking(|| check_definitions(provider)).await;
+            let look = move || {
+                check_definitions(provider);
+                crate::schema::rewrites::look_for_cascades(provider, change);
+            };
+            let _ = tokio::task::spawn_blocking(look).await;
         }
         tokio::time::sleep(CATALOG_REST).await;
     }
