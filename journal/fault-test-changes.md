@@ -2273,21 +2273,25 @@ That is [now refused](bugs/binlog-coordinates-lose-rows.md#attack), and two test
 - `a_transaction_that_is_long_on_its_way_reaches_a_reader` starts the tool at the first transaction's GTID. The link, the transaction, the time allowed and the assertion are the same.
 - In `readers_go_on_from_a_former_name` the replica meets the large transaction as before. The tool starts just after it, still under the former name, and must print the two small ones that follow.
 
-*Check: pending*
+*Check: sound.* The first test is about a slow link, and the tool still has to get the whole transaction over it in the same time. The second is about a former name, which the tool still gets, with two transactions to print.
+The replica must have one row more. What the tool no longer does is withdrawn in the changelog, and `mariadb::binlog::large` demands the refusal, no row of that transaction, and all of them from the GTID in the message.
+No test sends the tool into a large transaction under a former name any more.
 
 ### The outside check demands more of `unclear`
 
 These only add demands. D22 breaks for an `unclear` without a recorded call whose first transaction failed. D25 demanded that a call which committed its note is not `aborted`, and now demands `unclear`, or `pending` before the last lookup.
 In `doctor.py`, "commits without an answer" also removes the waits that could excuse it.
 
-*Check: pending*
+*Check: sound.* Every answer that failed before still fails: `aborted` for a note is not among the two that now pass, and the line for B15 is unchanged. The change to `doctor.py` makes its spoiled commit count wherever it lies, and still demands `BROKEN`.
 
 ### A lost PostgreSQL primary's WAL ends with a segment
 
 `a_primary_that_is_lost_with_segments_of_an_unchosen_record_on_its_disk_rejoins` passed without the erasing of an unfinished record, which it is meant to check. It now kills the old primary's store and removes
 the last segment that has part of the record, as a power cut can. It waits for three segments with parts, where it waited for 32 MiB. The final assertions are the same, and without the erasing the member never catches up.
 
-*Check: pending*
+*Check: sound.* 97fb13fd then changed the wait from exactly three segments to at least three. That wait only sets the scene: a record of 40 MiB can touch four, and a poll could then miss the count of three.
+The last such segment is removed either way, so at least two stay, and the WAL ends at a segment inside the record. The member must still catch up without a rebuild. Judged from the diffs, without a run.
+The old primary is now always killed and restarted, so this test no longer has one that rejoins while its store keeps running.
 
 ### A wrong nonce stops only the member that gets it
 
@@ -2300,4 +2304,5 @@ Seed 120038 failed on the server's line `WSREP: Foreign key check fail: 12 on ta
 12 is InnoDB's number for an interruption. The same line for a secondary index spells the error out, and was excused already. This one is now excused on the same terms: only if that very session
 was told 1213, 1317, 1927 or 1969.
 
-*Check: pending*
+*Check: sound.* The server has that message in two forms, with `%d` and with `%s`, and 12 is `DB_INTERRUPTED` in InnoDB's `db0err.h`. The new text has the number between fixed words, so no other error matches it.
+It has the same four errors and the same test of the session as the first wording, and excuses only the line: rows and outcomes are compared as before.
