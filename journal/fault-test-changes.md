@@ -1416,8 +1416,8 @@ from being cleared, so that waits for the missing voter or an operator. That is 
 a crash inside a change, and a refusal of `COMMIT RELEASE` or `CALL`.
 
 *Check:* **Weaker.** The first hid a real break of D37, which is now a known issue, and has been taken back. The others hid nothing in the runs so far.
-[The results](../tests/outside/RESULTS.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
-[Most of the last has been taken back since](../tests/outside/RESULTS.md#with-the-fixes-of-parts-2-to-4), which only makes the check stricter.
+[The results](outside-runs.md#after-the-fixes) say what each could hide, and what the former rules say of the same records.
+[Most of the last has been taken back since](outside-runs.md#with-the-fixes-of-parts-2-to-4), which only makes the check stricter.
 
 ### Debezium's reader writes each line at once
 
@@ -1669,7 +1669,7 @@ The excuse now holds only on MariaDB, for an error that says "Input/output error
 was not demanded before. The row store documents 1040 for a failed disk, and gets no excuse. Nor does `failed-sync`. Workload, faults and timing are the same.
 Seed 1021 has one such error, 44 ms into a cut, and no longer breaks D28. On that record `doctor.py`'s five new cases were caught: another member, time or error, and a write or a change that took effect.
 
-One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](../tests/outside/RESULTS.md#at-c933f687) weigh the others.
+One excuse was taken back: 1235 for a procedure that only tries again now breaks D15. [The results](outside-runs.md#at-c933f687) weigh the others.
 
 *Check,* by reading, and by judging seed 1021's record again with nine changes: as strict as it says. D28 breaks if that error comes from another member, before the cut, without a cut, in other words, or without an ID.
 A committed write with that error breaks B4 and D20. A `failed-sync` opens no window, since no boot follows its mark. The nine windows lasted 1.3 to 2.9 s. Two things are not said above. The error's number is not looked at,
