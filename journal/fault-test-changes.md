@@ -2298,6 +2298,9 @@ The old primary is now always killed and restarted, so this test no longer has o
 For its 16 inflated nonces, `no_number_in_any_message_stops_the_cluster` now demands that no other member stops, and that the recipient stops only because its log differs. If it does, the others must choose a payment, and it gets an empty disk.
 Then comes the same demand as for every other number: all three are level and vote, and choose a payment before and after a restart of the primary. No member may stop during that, for any number.
 
+*Check: sound.* It is stricter than the form before it. The two others must choose a payment alone only if the recipient has stopped, but otherwise all three must, twice. The other numbers keep the oracle and gain the test for halts.
+For these nonces the oracle is off, as it was, so agreement is shown by equal bases at the end and not at every step.
+
 ### The SQL fuzzer knows the second wording of an interrupted foreign key check
 
 Seed 120038 failed on the server's line `WSREP: Foreign key check fail: 12 on table PRIMARY`. The session that logged it had got 1969 for that `DELETE`, and nothing else was found.
