@@ -48,6 +48,10 @@ impl Dialect for MariaDb {
         Ok(setup)
     }
 
+    fn allow_sessions(&self, _: usize) -> Option<String> {
+        None
+    }
+
     fn create_database(&self, name: &str) -> String {
         format!("CREATE DATABASE {name}")
     }
@@ -114,6 +118,7 @@ impl Dialect for MariaDb {
             logs_rows: true,
             shows_commits_in_order: true,
             can_verify: true,
+            runs_synod_load: true,
             has_exact_positions: false,
             tells_upper_bounds: false,
             tracks_positions: false,

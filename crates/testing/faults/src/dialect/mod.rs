@@ -44,6 +44,8 @@ pub trait Dialect: Sync {
 
     // The SQL that differs.
 
+    /// The setting that lets a server take so many sessions beside the workload's, unless it does by default.
+    fn allow_sessions(&self, count: usize) -> Option<String>;
     /// Makes what a table's name is qualified with.
     fn create_database(&self, name: &str) -> String;
     /// The type of a column that holds megabytes of text.
@@ -109,6 +111,8 @@ pub struct Behaviour {
     pub shows_commits_in_order: bool,
     /// Whether `synod verify` works on it.
     pub can_verify: bool,
+    /// Whether `synod load` does.
+    pub runs_synod_load: bool,
     /// Whether `synod_position()` in a read of rows is exactly that read's position. Otherwise a client must ask before
     /// the read, and gets a lower bound.
     pub has_exact_positions: bool,

@@ -46,6 +46,10 @@ impl Dialect for Postgres {
         Ok(setup.set(&format!("postgres.options_file={}", file.display())))
     }
 
+    fn allow_sessions(&self, count: usize) -> Option<String> {
+        Some(format!("store.max_connections={}", count + 300))
+    }
+
     fn create_database(&self, name: &str) -> String {
         format!("CREATE SCHEMA {name}")
     }
@@ -104,6 +108,7 @@ impl Dialect for Postgres {
             logs_rows: false,
             shows_commits_in_order: false,
             can_verify: false,
+            runs_synod_load: false,
             has_exact_positions: false,
             tells_upper_bounds: true,
             tracks_positions: false,

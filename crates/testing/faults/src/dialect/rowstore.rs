@@ -28,6 +28,10 @@ impl Dialect for RowStore {
         Ok(setup)
     }
 
+    fn allow_sessions(&self, _: usize) -> Option<String> {
+        None
+    }
+
     fn create_database(&self, name: &str) -> String {
         format!("CREATE DATABASE {name}")
     }
@@ -85,6 +89,7 @@ impl Dialect for RowStore {
             logs_rows: true,
             shows_commits_in_order: true,
             can_verify: true,
+            runs_synod_load: true,
             has_exact_positions: true,
             tells_upper_bounds: false,
             tracks_positions: true,

@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, bail};
 use serde::Deserialize;
 use synod_cluster::command::finish_or_interrupt;
 
+use super::payers;
 use crate::promise::Promise;
 use crate::workload::Context;
 
@@ -26,37 +27,46 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 #[derive(Deserialize)]
 pub struct Report {
     /// Acknowledged payments a second.
-    rate: f64,
+    pub(super) rate: f64,
     /// Their 99th percentile of latency, counted from when each was due.
-    p99_ms: f64,
+    pub(super) p99_ms: f64,
     /// The longest time without an acknowledgement.
     pub longest_gap_ms: f64,
 }
 
 /// Offers `rate` payments a second, and calls `play` once the cluster is taking them all.
 pub fn beside_load<T>(context: &Context, rate: u64, play: impl FnOnce() -> Result<T>) -> Result<(Report, T)> {
+    let has_own_load = context.behaviour().runs_synod_load;
+    if !has_own_load {
+        payers::prepare(context)?;
+    }
+    let (over, pay) = (AtomicBool::new(false), if has_own_load { run_synod_load } else { payers::pay });
+    let (played, report) = std::thread::scope(|scope| {
+        let load = scope.spawn(|| pay(context, rate, &over));
+        let played = await_rate(context, rate).and_then(|()| play());
+        sleep(AFTERMATH);
+        over.store(true, Relaxed);
+        (played, load.join().expect("the load does not panic"))
+    });
+    let played = played.with_context(|| match &report {
+        Ok(report) => format!("beside a load of {:.0} a second", report.rate),
+        Err(error) => format!("beside a load that failed ({error:#})"),
+    })?;
+    let report = report?;
+    context.recorder.say(&format!("the load: {:.0} a second overall, p99 {} ms", report.rate, report.p99_ms));
+    Ok((report, played))
+}
+
+fn run_synod_load(context: &Context, rate: u64, over: &AtomicBool) -> Result<Report> {
     let Context { target, recorder, .. } = context;
     let offered = rate.to_string();
     let work =
         ["--connections", CONNECTIONS, "--accounts", ACCOUNTS, "--rate", &offered, "--duration", LONGEST];
     let args =
         [&["load", "--json", "--quiet", "--router", "--database", &target.database], &work[..]].concat();
-    let over = AtomicBool::new(false);
-    let (played, output) = std::thread::scope(|scope| {
-        let load = scope
-            .spawn(|| finish_or_interrupt(&mut target.command(&args), Duration::MAX, || over.load(Relaxed)));
-        let played = await_rate(context, rate).and_then(|()| play());
-        sleep(AFTERMATH);
-        over.store(true, Relaxed);
-        (played, load.join().expect("waiting does not panic"))
-    });
-    let output = output?;
-    let played = played.with_context(|| format!("beside synod load ({})", output.stderr.trim()))?;
+    let output = finish_or_interrupt(&mut target.command(&args), Duration::MAX, || over.load(Relaxed))?;
     recorder.require(Promise::Durable, output.success, || format!("synod load's own check: {output:?}"));
-    let report: Report =
-        serde_json::from_str(&output.stdout).with_context(|| format!("synod load said {output:?}"))?;
-    recorder.say(&format!("synod load: {:.0} a second overall, p99 {} ms", report.rate, report.p99_ms));
-    Ok((report, played))
+    serde_json::from_str(&output.stdout).with_context(|| format!("synod load said {output:?}"))
 }
 
 /// A scenario that passes at a fraction of the rate has not passed. So the log must first grow at the full rate for two

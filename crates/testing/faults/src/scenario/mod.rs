@@ -6,6 +6,7 @@ mod full;
 mod held_up;
 mod load;
 mod outrun;
+mod payers;
 mod pipeline;
 mod returning;
 mod rollback;
@@ -66,6 +67,12 @@ impl Stage {
     fn with(mut self, settings: &[&str]) -> Stage {
         self.rig.setup = settings.iter().fold(self.rig.setup, |setup, setting| setup.set(setting));
         self
+    }
+
+    /// The same, with room for so many further sessions.
+    fn with_sessions(&self, count: usize) -> Stage {
+        let setting = crate::dialect::of(self.rig.setup.engine).allow_sessions(count);
+        self.clone().with(setting.as_deref().as_slice())
     }
 
     /// The same, with a file system for each member.

@@ -32,6 +32,7 @@ const LAG: Duration = Duration::from_secs(12);
 /// Plays it twice. First the store returns undisturbed, and must say how many it discarded. Then it is killed at its
 /// first disk operation, then at its second, and so on until it serves, which includes each step of discarding.
 pub fn returning_primary(stage: &Stage) -> Result<Summary> {
+    let stage = stage.with_sessions(SESSIONS);
     let play = |killed_again| {
         move |cluster: &Cluster, context: &Context| {
             let old = primary(context)?;

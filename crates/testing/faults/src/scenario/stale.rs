@@ -29,6 +29,7 @@ const IN_FLIGHT: usize = SESSIONS * TRANSACTIONS_PER_SESSION as usize;
 
 /// Plays it twice: freezing the store alone, and the whole member.
 pub fn stale_primary(stage: &Stage) -> Result<Summary> {
+    let stage = stage.with_sessions(SESSIONS);
     let play = |victims: fn(Member) -> Vec<Process>| {
         move |cluster: &Cluster, context: &Context| {
             let old = primary(context)?;
