@@ -1,5 +1,6 @@
 //! The PostgreSQL engine, through a stock driver.
 
+mod damage;
 mod escapes;
 mod failover;
 mod functions;

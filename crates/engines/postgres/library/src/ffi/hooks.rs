@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, probe};
 
 use super::server::or_raise;
-use super::{interposed, pg, socket, wal};
+use super::{interposed, pg, process, socket, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -169,11 +169,21 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
     unsafe {
         let (level, is_redo) = ((*error).elevel as u32, pg::MyBackendType == pg::B_STARTUP);
         let is_vital = is_redo || !pg::IsUnderPostmaster;
-        if level == pg::PANIC || (level == pg::FATAL && is_vital) {
+        // Any user can raise an error with this code, but not from this file.
+        let is_damaged_page = level >= pg::ERROR
+            && (*error).sqlerrcode == SqlState::DATA_CORRUPTED.packed()
+            && !(*error).filename.is_null()
+            && CStr::from_ptr((*error).filename) == c"bufmgr.c";
+        if is_damaged_page || level == pg::PANIC || (level == pg::FATAL && is_vital) {
             let memory = store::memory();
             if memory.fatal_error.compare_exchange(0, (*error).sqlerrcode as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
+        }
+        if is_damaged_page {
+            // The store has the member rebuilt, and the client can try another.
+            eprintln!("FATAL:  {}", CStr::from_ptr((*error).message).to_string_lossy());
+            process::vanish();
         }
         // A router sends a probe for each of its clients.
         if [probe::IS_PRIMARY, probe::IS_NOT_PRIMARY]

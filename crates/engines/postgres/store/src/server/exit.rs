@@ -9,6 +9,7 @@ use synod_runtime::Fault;
 /// The server's error codes.
 const DISK_FULL: &str = "53100";
 const IO_ERROR: &str = "58030";
+const DAMAGED_PAGE: &str = "XX001";
 const MISSING_FILE: &str = "58P01";
 /// The class of internal errors, and of damaged tables and indexes.
 const INTERNAL: &str = "XX";
@@ -25,6 +26,7 @@ pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault 
     match code.as_str() {
         DISK_FULL => Fault::Full(why),
         IO_ERROR => Fault::Disk(why),
+        DAMAGED_PAGE => Fault::Corrupt(why),
         // WAL cannot be passed over, so rows on which it fails can only be replaced.
         _ if is_in_redo && (code.starts_with(INTERNAL) || code == MISSING_FILE) => Fault::Corrupt(why),
         _ if code.starts_with(INTERVENTION) => Fault::Restart(why),
