@@ -44,8 +44,8 @@ pub trait Dialect: Sync {
 
     // The SQL that differs.
 
-    /// The setting that lets a server take so many sessions beside the workload's, unless it does by default.
-    fn allow_sessions(&self, count: usize) -> Option<String>;
+    /// The settings that let a server hold so many open transactions beside the workload's.
+    fn allow_sessions(&self, count: usize) -> Vec<String>;
     /// Makes what a table's name is qualified with.
     fn create_database(&self, name: &str) -> String;
     /// The type of a column that holds megabytes of text.

@@ -46,8 +46,9 @@ impl Dialect for Postgres {
         Ok(setup.set(&format!("postgres.options_file={}", file.display())))
     }
 
-    fn allow_sessions(&self, count: usize) -> Option<String> {
-        Some(format!("store.max_connections={}", count + 300))
+    fn allow_sessions(&self, count: usize) -> Vec<String> {
+        // Each login starts a process, so the first session can be idle for minutes before the last is ready.
+        vec![format!("store.max_connections={}", count + 300), "store.idle_transaction_timeout=30m".into()]
     }
 
     fn create_database(&self, name: &str) -> String {

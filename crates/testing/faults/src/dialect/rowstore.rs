@@ -28,8 +28,8 @@ impl Dialect for RowStore {
         Ok(setup)
     }
 
-    fn allow_sessions(&self, _: usize) -> Option<String> {
-        None
+    fn allow_sessions(&self, _: usize) -> Vec<String> {
+        Vec::new()
     }
 
     fn create_database(&self, name: &str) -> String {

@@ -71,8 +71,8 @@ impl Stage {
 
     /// The same, with room for so many further sessions.
     fn with_sessions(&self, count: usize) -> Stage {
-        let setting = crate::dialect::of(self.rig.setup.engine).allow_sessions(count);
-        self.clone().with(setting.as_deref().as_slice())
+        let settings = crate::dialect::of(self.rig.setup.engine).allow_sessions(count);
+        self.clone().with(&Vec::from_iter(settings.iter().map(String::as_str)))
     }
 
     /// The same, with a file system for each member.
