@@ -58,8 +58,7 @@ impl Source {
 /// Enters in the catalog what has become known of the backups that were unconfirmed.
 pub(crate) async fn note(poll: &ClusterPoll, archive: &Archive, catalog: Catalog) -> Result<Catalog> {
     let open = catalog.backups.iter().filter(|backup| backup.standing == Standing::Unconfirmed);
-    let news =
-        Vec::from_iter(open.filter_map(|backup| Some((backup.name(), judge(backup, poll, &catalog)?))));
+    let news = Vec::from_iter(open.filter_map(|backup| Some((backup.name(), judge(backup, poll)?))));
     if news.is_empty() {
         return Ok(catalog);
     }
@@ -81,7 +80,7 @@ pub(crate) async fn enter(archive: &Archive, news: &[(String, Verdict)]) -> Resu
     archive.update(enter).await
 }
 
-fn judge(backup: &Backup, poll: &ClusterPoll, catalog: &Catalog) -> Option<Verdict> {
+fn judge(backup: &Backup, poll: &ClusterPoll) -> Option<Verdict> {
     let is_against = |finding: &Finding| {
         let is_undecided =
             finding.outvoted.is_empty() && finding.versions.iter().any(|it| it.0 == backup.member);
@@ -102,9 +101,9 @@ fn judge(backup: &Backup, poll: &ClusterPoll, catalog: &Catalog) -> Option<Verdi
     // The first of the two may have begun before the checkpoint.
     let comparison = store.comparison.as_ref()?;
     let is_cleared = comparison.passes >= source.passes + 2 && comparison.findings.is_empty();
-    let from = after_rewrites(backup, store.applied, poll);
-    let is_in_reach = from.is_none_or(|from| from.position <= catalog.reach_of(backup));
-    (is_cleared && member.vote.is_some() && is_in_reach).then_some((Standing::Confirmed, from))
+    // A rename can move a wrong row behind a pass, which ends all the same. So after a rewrite no position is confirmed.
+    let is_unchanged = after_rewrites(backup, store.applied, poll).is_none();
+    (is_cleared && member.vote.is_some() && is_unchanged).then_some((Standing::Confirmed, None))
 }
 
 /// The store that `backup` was taken from, if it says that it still has those rows.

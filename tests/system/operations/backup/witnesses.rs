@@ -57,20 +57,17 @@ async fn a_backup_of_a_wrong_member_replaces_no_right_one(engine: Engine) {
     assert!(place.synod(&format!("backup prune --keep 1 {MODEST}")).await.ok().contains("dropped: 2"));
 }
 
-/// The table is gone before the members compare it, so their passes say nothing about the positions before that.
+/// The table is gone before the members compare it, so their passes say nothing about the backups before that.
 #[tokio::test]
-async fn a_pass_confirms_no_position_before_a_table_was_dropped() {
+async fn a_pass_confirms_no_backup_whose_table_was_dropped_in_between() {
     let (cluster, place, _archiver, _) = with_a_wrong_backup(Engine::ROW_STORE).await;
     cluster.write("DROP TABLE account").await;
     cluster.wait_until_settled().await;
     place.back_up_unconfirmed(&cluster).await;
-    place.catch_up(&cluster).await;
     begin_comparing(&cluster).await;
     wait_for_standing(&place, 2, "confirmed").await;
     let backups = &place.list().await["backups"];
-    assert_eq!([&backups[0]["confirmed_from"], &backups[1]["confirmed_from"]], [&backups[2]["position"]; 2]);
-    let position = format!("--position {}", backups[1]["position"]);
-    place.try_restore(1, &position).await.1.fails(1, "has other rows in synod.account");
+    assert_eq!([&backups[0]["standing"], &backups[1]["standing"]], ["unconfirmed"; 2]);
 }
 
 /// A sole member's backups are confirmed, whatever happens to its rows.
