@@ -125,7 +125,8 @@ async fn a_backup_beside_schema_changes_is_confirmed_and_restored(engine: Engine
 #[tokio::test]
 async fn a_wrong_row_that_moves_behind_the_comparison_is_found() {
     let (cluster, _, [wrong, _]) = ledger(Engine::MARIADB, "0s").await;
-    let tables = "CREATE TABLE `a-b#c` (id INT PRIMARY KEY); CREATE TABLE z LIKE `a-b#c`;
+    let tables =
+        "CREATE TABLE `a-b#c` (id INT PRIMARY KEY); CREATE TABLE z LIKE `a-b#c`; CREATE TABLE aux LIKE z;
         CREATE TABLE `a p` (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 1";
     cluster.write(tables).await;
     cluster.wait_until_settled().await;
@@ -136,7 +137,9 @@ async fn a_wrong_row_that_moves_behind_the_comparison_is_found() {
     let mut sweep = Sweep::of(MemberId::new(wrong));
     for (statement, table) in [
         ("DO 0", "z"),
-        ("RENAME TABLE z TO y, `a-b#c` TO z, y TO `a-b#c`", "a-b#c"),
+        // A device has that name on Windows, so the table's file has `@@@` after it.
+        ("RENAME TABLE z TO y, aux TO z, y TO aux", "aux"),
+        ("RENAME TABLE aux TO y, `a-b#c` TO aux, y TO `a-b#c`", "a-b#c"),
         ("ALTER TABLE `a p` EXCHANGE PARTITION p0 WITH TABLE `a-b#c`", "a p"),
     ] {
         cluster.write(statement).await;

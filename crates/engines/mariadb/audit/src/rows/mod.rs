@@ -34,12 +34,12 @@ const SETTINGS: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', 
     sort_buffer_size = 8388608, tx_isolation = 'REPEATABLE-READ'";
 
 /// Gives each table's database, its name, and a hash of the IDs that InnoDB has for it or its partitions. An ID goes with the
-/// rows through a rename or an exchange, and a rebuild draws a new one.
+/// rows through a rename or an exchange, and a rebuild draws a new one. A name such as `aux` is stored with `@@@` after it.
 const TABLE_IDS: &str = "SELECT CONVERT(CONVERT(MIN(folder) USING filename) USING utf8mb4),
         CONVERT(CONVERT(MIN(file) USING filename) USING utf8mb4), BIT_XOR(CAST(CONV(LEFT(MD5(table_id), 16), 16, 10) AS UNSIGNED))
     FROM (SELECT table_id, BINARY SUBSTRING_INDEX(name, '/', 1) AS folder,
             BINARY SUBSTRING_INDEX(SUBSTRING_INDEX(name, '/', -1), '#', 1) AS file
-        FROM information_schema.INNODB_SYS_TABLES) AS stored
+        FROM (SELECT table_id, REPLACE(name, '@@@', '') AS name FROM information_schema.INNODB_SYS_TABLES) AS plain) AS stored
     GROUP BY folder, file";
 
 /// A handle on a snapshot, which ends when the last clone is dropped.
