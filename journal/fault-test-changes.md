@@ -2309,3 +2309,11 @@ was told 1213, 1317, 1927 or 1969.
 
 *Check: sound.* The server has that message in two forms, with `%d` and with `%s`, and 12 is `DB_INTERRUPTED` in InnoDB's `db0err.h`. The new text has the number between fixed words, so no other error matches it.
 It has the same four errors and the same test of the session as the first wording, and excuses only the line: rows and outcomes are compared as before.
+*Check: pending*
+
+### A pass confirms no backup after a rewrite
+
+`backup::witnesses::a_pass_confirms_no_position_before_a_table_was_dropped` is again `a_pass_confirms_no_backup_whose_table_was_dropped_in_between`, with its former text: both earlier backups must stay unconfirmed.
+`backup::confirming::a_wrong_row_that_moves_behind_the_comparison_is_found` moves the row through one more table, `aux`.
+
+*Check: pending*

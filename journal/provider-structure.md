@@ -69,3 +69,8 @@ Early commit breaks `claimed <= chosen` on purpose, for sessions only. The check
 and the chosen position is what its answers and its redo have to wait for.
 
 Three unit tests of the order show that its assertions fire. The cost of the checks, a few atomic loads for each commit, was not measured.
+
+## A second reading
+
+The moves in this crate and in `wsrep` were read again with the lines that only moved left out. No mangled name was lost, no offset changed, and every hook is still installed.
+Each assertion was traced through a deposed primary, a term that gives up waiting, a schema change that is called off or void, a sequence's step, a replay and a shutdown. None can fail there. This was reading, and no new test.

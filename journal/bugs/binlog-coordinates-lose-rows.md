@@ -36,6 +36,9 @@ That also refuses a plain read of a whole file, which lost nothing. The message 
 Five places around a record that 0f3f3aec had voided got the same answers under their former names after the upgrade. A stock replica's count runs over a slot, but `START SLAVE UNTIL` stopped after just the right rows
 at the ends of large and small transactions, with and without parallel apply. A replica that was given one squeezed offset got error 1236.
 
+**Joined events were replayed.** One transaction had about 47,000 statements, which became 2,127 events with rows. It had updates and deletes that depend on their order, unique keys, cascades, a table that refers to itself,
+changes of `foreign_key_checks`, a versioned and a partitioned table, and tables of 250 to 600 columns. `mariadb-binlog` fed it to a stock server, and all 14 tables then had the primary's rows. So had a stock replica, which gets the events unjoined.
+
 **The crate's tests were run on the sources of 0f3f3aec.** That of names fails with `.1010000000000` after `.990000000000`, and that of offsets at its first large transaction.
 
 **What is left.** In a squeezed transaction an event's end minus its size need not rise, since the sizes are true and the slot is smaller than their sum. Debezium shows that number as `pos`.

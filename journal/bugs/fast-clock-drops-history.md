@@ -40,3 +40,4 @@ The server also drops a version that begins *at* the statement's time, and two s
 `a_version_is_kept_that_another_statement_has_dated_to_the_same_microsecond` lost the version without that. A statement that has already made one version still takes any of its microsecond for its own.
 With deletions, about one version in 100 began before the deleted one had ended, since an insert that waits for a deletion keeps its time. No version is lost by that, so it was left.
 A later run kept all of 26,882 versions. It also showed that `AS OF` can miss a row in the first second of a partition by `INTERVAL`. A stock server does the same, and the known issues list it.
+A review read both later changes and found no fault. Inserts, updates and deletes of a versioned table in one transaction gave the same history on the primary and on two stock servers that followed its binlog.

@@ -58,7 +58,18 @@ Also tried by hand, with success: a backup by this build of members that all run
 
 Two sound backups were not taken to differ, with partitions, history, a sequence, computed columns, `FULLTEXT`, rolled back inserts and another time zone, character set and mode between them.
 
-**Tests.** `backup::confirming`, and in `backup::witnesses`: `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later`, `a_pass_confirms_no_position_before_a_table_was_dropped` and `a_restore_has_no_wrong_row_that_nobody_has_noticed`.
+**Tests.** `backup::confirming`, and in `backup::witnesses`: `a_restore_of_a_first_backup_has_no_wrong_row_if_the_log_starts_later`, `a_pass_confirms_no_backup_whose_table_was_dropped_in_between` and `a_restore_has_no_wrong_row_that_nobody_has_noticed`.
 
 **Cost.** Each backup reads all rows once more on every voter, without pacing; that was not measured. The member keeps its checkpoint until then. `--no-compare` leaves the comparison out, for a time when no second member serves,
 and a restore then needs a replay or the backup's name. Backups of earlier releases are restored as before, with a note if they are unconfirmed.
+
+## Two holes that a review found
+
+**A pass of the continuous comparison also confirmed a backup from the last rewrite on.** Only the comparison in `create` follows a rename. A pass walks the tables by name, so a swap of two tables takes a wrong row behind it,
+and it ends without a finding. A backup stays confirmed whatever the next pass finds. That was played by hand: one member had an extra row, and its table was swapped with another during each pass. After three passes the backup was confirmed, and a plain restore had the row.
+A pass again confirms a backup only if nothing has been rewritten since.
+To confirm more, it would have to say at which position it began.
+
+**Tables named like devices had no IDs.** The server stores `aux` as `aux@@@`, so the lookup missed it, and a wrong row could be renamed into it unnoticed. `a_wrong_row_that_moves_behind_the_comparison_is_found` now has such a table.
+
+**What is left.** A store of 0f3f3aec reports no IDs. So the comparison of its backup misses a swap of two tables with one definition.
