@@ -2316,4 +2316,10 @@ It has the same four errors and the same test of the session as the first wordin
 `backup::witnesses::a_pass_confirms_no_position_before_a_table_was_dropped` is again `a_pass_confirms_no_backup_whose_table_was_dropped_in_between`, with its former text: both earlier backups must stay unconfirmed.
 `backup::confirming::a_wrong_row_that_moves_behind_the_comparison_is_found` moves the row through one more table, `aux`.
 
+### The fault harness gains PostgreSQL
+
+No assertion, limit, workload or seed changes for the row store or MariaDB. The freshness check of `check/reads.rs` is now a function of its own, which is passed over only for a history with `commits_overtake`.
+`scenario/load.rs` was split so that other payers can replace `synod load`, and the shim moved to a temporary folder. On PostgreSQL, `stale-primary` and `returning-primary` raise the limits on connections and
+on idle transactions. The second was added after a first try in which sessions timed out before the fault. [postgres-faults](postgres-faults.md) says where its checks differ.
+
 *Check: pending*
