@@ -39,5 +39,5 @@ At 0f3f3aec each table lost 77 to 116 of about 1,300 versions. With the fix the 
 The server also drops a version that begins *at* the statement's time, and two sessions can begin in the same microsecond. That now counts as too early, unless the statement has made the version itself or the session has fixed its time.
 `a_version_is_kept_that_another_statement_has_dated_to_the_same_microsecond` lost the version without that. A statement that has already made one version still takes any of its microsecond for its own.
 With deletions, about one version in 100 began before the deleted one had ended, since an insert that waits for a deletion keeps its time. No version is lost by that, so it was left.
-A later run kept all of 26,882 versions. It also showed that `AS OF` can miss a row in the first second of a partition by `INTERVAL`. A stock server does the same, and the known issues list it.
+A later run kept all of 26,882 versions. It also showed that `AS OF` can miss a row in the first second of a partition by `INTERVAL`. A stock server does the same, and it [has been mended](past-version-is-pruned.md).
 A review read both later changes and found no fault. Inserts, updates and deletes of a versioned table in one transaction gave the same history on the primary and on two stock servers that followed its binlog.

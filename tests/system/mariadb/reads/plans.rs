@@ -297,3 +297,35 @@ async fn a_value_that_its_column_can_hold_keeps_each_shortcut() {
         assert!(plan.contains(shortcut), "{query}: {plan}");
     }
 }
+
+/// A stock server takes "after this moment" for "from the next second on" when it chooses the partitions.
+#[tokio::test]
+async fn a_past_version_is_found_in_the_second_in_which_its_partition_ends() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let now = ask(&mut session, "SELECT NOW()").await;
+    let schema = format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH SYSTEM VERSIONING
+        PARTITION BY SYSTEM_TIME INTERVAL 1 SECOND STARTS '{now}' PARTITIONS 30; INSERT t VALUES (1, 0)"
+    );
+    cluster.write(&schema).await;
+    let mut counts = Vec::new();
+    // A version escapes that if a second ends just before it does.
+    for n in 0..5 {
+        let before = ask(&mut session, "SELECT NOW(6)").await;
+        let after = ask(&mut session, "UPDATE t SET n = n + 1; SELECT NOW(6)").await;
+        let periods = [
+            format!("AS OF '{before}' WHERE id = 1"),
+            format!("BETWEEN '{before}' AND '{after}' WHERE id = 1"),
+            format!("ALL WHERE row_end < '{after}'"),
+        ];
+        counts.extend(periods.map(|it| format!("SELECT COUNT(*) FROM t FOR SYSTEM_TIME {it} AND n = {n}")));
+    }
+    // It is missed only once a later partition is in use.
+    play(&mut session, "DO SLEEP(1) | UPDATE t SET n = n + 1").await;
+    let mut wrong = Vec::new();
+    for count in counts {
+        wrong.extend((ask(&mut session, &count).await != "1").then_some(count));
+    }
+    assert_eq!(wrong, [""; 0]);
+}

@@ -1,11 +1,13 @@
 //! Keeps the optimizer from searching an index at a bound that its column cannot hold, where it would get other rows.
 //!
-//! The server stores a bound in the column, which rounds it. Most ranges make up for that, but these three searches do not:
+//! The server stores a bound in the column, which rounds it. Most ranges make up for that, but these four searches do not:
 //!
 //! - The shortcut for `MIN()` or `MAX()` reads one entry from there, and tests the condition no more. The server leaves it out if a
 //!   comparison says that it is expensive, so one with such a bound says that.
 //! - A loose scan for those by groups reads one entry of each, and loses the group if that fails the condition. It is dropped.
 //! - A `YEAR` stores 0 for what is too large, so `y < 9999` finds nothing, and 2005 for another column's 5. Such a comparison narrows no range.
+//! - Partitions by `SYSTEM_TIME` are chosen by whole seconds, and a bound that is left out takes its whole second with it. So a bound
+//!   on the end of a version is included.
 //!
 //! The first two look only at a statement that has one of those functions, and any other bound keeps its plan.
 
@@ -38,9 +40,16 @@ const COMPARISONS: [&str; 8] = [
     "Item_equal",
 ];
 
-// Two flags of a column.
+// Four values of `scalar_comparison_op`.
+const LESS: c_uint = 2;
+const AT_MOST: c_uint = 3;
+const AT_LEAST: c_uint = 4;
+const GREATER: c_uint = 5;
+
+// Three flags of a column.
 const BLOB: u32 = 1 << 4;
 const PART_OF_KEY: u32 = 1 << 14;
+const ENDS_VERSION: u32 = 1 << 28;
 
 /// The places of three methods, and what the last of them gives for yes.
 struct Known {
@@ -53,6 +62,7 @@ struct Known {
 static KNOWN: OnceLock<Known> = OnceLock::new();
 static NARROW: Hook<Narrow> = Hook::new(methods::RANGES_OF_EQUALITY);
 static NARROW_YEARS: Wrapped<Interval> = Wrapped::new(methods::INTERVAL_OF_BITS);
+static NARROW_TIMES: Wrapped<Interval> = Wrapped::new(methods::INTERVAL_OF_BITS);
 static IS_EXPENSIVE: Wrapped<Ask<bool>> = Wrapped::new(methods::IS_EXPENSIVE);
 
 thread_local! {
@@ -78,6 +88,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
     unsafe {
         NARROW.install(narrow)?;
         NARROW_YEARS.install(&["Field_year"], narrow_years)?;
+        NARROW_TIMES.install(&["Field_timestampf"], narrow_times)?;
         IS_EXPENSIVE.install(&COMPARISONS, is_expensive)
     }
 }
@@ -126,6 +137,26 @@ unsafe extern "C" fn narrow_years(
             return null_mut();
         }
         NARROW_YEARS.own(column)(column, search, part, comparison, operator, value)
+    })
+}
+
+/// The condition is tested on each row anyway.
+unsafe extern "C" fn narrow_times(
+    column: Opaque,
+    search: Opaque,
+    part: Opaque,
+    comparison: Opaque,
+    operator: c_uint,
+    value: Opaque,
+) -> Opaque {
+    // SAFETY: the server passes a column, and its own method gets its other arguments.
+    guarded(|| unsafe {
+        let operator = match (field::<u32>(column, FIELD_FLAGS) & ENDS_VERSION != 0, operator) {
+            (true, LESS) => AT_MOST,
+            (true, GREATER) => AT_LEAST,
+            _ => operator,
+        };
+        NARROW_TIMES.own(column)(column, search, part, comparison, operator, value)
     })
 }
 
