@@ -20,6 +20,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
 - [rounds](rounds.md): a round for each transaction, batches, or pipelined batches
 - [main-number](main-number.md): the main number, and the bottleneck as it moved
+- [before-early-commit](before-early-commit.md): MariaDB beside its peers for a full minute, and how much the host decides
 - [busy-polling](busy-polling.md): one round of the log, against its floor
 
 ## The log node
