@@ -3,6 +3,7 @@
 //! Only the lock is believed. The number in the file may be left from before a reboot or a copy,
 //! and belong by now to some other program that must not be sent our signals.
 
+use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -56,7 +57,7 @@ impl PidFile {
 
 /// Waits while the process `pid` is on its way out. The kernel drops a dying process's lock before
 /// it closes its sockets, so a successor that went by the lock alone could find its ports taken.
-fn outlive(pid: &str) {
+pub(super) fn outlive(pid: impl Display) {
     let is_exiting = |thread: fs::DirEntry| {
         let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
         let mut fields = stat.rsplit_once(") ")?.1.split(' ');

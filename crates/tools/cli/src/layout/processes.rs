@@ -141,8 +141,8 @@ impl Folder {
 
     async fn stop_together(&self, processes: &[Process]) -> Result<usize> {
         let running = || processes.iter().filter_map(|&process| Some((process, self.pid(process)?)));
-        let count = running().count();
-        for (_, pid) in running() {
+        let pids = Vec::from_iter(running().map(|(_, pid)| pid));
+        for &pid in &pids {
             // A frozen process would not notice until it is woken.
             for signal in [Signal::TERM, Signal::CONT] {
                 kill_process(pid, signal).ok();
@@ -158,9 +158,11 @@ impl Folder {
             }
             sleep(POLL).await;
         }
+        // Without the file, a successor could not tell whom to wait for.
+        pids.iter().for_each(pid_file::outlive);
         for &process in processes {
             fs::remove_file(self.pid_file(process)).ok();
         }
-        Ok(count)
+        Ok(pids.len())
     }
 }
