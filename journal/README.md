@@ -53,6 +53,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
 - [postgres](postgres.md): physical WAL in the log, a barrier before the disk and a gate before clients, and what is left to build
 - [mariadb](mariadb.md): a wsrep provider: the tip in InnoDB, schema changes, truthful errors, the commit order
+- [engine-seams](engine-seams.md): one door for each engine, in the CLI, the router and the tests
 - [structure](structure.md): the unsafe crate in folders, with one layer that knows the server's build
 - [provider-structure](provider-structure.md): the provider's folders, who gets which state, and what the commit path asserts
 - [postgres-faults](postgres-faults.md): checking a log that shows no rows, the first runs, and the bugs that they found

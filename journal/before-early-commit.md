@@ -32,3 +32,6 @@ The two peers ran one after the other, and share that figure.
 | Row store, p99 at an offer of 90,000 | 4,082, 1,587, 5.8 ms | 6.5, 516, 6.3 ms |
 
 The host was too busy for this to show a cost or rule one out. The new build's medians on MariaDB are lower, but it has both the worst and the best run in two rows, and the best in the third.
+
+Two things that these fixes put on a payment's path are worth a profile. `history::refusal` looks through a table's columns for each changed row, also if the table has no versions.
+And the server now tests an equality again after it has found the row by an index.

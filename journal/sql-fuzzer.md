@@ -151,6 +151,22 @@ Seeds 95001 to 95110 ran on MariaDB with power cuts, three at a time on a very b
 
 Neither seed was replayed. There is still no clean hour.
 
+## Around the fixes of format level 4
+
+All ran on MariaDB with power cuts, two at a time on a very busy machine.
+
+| Build | Seeds | Found |
+|---|---|---|
+| 0f3f3aec | 110001 to 110070 | Nothing |
+| 5a3c582e | 120001 to 120050 | 120038 failed on a false alarm: the server logs an interrupted check of a foreign key in a second wording. It is [excused](fault-test-changes.md#the-sql-fuzzer-knows-the-second-wording-of-an-interrupted-foreign-key-check) as the first was |
+
+These older sightings came back in none of them, and have left the known issues. Each was seen once, under random SQL or on a very busy machine, and most fit a bug that has since been fixed:
+
+- A schema change left other definitions on a replica, or failed there alone. Once that stopped writes. A former primary failed two records on an unfit foreign key.
+- The primary crashed in an `UPDATE` of a join or of a view of one, and in dropping a `UNIQUE ... USING HASH`.
+- A store was silent for 90 s after a power cut, took 110 s to serve after a kill in a rebuild, or warned of an I/O error in its scrub.
+- A store said "members differ" beside schema changes, though `synod verify` then passed.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
