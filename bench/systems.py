@@ -123,7 +123,7 @@ class Peer(System):
 
 
 class Postgres(Peer):
-    title, kind, protocol = "PostgreSQL", "postgres", "postgres"
+    title, kind, protocol = "Stock PostgreSQL", "postgres", "postgres"
 
     def ask(self, member, sql):
         return run("psql", "-XAtF ", "-c", sql, f"postgresql://{LOGIN}:{LOGIN}@{HOST}:{self.port(member)}").split()
