@@ -158,7 +158,7 @@ All ran on MariaDB with power cuts, two at a time on a very busy machine.
 | Build | Seeds | Found |
 |---|---|---|
 | 0f3f3aec | 110001 to 110070 | Nothing |
-| 5a3c582e | 120001 to 120050 | 120038 failed on a false alarm: the server logs an interrupted check of a foreign key in a second wording. It is [excused](fault-test-changes.md#the-sql-fuzzer-knows-the-second-wording-of-an-interrupted-foreign-key-check) as the first was |
+| 5a3c582e | 120001 to 120049 | 120038 failed on a false alarm: the server logs an interrupted check of a foreign key in a second wording. It is [excused](fault-test-changes.md#the-sql-fuzzer-knows-the-second-wording-of-an-interrupted-foreign-key-check) as the first was |
 
 These older sightings came back in none of them, and have left the known issues. Each was seen once, under random SQL or on a very busy machine, and most fit a bug that has since been fixed:
 
