@@ -28,6 +28,7 @@ Many changes were weaker as first made, and their entries say how that was put r
 - Only a primary is killed while it records a schema change that has failed, and only root can run the test for a change without effect (35ad7a5).
 - In `backup::replaying` the owner sets the new user's password, which that user once did (9f817d8).
 - `backup::voids` gives no order while every store restarts. The simulator drops a pause that begins within another (2cf18e8), and its operator vouches in more cases (2c3895e).
+- The test of a MariaDB backup beside schema changes pauses 500 ms between them, since the comparison starves without that (2315df9f).
 
 ## The simulator and the scripted tests
 
@@ -2264,7 +2265,12 @@ In the harness each branch on the engine has become a field with the same value.
 - `backup::confirming::a_table_that_is_emptied_before_the_comparison_confirms_no_backup` is now `..._is_restored_only_from_then_on`. The command must succeed, a restore of the backup's own position must fail, and a plain restore must have the right rows.
 - `backup::witnesses::a_pass_confirms_no_backup_whose_table_was_dropped_in_between` is now `a_pass_confirms_no_position_before_a_table_was_dropped`. Both earlier backups must be confirmed only from the drop on, and a restore of the wrong one's position must fail.
 
-*Check: pending*
+*Check,* by reading 2315df9f and 02ff0895: the first test is as strict. A restore of the position with the wrong row must still fail, and the plain restore must now have the right rows from that same backup.
+The second accepted a confirmation that [was not safe](#a-pass-confirms-no-backup-after-a-rewrite), and has been put back. 02ff0895 only adds a test.
+
+The new `a_backup_beside_schema_changes_is_confirmed_and_restored` had its workload eased. On MariaDB it pauses 500 ms after each `CREATE` and `DROP`, because with changes back to back the comparison got nowhere and `create` failed.
+That limit is documented, but not fixed. So no test takes a MariaDB backup beside more than about four schema changes a second, or demands that a starved `create` gives up and leaves its backup unconfirmed.
+The test's tables are tiny, so it also does not show that the comparison of a large table goes on after a change.
 
 ### `mariadb-binlog` no longer reads a large transaction by offset
 
@@ -2309,12 +2315,14 @@ was told 1213, 1317, 1927 or 1969.
 
 *Check: sound.* The server has that message in two forms, with `%d` and with `%s`, and 12 is `DB_INTERRUPTED` in InnoDB's `db0err.h`. The new text has the number between fixed words, so no other error matches it.
 It has the same four errors and the same test of the session as the first wording, and excuses only the line: rows and outcomes are compared as before.
-*Check: pending*
 
 ### A pass confirms no backup after a rewrite
 
 `backup::witnesses::a_pass_confirms_no_position_before_a_table_was_dropped` is again `a_pass_confirms_no_backup_whose_table_was_dropped_in_between`, with its former text: both earlier backups must stay unconfirmed.
 `backup::confirming::a_wrong_row_that_moves_behind_the_comparison_is_found` moves the row through one more table, `aux`.
+
+*Check: stricter,* by reading 94db86d8 and e4251f61. The first test is byte for byte what it was before 2315df9f. The second keeps its three steps and their assertion, and gains a fourth.
+The first drops a table on the row store. It does not play the swap of two MariaDB tables during a pass, which was the reason for 94db86d8, though the same rule covers both.
 
 ### The fault harness gains PostgreSQL
 
@@ -2322,4 +2330,26 @@ No assertion, limit, workload or seed changes for the row store or MariaDB. The 
 `scenario/load.rs` was split so that other payers can replace `synod load`, and the shim moved to a temporary folder. On PostgreSQL, `stale-primary` and `returning-primary` raise the limits on connections and
 on idle transactions. The second was added after a first try in which sessions timed out before the fault. [postgres-faults](postgres-faults.md) says where its checks differ.
 
-*Check: pending*
+*Check: as strict for the row store and MariaDB,* by reading dd0db6eb, 03875853 and 77b20a9a. Each looser check hangs on a field that is off for them, and their clients draw the same random numbers.
+The two raised limits are the server's settings, and only let the scene be set. `stale-primary` still fails on PostgreSQL, and `returning-primary` has not been run there.
+PostgreSQL is held to less: a read on its primary is judged row by row, the rows are inferred from what clients asked for, and the ID of a declined payment that ends with `COMMIT` is not checked.
+A planted bug that confirmed no read went unnoticed.
+
+### The planted bug `no-barrier` waits a second (4c8bf33b)
+
+This had no entry, and a reviewer wrote it from the diff. Without any wait the server reused its WAL buffers before they were read, and the cluster did not last until the test began. The planted bug now writes unchosen WAL after a second.
+So `postgres::escapes` leaves the old primary alone for 2 s, where it was 1 s. It also makes its logical slot before the tables, and waits until that has been read to its end.
+
+*Check: stricter.* A leak has twice as long to show, the slot must now print what is chosen, and the planted bug must still be found in `pg_wal`.
+
+### A search from 0f3f3aec to 7d936a1f for changes without an entry
+
+A reviewer who wrote none of it listed the Rust tests whose names have gone, and read the diffs of the files below, which had lost many lines. Apart from the entry above, nothing needed a new one.
+
+| File | What became of its lines |
+|---|---|
+| `plans.rs` | It has moved and grown. `CREATE OR REPLACE` became `DROP` and `CREATE`, and one expected failure is now a demand |
+| `replacements.rs` | See [No table is replaced any more](#no-table-is-replaced-any-more). Beyond that entry, `a_definition_is_judged_as_under_its_own_name` lost three cases (1059, 1005 and 1280), which showed that a failing replacement keeps the old table. Every replacement is now refused |
+| `configured_users.rs` | Only [the ten tests at level 2](#tests-of-clusters-that-serve-below-format-level-3-are-gone) and their helpers are gone |
+| `old_voters.rs`, `promises/witnesses.rs` | Loops and copies for each engine became `for_each_engine!`, with the same steps and assertions |
+| The fuzzer's `contents.rs` | Its queries moved unchanged to `dialect/`, with the four catalogs and `CHECK TABLE ... EXTENDED` |
