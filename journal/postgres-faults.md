@@ -58,7 +58,7 @@ Seed 12 damaged other files the second time, so only the bug's own test shows th
 |---|---|
 | `failover`, three trials each at 1,000 a second | Held. The worst gaps were 395 ms after a crash, 985 ms in a freeze and 825 ms when cut off |
 | `full-disks` | Held |
-| `stale-primary` at 1,000 a second | **Fails,** see below. The old primary answered none of its 60,000 transactions |
+| `stale-primary` at 1,000 a second | **Fails,** see below. In both variants the old primary answered none of its 60,000 transactions, and no other check failed |
 | `returning-primary`, and the other scenarios | Not run |
 
 The first try of `stale-primary` broke off: logging 1,000 sessions in took so long that the first met the limit on idle transactions. That limit is now raised for it.
@@ -74,3 +74,5 @@ The stories and the SQL fuzzer do not run on this engine. The stories expect MyS
 6. **A lookup on a busy replica can be cancelled with 40001.** This is open, and is why `stale-primary` fails. The statement holds a snapshot while the function waits, and replay cancels whatever conflicts with it.
    The same must hold for `synod_wait`. The answer is not wrong, but the harness requires a healthy member to give one. A fix must wait with no snapshot, as a procedure or a setting could.
 7. **A replica can call a commit `committed` before the primary shows it.** This was found by reading, and is open. The checker takes such an answer for an acknowledgement, so a run can fail on it. None has.
+8. **A replica's session went on answering after its store had died,** if the postmaster was frozen. `a_store_ends_what_is_left_of_its_last_server` failed on that in four runs of five on busy cores.
+   A standby now checks that its store is alive before each answer, at the cost of one `poll`.

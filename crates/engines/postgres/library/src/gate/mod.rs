@@ -13,7 +13,7 @@ use self::debt::Debt;
 use crate::ffi::socket::{self, Status};
 use crate::ffi::{process, server};
 use crate::refusal::Refusal;
-use crate::{planted, session};
+use crate::{planted, session, store};
 
 /// A long result waits for the log each time that this much has gathered.
 const MOST_HELD_BYTES: usize = 1 << 20;
@@ -115,7 +115,10 @@ fn may_answer() -> bool {
     if session::has_outlived_its_role() {
         return false;
     }
-    if !is_standby && !planted::is_on("no-gate") {
+    if is_standby {
+        // A store that has died cannot close the door, and a frozen postmaster does not stop its sessions.
+        store::vanish_if_over();
+    } else if !planted::is_on("no-gate") {
         DEBT.set(DEBT.get().pay(session::slot()));
     }
     true
