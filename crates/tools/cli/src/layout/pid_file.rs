@@ -6,6 +6,7 @@
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -23,7 +24,8 @@ const EXITING: u64 = 4;
 
 /// This process's claim on a pid file.
 pub struct PidFile {
-    locked: File,
+    /// Only the end of the process closes it, since other threads may hold its ports until then.
+    locked: ManuallyDrop<File>,
 }
 
 impl PidFile {
@@ -46,12 +48,12 @@ impl PidFile {
         // reason to stop here: the server that meets it next explains it better.
         let line = format!("{}\n", std::process::id());
         file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64)).ok();
-        Ok(Self { locked: file })
+        Ok(Self { locked: ManuallyDrop::new(file) })
     }
 
     /// Leaves the claim to the program that this process is about to become.
     pub fn keep_across_exec(&self) -> io::Result<()> {
-        Ok(fcntl_setfd(&self.locked, FdFlags::empty())?)
+        Ok(fcntl_setfd(&*self.locked, FdFlags::empty())?)
     }
 }
 
