@@ -57,6 +57,11 @@ async fn an_id_speaks_for_exactly_one_transaction() {
             );
         }
     }
+    session.run("CREATE TEMPORARY TABLE dropped_by_a_pool (a int)").await;
+    let passed_on = session.run(ID).await;
+    session.run("DISCARD ALL").await;
+    assert_eq!(asker.status_of(&passed_on).await, "aborted", "a pool's reset is no payment");
+
     session.run("CREATE TEMPORARY TABLE dropped_at_exit (a int)").await;
     let unused = session.run(ID).await;
     drop(session);

@@ -22,7 +22,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     GetCurrentCommandId IsTransactionState IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
     PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
-    ProcessUtility_hook standard_ProcessUtility TransactionStmt ExecutorEnd_hook standard_ExecutorEnd";
+    ProcessUtility_hook standard_ProcessUtility TransactionStmt DiscardStmt ExecutorEnd_hook standard_ExecutorEnd";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");

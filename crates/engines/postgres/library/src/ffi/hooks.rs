@@ -147,9 +147,14 @@ unsafe extern "C" fn on_utility(
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,
         };
+        let resets_session =
+            (*node).type_ == pg::T_DiscardStmt && (*node.cast::<pg::DiscardStmt>()).target == pg::DISCARD_ALL;
         or_raise(statement::before_utility(utility));
         let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
         next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
+        if resets_session {
+            statement::after_discard_all();
+        }
     }
 }
 

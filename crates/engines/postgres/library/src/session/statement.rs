@@ -1,6 +1,6 @@
 //! The few statements that the library must know of.
 
-use super::transaction;
+use super::{id, transaction};
 use crate::ffi::{server, wal};
 use crate::refusal::{Refusal, SqlState};
 
@@ -29,6 +29,12 @@ pub fn before_utility(utility: Utility) -> Result<(), Refusal> {
         Utility::Vacuum | Utility::Other => {}
     }
     Ok(())
+}
+
+/// `DISCARD ALL` has run, which it does only in a transaction of its own. That may commit the drop of temporary tables, for
+/// which the ID must not speak.
+pub fn after_discard_all() {
+    id::release();
 }
 
 /// An `INSERT`, `UPDATE`, `DELETE` or `MERGE` has run, and may have changed no row.
