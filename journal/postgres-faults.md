@@ -76,3 +76,5 @@ The stories and the SQL fuzzer do not run on this engine. The stories expect MyS
 7. **A replica can call a commit `committed` before the primary shows it.** This was found by reading, and is open. The checker takes such an answer for an acknowledgement, so a run can fail on it. None has.
 8. **A replica's session went on answering after its store had died,** if the postmaster was frozen. `a_store_ends_what_is_left_of_its_last_server` failed on that in four runs of five on busy cores.
    A standby now checks that its store is alive before each answer, at the cost of one `poll`.
+9. **An unused ID read `committed` after `DISCARD ALL`,** if the session had a temporary table, so a pool's reset confirmed a payment that was never sent. It was found by reading the fix of the fourth, and a test failed on it.
+   The ID is now given up once that statement has succeeded. Giving it up beforehand would be wrong: inside a block the statement fails, and a savepoint lets the payment go on.
