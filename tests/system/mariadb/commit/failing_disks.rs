@@ -6,7 +6,7 @@ use synod_mysql_protocol::client::Connection;
 use crate::mariadb::commit::write_sets::play;
 use crate::mariadb::rules::foreign_keys::inherit;
 use crate::mariadb::{as_owner, ask, error_of, mariadb};
-use crate::support::{Cluster, eventually, store};
+use crate::support::{Cluster, eventually, store, wait_until};
 
 const VICTIM: u8 = 2;
 const STATE: &str = "SELECT CONCAT(balance, ' ', (SELECT COUNT(*) FROM payment)) FROM account";
@@ -124,6 +124,26 @@ async fn a_primary_loses_no_commit_whichever_write_or_sync_fails() {
 #[tokio::test]
 async fn a_replica_loses_no_commit_whichever_write_or_sync_fails() {
     Scene::start().await.sweep(1).await;
+}
+
+/// With two members no vote could settle a dispute, so it would stop all writes.
+#[tokio::test]
+async fn a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute() {
+    let scene = Scene::start().await;
+    let Scene { cluster, shim, .. } = &scene;
+    cluster.synod(&format!("member bar {VICTIM}")).await.ok();
+    for operation in 1.. {
+        scene.read(VICTIM, STATE).await;
+        wait_until("member 1 to lead", async || cluster.primary().await == 1).await;
+        shim.set(Process::Store(VICTIM), Knob::FailureIn, operation).unwrap();
+        cluster.write(&format!("CREATE TABLE IF NOT EXISTS t{operation} (id INT PRIMARY KEY)")).await;
+        assert_eq!(scene.read(VICTIM, &format!("SELECT COUNT(*) FROM t{operation}")).await, "0");
+        let has_failed = shim.get(Process::Store(VICTIM), Knob::FailureIn).unwrap() <= 0;
+        shim.set(Process::Store(VICTIM), Knob::FailureIn, 0).unwrap();
+        if !has_failed {
+            return assert!(operation > 1, "nothing has failed");
+        }
+    }
 }
 
 /// Has the server open the table `t` anew, while its file `name` is a link to itself. That fails as a disk does.

@@ -31,6 +31,11 @@ pub fn is_about_file(code: u32) -> bool {
     (1..1000).contains(&code) || code == WRITE_FAILED
 }
 
+/// Whether it says that the read, the write or the sync of a file has failed.
+pub fn is_about_disk(code: u32) -> bool {
+    [2, 3, 27, 1026].contains(&code)
+}
+
 /// Whether an applier's errors say that a disk, a table or a temporary file is full.
 pub fn is_about_room(codes: &[u32], description: &[u8]) -> bool {
     // An error about a file has the system's number before its text in quotes.

@@ -13,6 +13,7 @@ use crate::accounts::configured::UserOverlay;
 use crate::accounts::roster;
 use crate::apply;
 use crate::apply::queue::Job;
+use crate::client_error;
 use crate::legacy::replay_accounts;
 use crate::maintenance::inspect;
 use crate::park::block_on;
@@ -123,6 +124,12 @@ fn apply_change(
         provider.process.restart(&format!(
             "the schema change at position {position} has failed here with {errors:?}, and is tried again"
         ));
+    }
+    // The fault is this member's own, so there is nothing to dispute. It may have left a part of the change.
+    let has_disk_failed = !has_lacked_room && outcome.errors.iter().copied().any(client_error::is_about_disk);
+    if has_succeeded && has_disk_failed && !provider.is_replaying {
+        let why = format!("this member's disk has failed in the schema change at position {}", tip.position);
+        provider.process.fail(Fault::Diverged(why));
     }
     recovery::finish(provider, tip.position, outcome);
     provider.order.advance(tip.position.previous(), tip);
