@@ -35,3 +35,30 @@ The host was too busy for this to show a cost or rule one out. The new build's m
 
 Two things that these fixes put on a payment's path are worth a profile. `history::refusal` looks through a table's columns for each changed row, also if the table has no versions.
 And the server now tests an equality again after it has found the row by an index.
+
+### Again, on a quiet host
+
+0f3f3aec and 7aa95c17 ran in turn in the same way, for 12 s each. The stolen seconds of a run follow in brackets, unless they were 0.
+
+| | 0f3f3aec | 7aa95c17 |
+|---|---|---|
+| MariaDB, Zipf, closed loop on 64 connections | 4,366, 4,343, 4,293 (1) | 3,973, 4,290, 4,243 |
+| MariaDB, p99 at 3,000 a second on 1,000 | 5.1, 7.1, 5.3 ms | 7.8, 5.0, 7.8 ms |
+| MariaDB, uniform, on 256 | 19,961 (3), 20,202 (2), 21,273 (1) | 19,141 (16), 20,546 (1), 19,130 (5) |
+| MariaDB, round trips with `FOR UPDATE`, on 32 | 1,942, 1,815, 2,012 | 1,947 (1), 2,036, 1,875 |
+| Row store, p99 at 90,000 a second | 5.2 (1), 4.6 (1), 23.9 ms | 4.8, 4.2, 8.3 ms (6) |
+
+The medians fall by 2% on Zipf keys, where all three new runs are below all three old ones, and by 5% on uniform keys, where the ranges overlap.
+
+## The new PostgreSQL engine, untuned
+
+These ran in that same sitting, with default settings, on 32 connections, for 12 s, with nothing stolen. They are not the main number, which takes 1,000 connections and 60 s, and so includes checkpoints.
+
+| Double-entry Zipf payments | Three runs |
+|---|---|
+| Closed loop | 11,573, 11,417, 11,545 a second, at a p99 of 6.8 to 6.9 ms |
+| p99 at 3,000 a second | 5.1, 5.5, 6.9 ms |
+| p99 at 6,000 a second | 7.3, 9.4, 6.7 ms |
+| A round trip for each statement, with `FOR UPDATE` | 1,058, 1,064, 998 a second |
+
+The last row is the worst gap: each answer that shows a row waits for a round of the log, while the hot row stays locked.
