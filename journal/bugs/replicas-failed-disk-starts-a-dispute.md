@@ -11,3 +11,5 @@ The statement ended with error 27 there, and with success on the primary. With t
 - A restart, as after a crash in the change, would be cheaper than a rebuild. It was not tried: the recovery relies on the server's own log of schema changes, which is the very file whose write had failed.
 
 **Test.** `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` fails each write and sync of a `CREATE TABLE` in turn. Without the fix it ends in a dispute, with error 3. Its first version tried only the first twelve, and passed without the fix.
+
+**What is left,** by a second reading. The rows go to `diverged-*`, from where only an operator takes them back. So if no donor ever returns and the log is trimmed, that store waits. Nothing is deleted.
