@@ -79,3 +79,5 @@ The stories and the SQL fuzzer do not run on this engine. The stories expect MyS
 9. **An unused ID read `committed` after `DISCARD ALL`,** if the session had a temporary table, so a pool's reset confirmed a payment that was never sent. It was found by reading the fix of the fourth, and a test failed on it.
    The ID is now given up once that statement has succeeded. Giving it up beforehand would be wrong: inside a block the statement fails, and a savepoint lets the payment go on.
    `DISCARD TEMP` has the same fault, by reading, and is open. It can share a transaction with a payment, so the ID cannot simply be given up.
+
+**The damaged files of CI's two seeds prove little.** In four runs, each one of a store's lay in a template database, which no client reads. A truncated table of the payments would fail the run.

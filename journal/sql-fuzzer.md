@@ -159,6 +159,10 @@ All ran on MariaDB with power cuts, two at a time on a very busy machine.
 |---|---|---|
 | 0f3f3aec | 110001 to 110070 | Nothing |
 | 5a3c582e | 120001 to 120049 | 120038 failed on a false alarm: the server logs an interrupted check of a foreign key in a second wording. It is [excused](fault-test-changes.md#the-sql-fuzzer-knows-the-second-wording-of-an-interrupted-foreign-key-check) as the first was |
+| 575cbd70 | 33 from 130001, in 19 minutes | 130032: the primary was stopped during a `CALL` that had committed a `TRUNCATE`, and closed the connection where 1180 was due. Nothing false was said. It is open. By reading, `freshness::before_denying_table` gives its 1040 without looking at what the request has committed |
+| 7aa95c17 | 65 from 140001, in 36 minutes | 140011: an applier lost a deadlock and tried again, as it should, and the server's line about that has no excuse. 140045: a `DELETE IGNORE` was refused with 1213, since InnoDB had undone a statement by itself. That refusal is safe, and its cause was not traced |
+
+No mark was lost and no members differed. No failed seed was replayed, and there is still no hour without a finding.
 
 These older sightings came back in none of them, and have left the known issues. Each was seen once, under random SQL or on a very busy machine, and most fit a bug that has since been fixed:
 
