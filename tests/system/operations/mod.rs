@@ -8,6 +8,7 @@ mod commands;
 mod dashboard;
 mod fleet;
 mod force;
+mod load_shapes;
 mod membership;
 mod monitoring;
 mod outages;

@@ -8,4 +8,4 @@ mod large_records;
 mod operations;
 mod payments;
 mod refusals;
-mod support;
+pub mod support;

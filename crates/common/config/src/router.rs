@@ -65,6 +65,14 @@ pub enum SqlProtocol {
 }
 
 impl SqlProtocol {
+    /// What the clients of `engine` speak.
+    pub fn of(engine: EngineKind) -> Self {
+        match engine {
+            EngineKind::RowStore | EngineKind::MariaDb => Self::MySql,
+            EngineKind::Postgres => Self::Postgres,
+        }
+    }
+
     fn is_default(&self) -> bool {
         *self == Self::default()
     }
@@ -79,10 +87,7 @@ impl RouterConfig {
             lease: member.lease,
             pid_file: None,
             listen: ports.router(),
-            protocol: match member.engine {
-                EngineKind::RowStore | EngineKind::MariaDb => SqlProtocol::MySql,
-                EngineKind::Postgres => SqlProtocol::Postgres,
-            },
+            protocol: SqlProtocol::of(member.engine),
             metrics: Some(ports.router_metrics()),
             max_connections: member.store.max_connections,
             tls: member.tls.clone(),

@@ -76,10 +76,26 @@ pub struct Args {
     #[arg(long, value_enum, default_value_t = Style::Oneshot)]
     pub style: Style,
 
-    /// Read each balance with `SELECT ... FOR UPDATE` before writing it. An interactive payment then
-    /// writes a balance that it has worked out from the one it read
+    /// Read each balance with `SELECT ... FOR UPDATE` before writing it. A payment of several
+    /// round trips then writes a balance that it has worked out from the one it read
     #[arg(long)]
     pub for_update: bool,
+
+    /// Send a payment's inserts before its updates, so that it holds the accounts for a shorter time
+    // It is off so that the default payment stays the one that earlier figures were measured with. Use it to see what
+    // an application gains by that order. See journal/hot-rows.md.
+    #[arg(long)]
+    pub inserts_first: bool,
+
+    /// Give the payments and the entries foreign keys. The row store has none.
+    /// With --inserts-first, MariaDB then deadlocks on busy accounts
+    #[arg(long)]
+    pub foreign_keys: bool,
+
+    /// In place of this many payments in a hundred, read one balance outside any transaction. The
+    /// rate and the latencies count reads and payments alike
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = value_parser!(u8).range(..=100))]
+    pub read_percent: u8,
 
     /// Random letters in each payment's row; raise it to fill the log quickly
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..=1 << 23))]
@@ -101,9 +117,9 @@ pub struct Args {
     #[arg(long, default_value = "10s", value_parser = span)]
     pub timeout: Duration,
 
-    /// What the servers speak
-    #[arg(long, value_enum, default_value_t = Protocol::Mysql)]
-    pub protocol: Protocol,
+    /// What the servers speak [default: what the cluster in --dir speaks, or else mysql]
+    #[arg(long, value_enum)]
+    pub protocol: Option<Protocol>,
 
     /// Use TLS, and trust the authority in this PEM file
     // It is off because it needs the servers' authority. Use it if they require TLS, or to measure as clients that use
@@ -134,12 +150,16 @@ pub struct Args {
 }
 
 impl Args {
+    pub(crate) fn protocol(&self) -> Protocol {
+        self.protocol.unwrap_or(Protocol::Mysql)
+    }
+
     /// A thread is kept well under what it can send, so that its own queue does not show as latency.
     pub(crate) fn thread_count(&self) -> u32 {
-        let round_trips = match self.style {
-            Style::Oneshot => 1,
-            Style::Interactive if self.for_update => 7,
-            Style::Interactive => 5,
+        let round_trips = match self.style.has_round_trips() {
+            false => 1,
+            true if self.for_update => 7,
+            true => 5,
         };
         let wanted = match self.rate {
             Rate::PerSecond(rate) => (rate * round_trips).div_ceil(15_000) as u32,
@@ -216,14 +236,24 @@ pub enum Style {
     Oneshot,
     /// One round trip for each statement: five for a transfer (BEGIN, two UPDATEs, INSERT, COMMIT)
     Interactive,
+    /// The same round trips, with statements that each connection has prepared once
+    Prepared,
+    /// One call of a stored procedure, or on PostgreSQL of a function. The row store has neither
+    Call,
+}
+
+impl Style {
+    pub(crate) fn has_round_trips(self) -> bool {
+        matches!(self, Self::Interactive | Self::Prepared)
+    }
 }
 
 /// What the servers speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Protocol {
-    /// MySQL's text protocol, as Synod and MariaDB do
+    /// MySQL's protocol, as MariaDB and the row store do
     Mysql,
-    /// PostgreSQL's simple query protocol
+    /// PostgreSQL's protocol
     Postgres,
 }
 

@@ -116,7 +116,7 @@ impl<'a> Audit<'a> {
     fn payments(&self, ids: Range<u64>, rows: &ResultRows, entries: &ResultRows) {
         let (mut rest, mut due_entries) = (rows.iter().peekable(), Vec::new());
         let (mut missing, mut unknown) = (0, 0);
-        for id in ids.clone() {
+        for id in ids.clone().filter(|&id| !self.workload.is_read(id)) {
             let (outcome, row) = (self.ledger.outcome(id), rest.next_if(|row| row.first() == Some(&int(id))));
             unknown += u64::from(outcome == PaymentState::Unknown);
             match (outcome, row) {
@@ -170,7 +170,7 @@ impl<'a> Audit<'a> {
 
     fn conclude(self) {
         let verdict = self.verdict.into_inner();
-        if verdict.payments == 0 {
+        if verdict.payments == 0 && !self.workload.only_reads() {
             verdict.fault("no payment was committed".into());
         }
         verdict.ok = verdict.faults.is_empty();
@@ -186,10 +186,8 @@ fn rows_of(workload: &Workload, id: u64) -> (Vec<Value>, Vec<Vec<Value>>) {
         .filter(|_| workload.kind == PaymentKind::DoubleEntry)
         .map(entry)
         .collect();
-    let (mut row, mut memo) =
-        (vec![int(id), int(payment.payer), int(payment.payee), payment.amount.into()], Vec::new());
-    payment.memo(workload.memo_bytes, &mut memo);
-    row.push(memo.into());
+    let row =
+        vec![int(id), int(payment.payer), int(payment.payee), payment.amount.into(), payment.memo().into()];
     (row, entries)
 }
 

@@ -1,4 +1,4 @@
-//! One session, in either protocol. Both get the same statements as text, in the same round trips.
+//! One session, in either protocol. Both get the same statements, in the same round trips.
 //!
 //! PostgreSQL's answers are put in MySQL's terms here, so that nothing else needs to tell the two apart.
 
@@ -9,6 +9,7 @@ use synod_mysql_protocol::{ServerError, Value, ValueRef};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
 use crate::Protocol;
@@ -34,6 +35,12 @@ pub enum Connection {
     },
 }
 
+/// A statement that one connection has prepared.
+pub enum Prepared {
+    Mysql(synod_mysql_protocol::Prepared),
+    Postgres(tokio_postgres::Statement),
+}
+
 impl Connection {
     pub async fn open(protocol: Protocol, options: &Options) -> Result<Self, Error> {
         if protocol == Protocol::Mysql {
@@ -56,15 +63,15 @@ impl Connection {
         Ok(self.query(is_read_only).await?.text() == [["0"]])
     }
 
-    /// Runs one statement, and returns its reply.
-    pub async fn query(&mut self, sql: &str) -> Result<Reply, Error> {
+    /// Runs one or more statements in one round trip, and returns the last reply with the rows of all.
+    pub async fn query(&mut self, sql: impl AsRef<[u8]>) -> Result<Reply, Error> {
         let mut rows = Vec::new();
         let reply = self.query_each(sql, |row| rows.push(row.iter().map(Value::to_owned).collect())).await?;
         Ok(Reply { rows, ..reply })
     }
 
     /// Runs one or more statements in one round trip, and shows each row to `visit`.
-    pub async fn query_each(
+    async fn query_each(
         &mut self,
         sql: impl AsRef<[u8]>,
         mut visit: impl FnMut(&[ValueRef<'_>]),
@@ -87,6 +94,43 @@ impl Connection {
         Ok(reply)
     }
 
+    /// Prepares a statement for values of the same types as `values`, each of which is an integer or text.
+    pub async fn prepare(&mut self, sql: &str, values: &[Value]) -> Result<Prepared, Error> {
+        match self {
+            Self::Mysql(connection) => connection.prepare(sql).await.map(Prepared::Mysql),
+            Self::Postgres { client, .. } => {
+                let type_of = |value: &Value| if value.as_str().is_some() { Type::TEXT } else { Type::INT8 };
+                let types = Vec::from_iter(values.iter().map(type_of));
+                client.prepare_typed(sql, &types).await.map(Prepared::Postgres).map_err(translate)
+            }
+        }
+    }
+
+    /// Runs a statement that this connection has prepared, and returns its rows, which may hold only integers.
+    pub async fn execute(
+        &mut self,
+        statement: &Prepared,
+        values: &[Value],
+    ) -> Result<Vec<Vec<Value>>, Error> {
+        match (self, statement) {
+            (Self::Mysql(connection), Prepared::Mysql(statement)) => {
+                Ok(connection.execute(*statement, values).await?.rows)
+            }
+            (Self::Postgres { client, .. }, Prepared::Postgres(statement)) => {
+                let owned = Vec::from_iter(values.iter().map(parameter));
+                let parameters = Vec::from_iter(owned.iter().map(Box::as_ref));
+                let rows = client.query(statement, &parameters).await.map_err(translate)?;
+                let integers = |row: &tokio_postgres::Row| {
+                    (0..row.len())
+                        .map(|column| row.try_get(column).map(Value::Int).map_err(translate))
+                        .collect()
+                };
+                rows.iter().map(integers).collect()
+            }
+            _ => unreachable!("a run speaks one protocol"),
+        }
+    }
+
     /// Waits, on an idle connection, until the server closes it. Safe to cancel.
     pub async fn closed(&mut self) {
         match self {
@@ -99,6 +143,13 @@ impl Connection {
 /// The library gives every column as text. A run's own text is all letters, so digits are a number.
 fn value(text: Option<&str>) -> ValueRef<'_> {
     text.map_or(Value::Null, |text| text.parse().map_or(Value::Bytes(text.as_bytes()), Value::Int))
+}
+
+fn parameter(value: &Value) -> Box<dyn ToSql + Sync + '_> {
+    match value.as_str() {
+        Some(text) => Box::new(text),
+        None => Box::new(value.as_i64()),
+    }
 }
 
 fn translate(error: tokio_postgres::Error) -> Error {

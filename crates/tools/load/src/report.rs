@@ -28,6 +28,10 @@ pub struct LoadReport {
     pub style: Style,
     /// Whether each balance was read `FOR UPDATE` before it was written.
     pub for_update: bool,
+    /// Whether the inserts came before the updates.
+    pub inserts_first: bool,
+    /// How many payments in a hundred were replaced by a read. The figures count those reads as payments.
+    pub read_percent: u8,
     /// How many connections sent them.
     pub connections: u32,
     /// The seed, which gives the same payments again.
@@ -122,6 +126,8 @@ impl LoadReport {
             skew: args.skew,
             style: args.style,
             for_update: args.for_update,
+            inserts_first: args.inserts_first,
+            read_percent: args.read_percent,
             connections: args.connections,
             seed: workload.seed,
             tables: workload.tables.prefix.clone(),
@@ -171,11 +177,16 @@ impl fmt::Display for LoadReport {
         let offered = self.offered.map_or("closed loop".into(), |rate| format!("{rate}/s offered"));
         let Latency { p50_ms, p99_ms, p999_ms, max_ms } = self.latency;
         let (locking, connections) = (if self.for_update { ", for update" } else { "" }, self.connections);
+        let order = if self.inserts_first { ", inserts first" } else { "" };
+        let (reads, unit) = match self.read_percent {
+            0 => (String::new(), "payments"),
+            percent => (format!(", {percent}% reads"), "requests"),
+        };
         writeln!(
             f,
-            "work         {payment}, {skew}, {style}{locking}, {connections} connections, {offered}"
+            "work         {payment}, {skew}, {style}{locking}{order}{reads}, {connections} connections, {offered}"
         )?;
-        writeln!(f, "rate         {:.0} payments/s over {:.1} s", self.rate, self.measured_s)?;
+        writeln!(f, "rate         {:.0} {unit}/s over {:.1} s", self.rate, self.measured_s)?;
         writeln!(
             f,
             "latency      p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.2} ms, max {max_ms:.2} ms"

@@ -44,7 +44,7 @@ pub struct Servers {
 impl Servers {
     /// Makes sure that one of them takes writes, and that there is a database to work in.
     pub async fn find(args: &Args, target: &Target) -> anyhow::Result<Self> {
-        let protocol = args.protocol;
+        let protocol = args.protocol();
         ensure!(
             protocol == Protocol::Mysql || args.tls_ca.is_none(),
             "--tls-ca works only with MySQL's protocol"

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use synod_client::Status;
-use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer};
+use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, SqlProtocol};
+use synod_load::Protocol;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -48,6 +49,12 @@ pub fn run(mut args: Args) -> Result<()> {
     let folder = args.dir.map(Folder::open).transpose()?;
     if let Some(folder) = folder.as_ref().filter(|_| args.load.tls_ca.is_none() && args.address.is_empty()) {
         args.load.tls_ca = folder.required_authority()?;
+    }
+    if let Some(folder) = folder.as_ref().filter(|_| args.load.protocol.is_none()) {
+        args.load.protocol = Some(match SqlProtocol::of(folder.engine()?) {
+            SqlProtocol::MySql => Protocol::Mysql,
+            SqlProtocol::Postgres => Protocol::Postgres,
+        });
     }
     let file = folder.as_ref().map(Folder::admin_file).or(args.config);
     let (peers, login) = match file.clone() {

@@ -42,6 +42,8 @@ pub struct Run {
     tallies: Vec<Mutex<Tally>>,
     /// How many payments the server reported as duplicates although it had refused every earlier attempt.
     resurrected: AtomicU64,
+    /// How many reads got a wrong answer.
+    misread: AtomicU64,
 }
 
 impl Run {
@@ -159,6 +161,7 @@ pub fn pay(
         last_refusal: Mutex::default(),
         tallies: (0..threads).map(|_| Mutex::default()).collect(),
         resurrected: AtomicU64::default(),
+        misread: AtomicU64::default(),
     });
     thread::scope(|scope| {
         let run = &run;
@@ -188,6 +191,12 @@ pub fn pay(
             report
                 .check
                 .fault(format!("{count} payments were there although every attempt had been refused"));
+        }
+        if let count @ 1.. = run.misread.load(Relaxed) {
+            report.check.fault(format!("{count} reads got a wrong answer"));
+        }
+        if workload.only_reads() && report.committed == 0 {
+            report.check.fault("no read was answered".into());
         }
         Ok((report, Ledger(outcomes)))
     })

@@ -1,24 +1,20 @@
 //! The payments: what each one is, and the SQL that makes it.
 
 mod random;
+mod statements;
 mod tables;
 
-use std::io::{self, Write};
+use synod_mysql_protocol::Value;
 
 use self::random::Picker;
 pub use self::random::Random;
+pub use self::statements::{Script, Statement};
 pub use self::tables::{OPENING_BALANCE, Tables};
-use crate::{Args, PaymentKind, Skew, Style};
+use crate::{Args, PaymentKind, Protocol, Skew};
 
 const HOT_ACCOUNT: u64 = 1;
 const MAX_AMOUNT: u64 = 100;
 const MAX_FEE: u64 = 3;
-
-/// What stands between two statements of a payment. No value contains it.
-pub const SEPARATOR: u8 = b';';
-
-/// Stands in a statement for the balance that the statement before it has read. No value contains it.
-pub const BALANCE_READ: u8 = b'?';
 
 /// All that is needed to say what any payment of a run is.
 pub struct Workload {
@@ -30,10 +26,12 @@ pub struct Workload {
     /// The length of the text in each of those rows.
     pub large_row_bytes: usize,
     pub tables: Tables,
+    pub script: Script,
+    read_percent: u8,
+    protocol: Protocol,
     account_bytes: usize,
     keeps_accounts: bool,
-    for_update: bool,
-    style: Style,
+    has_foreign_keys: bool,
     skew: Skew,
     picker: Picker,
 }
@@ -46,6 +44,7 @@ pub struct Payment {
     /// Each account with its change, in order of account so that payments cannot deadlock.
     changes: [(u64, i64); 3],
     memo: Random,
+    memo_bytes: usize,
 }
 
 impl Payment {
@@ -54,13 +53,16 @@ impl Payment {
         self.changes.into_iter().filter(|&(_, change)| change != 0)
     }
 
-    pub fn memo(mut self, bytes: usize, out: &mut Vec<u8>) {
-        self.memo.letters(bytes, out);
+    pub fn memo(&self) -> Vec<u8> {
+        let mut letters = Vec::with_capacity(self.memo_bytes + 8);
+        self.memo.clone().letters(self.memo_bytes, &mut letters);
+        letters
     }
 }
 
 impl Workload {
     pub fn new(args: &Args) -> Self {
+        let tables = Tables::new(args.keep_accounts.clone());
         Self {
             seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             accounts: args.accounts,
@@ -69,11 +71,13 @@ impl Workload {
             large_transaction_rows: args.large_transactions.unwrap_or(0),
             large_row_bytes: (args.large_transaction_bytes.unwrap_or(0)
                 / args.large_transactions.unwrap_or(1)) as usize,
-            tables: Tables::new(args.keep_accounts.clone()),
+            script: Script::new(args, &tables),
+            tables,
+            read_percent: args.read_percent,
+            protocol: args.protocol(),
             account_bytes: args.account_bytes.into(),
             keeps_accounts: args.keep_accounts.is_some(),
-            for_update: args.for_update,
-            style: args.style,
+            has_foreign_keys: args.foreign_keys,
             skew: args.skew,
             picker: Picker::new(args.skew, args.accounts),
         }
@@ -91,42 +95,25 @@ impl Workload {
         };
         let mut changes = [(payer, -amount - fee), (payee, amount), (agent, fee)];
         changes.sort_unstable();
-        Payment { id, payer, payee, amount, changes, memo: random }
+        Payment { id, payer, payee, amount, changes, memo: random, memo_bytes: self.memo_bytes }
     }
 
-    /// Replaces `sql` with the statements of payment `id`.
-    pub fn write_sql(&self, id: u64, sql: &mut Vec<u8>) {
-        sql.clear();
-        self.append_sql(self.payment(id), sql).expect("writing to a vector cannot fail");
+    /// Whether a read of its payee's balance is sent in place of payment `id`.
+    pub fn is_read(&self, id: u64) -> bool {
+        Random::new(!self.seed, id).up_to(100) <= self.read_percent.into()
     }
 
-    fn append_sql(&self, payment: Payment, sql: &mut Vec<u8>) -> io::Result<()> {
-        let Tables { accounts, payments, entries, .. } = &self.tables;
-        let (Payment { id, payer, payee, amount, .. }, changes) = (&payment, payment.changes());
-        let id = *id;
-        write!(sql, "BEGIN")?;
-        for (account, change) in payment.changes() {
-            let (sign, size) = (if change < 0 { '-' } else { '+' }, change.abs());
-            if self.for_update {
-                write!(sql, "; SELECT balance FROM {accounts} WHERE id = {account} FOR UPDATE")?;
-            }
-            write!(sql, "; UPDATE {accounts} SET balance = ")?;
-            // A payment that is sent in one piece cannot wait to hear what it has read.
-            let has_read = self.for_update && self.style == Style::Interactive;
-            sql.extend(if has_read { &[BALANCE_READ][..] } else { b"balance" });
-            write!(sql, " {sign} {size} WHERE id = {account}")?;
-        }
-        write!(sql, "; INSERT INTO {payments} (id, payer, payee, amount, memo) ")?;
-        write!(sql, "VALUES ({id}, {payer}, {payee}, {amount}, '")?;
-        payment.memo(self.memo_bytes, sql);
-        write!(sql, "')")?;
-        if self.kind == PaymentKind::DoubleEntry {
-            write!(sql, "; INSERT INTO {entries} (payment, line, account, amount) VALUES")?;
-            for (line, (account, change)) in changes.enumerate() {
-                write!(sql, "{} ({id}, {line}, {account}, {change})", if line == 0 { "" } else { "," })?;
-            }
-        }
-        write!(sql, "; COMMIT")
+    pub fn only_reads(&self) -> bool {
+        self.read_percent == 100
+    }
+
+    /// Whether `rows` can be the answer to the read that replaces `payment`. The balance is known only if nothing
+    /// has changed it.
+    pub fn is_right_answer(&self, payment: &Payment, rows: &[Vec<Value>]) -> bool {
+        let [row] = rows else { return false };
+        let [Value::Int(balance), Value::Int(id)] = row[..] else { return false };
+        id as u64 == payment.payee
+            && (balance == OPENING_BALANCE || self.keeps_accounts || !self.only_reads())
     }
 }
 

@@ -9,6 +9,7 @@ const EXPONENT: f64 = 0.99;
 const STRIDE: u64 = 7_368_787;
 
 /// SplitMix64: a stream starts from any number at no cost.
+#[derive(Clone)]
 pub struct Random(u64);
 
 impl Random {

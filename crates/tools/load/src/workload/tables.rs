@@ -6,7 +6,7 @@ use synod_mysql_protocol::Value;
 
 use super::{Random, Workload};
 use crate::servers::{RetryingClient, Servers};
-use crate::{PaymentKind, block_on};
+use crate::{PaymentKind, Protocol, block_on};
 
 pub const OPENING_BALANCE: i64 = 1_000_000;
 
@@ -36,32 +36,39 @@ impl Tables {
 }
 
 impl Workload {
-    /// Each table that this run needs, with its columns.
-    fn schema(&self) -> impl Iterator<Item = (&str, String)> {
+    /// Each table that this run needs, with its columns. A parent comes before its children.
+    fn schema(&self) -> impl DoubleEndedIterator<Item = (&str, String)> {
         let Tables { accounts, payments, entries, bulk, .. } = &self.tables;
-        let memo = if self.memo_bytes <= 1000 {
-            format!("VARCHAR({})", self.memo_bytes)
-        } else {
-            "MEDIUMTEXT".into()
-        };
+        let memo = text_type(self.protocol, self.memo_bytes);
         let balances = "id BIGINT NOT NULL PRIMARY KEY, balance BIGINT NOT NULL";
+        let link = |column: &str, parent: &str| match self.has_foreign_keys {
+            true => format!(", FOREIGN KEY ({column}) REFERENCES {parent} (id)"),
+            false => String::new(),
+        };
         let payment = format!(
             "id BIGINT NOT NULL PRIMARY KEY, payer BIGINT NOT NULL, payee BIGINT NOT NULL, \
-             amount BIGINT NOT NULL, memo {memo} NOT NULL"
+             amount BIGINT NOT NULL, memo {memo} NOT NULL{}{}",
+            link("payer", accounts),
+            link("payee", accounts)
         );
-        let entry = "payment BIGINT NOT NULL, line INT NOT NULL, account BIGINT NOT NULL, \
-                     amount BIGINT NOT NULL, PRIMARY KEY (payment, line)";
+        let entry = format!(
+            "payment BIGINT NOT NULL, line INT NOT NULL, account BIGINT NOT NULL, \
+             amount BIGINT NOT NULL, PRIMARY KEY (payment, line){}{}",
+            link("payment", payments),
+            link("account", accounts)
+        );
         let account = match self.account_bytes {
             0 => balances.into(),
             bytes => format!("{balances}, profile VARCHAR({bytes}) NOT NULL"),
         };
         let large = match self.large_row_bytes {
             0 => balances.into(),
+            _ if self.protocol == Protocol::Postgres => format!("{balances}, filler TEXT"),
             _ => format!("{balances}, filler LONGTEXT"),
         };
         [(accounts.as_str(), account), (payments, payment)]
             .into_iter()
-            .chain((self.kind == PaymentKind::DoubleEntry).then(|| (entries.as_str(), entry.into())))
+            .chain((self.kind == PaymentKind::DoubleEntry).then_some((entries.as_str(), entry)))
             .chain((self.large_transaction_rows > 0).then_some((bulk.as_str(), large)))
     }
 
@@ -71,6 +78,9 @@ impl Workload {
             let mut client = RetryingClient::new(servers);
             for (table, columns) in self.schema() {
                 client.query(&format!("CREATE TABLE IF NOT EXISTS {table} ({columns})")).await?;
+            }
+            if let Some((create, _)) = &self.script.routine {
+                client.query(create).await?;
             }
             anyhow::Ok(())
         })?;
@@ -90,10 +100,22 @@ impl Workload {
 
     pub async fn drop_tables(&self, servers: &Servers) -> anyhow::Result<()> {
         let mut client = RetryingClient::new(servers);
-        for (table, _) in self.schema() {
+        for (table, _) in self.schema().rev() {
             client.query(&format!("DROP TABLE IF EXISTS {table}")).await?;
         }
+        if let Some((_, drop)) = &self.script.routine {
+            client.query(drop).await?;
+        }
         Ok(())
+    }
+}
+
+/// The type of a memo of this length.
+pub(super) fn text_type(protocol: Protocol, bytes: usize) -> String {
+    match protocol {
+        _ if bytes <= 1000 => format!("VARCHAR({bytes})"),
+        Protocol::Mysql => "MEDIUMTEXT".into(),
+        Protocol::Postgres => "TEXT".into(),
     }
 }
 
