@@ -1,8 +1,8 @@
 //! A database's attachment to its own log node, through which it reports its progress, stands for primary and
 //! hears about its lease and its commits.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -125,6 +125,7 @@ pub(crate) struct Links {
     pub appends: Sender,
     /// The last position that has been sent on `appends`.
     pub sent: AtomicU64,
+    is_rehearsing: AtomicBool,
 }
 
 /// Sends reports for an [`Attachment`] from any thread, without waiting. It does nothing once the attachment
@@ -144,8 +145,12 @@ impl Client {
             _ => return Err(Error::unexpected_answer()),
         };
         let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
-        let links =
-            Arc::new(Links { control: control.sender, appends: appends.sender, sent: AtomicU64::new(0) });
+        let links = Arc::new(Links {
+            control: control.sender,
+            appends: appends.sender,
+            sent: AtomicU64::new(0),
+            is_rehearsing: false.into(),
+        });
         Ok(Attachment {
             events: control.receiver,
             links,
@@ -239,6 +244,10 @@ impl Attachment {
                 self.headroom = headroom;
                 return Ok(None);
             }
+            ToStore::Rehearse(is_on) => {
+                self.links.is_rehearsing.store(is_on, Relaxed);
+                return Ok(None);
+            }
             ToStore::Time(time) => {
                 self.clock = CommitClock::agreeing_with(time);
                 return Ok(None);
@@ -281,6 +290,12 @@ impl Reporter {
     /// asked to hand over, if its peers do not. So report only waits that a replica would have too.
     pub fn waited(&self, symptom: Symptom, time: Duration) {
         self.tell_if_heard(FromStore::Waited(symptom, time));
+    }
+
+    /// Whether the primary is starved of CPU, as of the last event read. This database should then keep a core partly busy
+    /// and report its [waits](Self::waited), so that it is handed the lease only if it would do better.
+    pub fn is_rehearsing(&self) -> bool {
+        self.0.upgrade().is_some_and(|links| links.is_rehearsing.load(Relaxed))
     }
 
     /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer up, so

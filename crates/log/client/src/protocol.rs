@@ -126,6 +126,8 @@ pub enum ToStore {
     Headroom(Headroom),
     Time(Timestamp),
     Contradicted,
+    /// See [`Reporter::is_rehearsing`](crate::Reporter::is_rehearsing). Only a store that reads level 4 is sent this.
+    Rehearse(bool),
 }
 
 /// What a subscription brings.

@@ -79,9 +79,9 @@ impl Core {
         if heartbeat.sick.contains(&(leader, Symptom::Network)) {
             self.election_timer.doubt_holder();
         }
-        self.local.health.sick = heartbeat.sick;
         self.follower.rehearsal =
-            Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
+            Rehearsal::follow(self.follower.rehearsal.take(), &heartbeat, now, &self.local.config);
+        self.local.health.sick = heartbeat.sick;
         Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
         // Across a recovery, the same positions may mean other transactions.
@@ -269,8 +269,7 @@ impl Core {
                 "only entries that match the leader's are acknowledged"
             );
             self.follower.acked = accepted;
-            let rehearsed =
-                self.follower.rehearsal.as_ref().and_then(|it| it.result(now, &self.local.config));
+            let rehearsed = self.follower.rehearsal.as_ref().and_then(|it| it.result(now, &self.local));
             let reaches = self.follower.reach.members(now, &self.local.config);
             let ack = Ack {
                 epoch: self.local.promised,

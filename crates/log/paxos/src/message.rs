@@ -217,6 +217,9 @@ pub struct Heartbeat {
     /// The voters that the leader does not hear. It asks the followers to ping them.
     #[serde(default, with = "Added::<111>")]
     pub unheard: Vec<MemberId>,
+    /// The leader waits for its CPU, and asks the followers' stores to take part in the rehearsal.
+    #[serde(default, with = "Added::<810>")]
+    pub is_starved: bool,
 }
 
 /// A follower's progress in one epoch. Sending it also says that the follower has promised no higher

@@ -66,6 +66,7 @@ fn heartbeat(epoch: Epoch) -> Message {
     Message::Heartbeat(Heartbeat {
         sick: Vec::new(),
         rehearse: None,
+        is_starved: false,
         unheard: Vec::new(),
         epoch,
         round: 1,

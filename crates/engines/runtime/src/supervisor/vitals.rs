@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use synod_client::{Reporter, View};
 use synod_types::{MemberId, Symptom};
 use tokio::sync::watch;
@@ -109,17 +110,26 @@ impl Probes {
     /// A fair scheduler wakes a thread that only sleeps on time, however crowded its core is. But work would be a
     /// waste on a quiet machine. So the probe works for a quarter of its last wait, and a tenth of the time at most.
     /// That may be most of what a starved store gets, so it does no work while a failover may be waiting for that store.
+    ///
+    /// A replica has less to do than its primary, and so waits less on cores that are just as crowded. While the primary is
+    /// starved, the replica's probe therefore works for a quarter of the time, to show what it would get in that one's place.
     fn probe_cpu(&mut self) {
         let interval = self.period / INTERVALS_PER_PERIOD;
         let turn = interval / NAPS_PER_INTERVAL;
+        let is_rehearsing = self.reporter.is_rehearsing() && !self.is_failing_over();
         let most = if self.is_failing_over() { Duration::ZERO } else { interval / 10 };
-        let work = (self.cpu_wait / 4).min(most) / NAPS_PER_INTERVAL;
+        let work = if is_rehearsing { turn / 4 } else { (self.cpu_wait / 4).min(most) / NAPS_PER_INTERVAL };
         let before = Usage::now();
         let mut planned = Duration::ZERO;
         while before.at.elapsed() < interval {
             sleep(turn - work);
-            let woke = Instant::now();
-            while woke.elapsed() < work {}
+            if is_rehearsing {
+                let done_at = thread_time() + work;
+                while thread_time() < done_at {}
+            } else {
+                let woke = Instant::now();
+                while woke.elapsed() < work {}
+            }
             planned += turn;
         }
         self.cpu_wait = Usage::now().cpu_wait_since(&before, planned, self.cores);
@@ -203,6 +213,11 @@ impl Usage {
         let rate = self.disk_bytes.saturating_sub(before.disk_bytes) as f64 / seconds;
         (rate / BUSY_DISK).clamp(1.0, MAX_DISK_ALLOWANCE)
     }
+}
+
+/// How long the calling thread has been on a core.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn report(reporter: &Reporter, symptom: Symptom, waited: Duration) {

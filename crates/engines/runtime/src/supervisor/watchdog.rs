@@ -15,11 +15,15 @@ use tokio::task::JoinHandle;
 const STUCK_AFTER_PERIODS: u32 = 5;
 const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 
+/// On [crowded](super::crowd) cores any thread may stand still for seconds, so each part gets this many times as long.
+const CROWD_ALLOWANCE: u32 = 6;
+
 /// What the pipeline sees at one tick.
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
     pub at: Instant,
     pub hears_log_node: bool,
+    pub are_cores_crowded: bool,
     pub binlog_has_room: bool,
     /// See [`Engine::is_responsive`](crate::Engine::is_responsive).
     pub is_responsive: bool,
@@ -79,6 +83,7 @@ impl Watchdog {
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
         let is_any_waiting = now.sequenced > now.applied || !disk_moves || !now.is_responsive;
         self.commits.count(is_any_waiting && now.applied == before.applied, step);
+        let step = if now.are_cores_crowded { step / CROWD_ALLOWANCE } else { step };
         // Probing at every tick would wake an idle store's threads for nothing, so it is done once a period.
         let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
         if threads_move {
@@ -142,6 +147,7 @@ mod tests {
         Observation {
             at: Instant::now(),
             hears_log_node: true,
+            are_cores_crowded: false,
             binlog_has_room: true,
             is_responsive: true,
             sequenced: sent,
@@ -156,6 +162,12 @@ mod tests {
     fn neither_idleness_nor_a_crawl_is_a_stall() {
         assert_eq!(watch(false, |_| at(7, 7, 7)), None);
         assert_eq!(watch(false, |tick| at(9000, 1000 + tick / 40, tick / 40)), None);
+    }
+
+    #[test]
+    fn a_part_gets_longer_while_the_cores_are_crowded() {
+        let stall = watch(false, |tick| Observation { are_cores_crowded: tick < 123, ..at(8, 8, 7) });
+        assert_eq!(stall, Some((Stall::Stuck("its disk is stuck"), 15)));
     }
 
     #[test]

@@ -27,6 +27,9 @@ const MAX_BACKLOG: usize = 4 << 20;
 /// How often a primary is told the cluster's time.
 const TELL_TIME_EVERY: Duration = Duration::from_secs(1);
 
+/// An older store would not understand [`ToStore::Rehearse`].
+const REHEARSES_FROM: Level = Level(4);
+
 pub struct AttachedStore {
     /// Names this attachment to the connection that carries its batches.
     pub number: u64,
@@ -36,6 +39,7 @@ pub struct AttachedStore {
     sender: Sender,
     report: Option<Report>,
     stands: bool,
+    is_rehearsing: bool,
     told_time_at: Time,
     term: Option<PrimaryTerm>,
     fences: HashMap<u64, oneshot::Sender<Position>>,
@@ -61,6 +65,7 @@ impl AttachedStore {
             sender,
             report: None,
             stands: false,
+            is_rehearsing: false,
             told_time_at: now,
             term: None,
             fences: HashMap::new(),
@@ -157,6 +162,13 @@ impl AttachedStore {
         let is_news = self.term.as_ref().is_some_and(|term| term.headroom != Some(headroom));
         if is_news && self.send_unless_backlogged(&ToStore::Headroom(headroom)) {
             self.term.iter_mut().for_each(|term| term.headroom = Some(headroom));
+        }
+    }
+
+    pub(super) fn tell_to_rehearse(&mut self, is_on: bool) {
+        let is_news = is_on != self.is_rehearsing && self.reads >= REHEARSES_FROM;
+        if is_news && self.send_unless_backlogged(&ToStore::Rehearse(is_on)) {
+            self.is_rehearsing = is_on;
         }
     }
 

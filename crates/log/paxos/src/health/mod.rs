@@ -104,6 +104,11 @@ impl Core {
         self.local.health.record(now, &self.local.config, symptom, waited);
     }
 
+    /// Whether the leader waits for its CPU, so that the local store should show how it would fare under load.
+    pub fn is_leader_starved(&self) -> bool {
+        self.follower.rehearsal.as_ref().is_some_and(|rehearsal| rehearsal.is_leader_starved)
+    }
+
     /// The members that the last leader found to be sick.
     pub fn sick_members(&self) -> &[(MemberId, Symptom)] {
         &self.local.health.sick

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use synod_types::MemberId;
+use synod_types::{MemberId, Symptom};
 
 use super::{DelayMeter, Frequency};
 use crate::local::Local;
-use crate::{Config, Message, Time, quorum};
+use crate::{Config, Heartbeat, Message, Time, quorum};
 
 /// A round that is still open shows only that rounds take longer than the rehearsal has lasted, which may be far
 /// less than the leader waits. So there is no result until this many have been completed.
@@ -24,6 +24,7 @@ pub(crate) struct Rehearsal {
     /// When it ends, unless the leader asks again.
     until: Time,
     padding: usize,
+    pub is_leader_starved: bool,
     round: u64,
     /// When the round that is open was due, or else when the next is. A late start counts as a wait, because
     /// a node that does not get to run would be a slow leader too.
@@ -38,11 +39,24 @@ pub(crate) struct Rehearsal {
 
 impl Rehearsal {
     /// Starts, prolongs or ends a rehearsal, as a heartbeat asks.
-    pub fn follow(current: Option<Self>, asked: Option<u32>, now: Time, config: &Config) -> Option<Self> {
-        let (padding, until) = (config.slice_bytes.min(asked? as usize), now + config.lease_validity());
+    pub fn follow(current: Option<Self>, heartbeat: &Heartbeat, now: Time, config: &Config) -> Option<Self> {
+        let (padding, until) =
+            (config.slice_bytes.min(heartbeat.rehearse? as usize), now + config.lease_validity());
         let (round, resend_at, answered, busy, meter) = Default::default();
-        let fresh = Self { began: now, until, padding, round, due: now, resend_at, answered, busy, meter };
-        Some(Self { padding, until, ..current.unwrap_or(fresh) })
+        let is_leader_starved = heartbeat.is_starved;
+        let fresh = Self {
+            began: now,
+            until,
+            padding,
+            is_leader_starved,
+            round,
+            due: now,
+            resend_at,
+            answered,
+            busy,
+            meter,
+        };
+        Some(Self { padding, until, is_leader_starved, ..current.unwrap_or(fresh) })
     }
 
     pub fn is_over(&self, now: Time) -> bool {
@@ -85,9 +99,10 @@ impl Rehearsal {
         }
     }
 
-    /// How long its slower rounds have taken, once there have been enough to tell.
-    pub fn result(&self, now: Time, config: &Config) -> Option<Duration> {
+    /// How long its slower rounds have taken, or its store has waited for a core, once there have been enough to tell.
+    pub fn result(&self, now: Time, Local { config, health, .. }: &Local) -> Option<Duration> {
+        let level = |meter: &DelayMeter| meter.level_since(self.began, now, config, Frequency::Occasionally);
         (self.round > LEAST_ROUNDS && now >= self.began + DelayMeter::least_span(config))
-            .then(|| self.meter.level_since(self.began, now, config, Frequency::Occasionally))
+            .then(|| level(&self.meter).max(level(&health.meters[Symptom::Cpu as usize])))
     }
 }

@@ -24,7 +24,7 @@ const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
 pub(super) enum Rehearsals {
     Off,
     /// The leader waits for its own machine, so the followers need only show that they reach each other.
-    Bare,
+    Bare(Symptom),
     /// It waits for the network, so they must show that they could carry its load.
     Padded {
         until: Time,
@@ -64,7 +64,7 @@ impl Leader {
         let in_flight = self.peers.iter().filter(|peer| peer.is_live(now)).map(Progress::in_flight_bytes);
         match self.rehearsals {
             Rehearsals::Off | Rehearsals::Paused { .. } => None,
-            Rehearsals::Bare => Some(0),
+            Rehearsals::Bare(_) => Some(0),
             Rehearsals::Padded { .. } => Some(in_flight.max().unwrap_or(0).try_into().unwrap_or(u32::MAX)),
         }
     }
@@ -187,7 +187,7 @@ impl Leader {
                 going @ (Rehearsals::Padded { until } | Rehearsals::Paused { until }),
             ) if now < until => going,
             (Some(Symptom::Network), _) => Rehearsals::Padded { until: running },
-            (Some(_), _) => Rehearsals::Bare,
+            (Some(symptom), _) => Rehearsals::Bare(symptom),
         };
     }
 

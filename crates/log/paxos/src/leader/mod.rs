@@ -229,6 +229,7 @@ impl Leader {
             retention: local.retained.retention(),
             sick: local.health.sick.clone(),
             rehearse: self.rehearsal_bytes(now),
+            is_starved: self.rehearsals == Rehearsals::Bare(Symptom::Cpu),
             unheard: std::mem::take(&mut self.unheard),
         };
         let followers: Vec<_> = self.peers.iter().map(|peer| peer.member).collect();

@@ -194,8 +194,10 @@ impl Progress {
     /// Whether it has shown that it waits clearly less than `delay`, for its own machine and for a majority.
     pub fn would_do_better(&self, delay: Delay, now: Time, config: &Config) -> bool {
         let Vitals { occasional, rehearsed, .. } = self.vitals;
-        let is_quicker = |round| config.is_clearly_quicker(occasional.max(round), delay.length);
-        self.is_live(now) && rehearsed.is_some_and(is_quicker)
+        // On crowded cores a wait grows with the load without limit, so no ratio shows that another crowded machine is better.
+        let most = if delay.symptom == Symptom::Cpu { config.sick_delay() } else { Duration::MAX };
+        let is_quicker = |wait| wait < most && config.is_clearly_quicker(wait, delay.length);
+        self.is_live(now) && rehearsed.is_some_and(|round| is_quicker(occasional.max(round)))
     }
 
     pub fn status(&self, now: Time) -> PeerStatus {
