@@ -54,7 +54,9 @@ impl fmt::Display for Cause {
             Self::EndedEarly => "its lease was ended, and its log node has not said why",
             Self::Switchover => "a planned switchover",
             Self::DiskFull => "it handed over because its disk was full",
-            Self::Sick => "it handed over because it was much slower than its peers",
+            Self::Sick => {
+                "it handed over because it was much slower than its peers, or out of the routers' reach"
+            }
             Self::Preference => "it handed over to a member that an operator prefers to it",
             Self::Released => "its store gave up the lease, to stop or because it was stuck",
             Self::StoreGone => "its store went away, as in a crash",

@@ -44,6 +44,7 @@ pub enum Call {
         after: Position,
     },
     /// The node sends `(`[`View`]`, Duration)` at each change, and again within that duration.
+    /// From format level 4 on, a router may send the members that it cannot reach, as a `Vec<MemberId>`.
     Watch,
     /// Numbered questions: `(u64, `[`Question`]`)` in, `(u64, Result<`[`Answer`]`, `[`Refusal`]`>)` out.
     Ask,

@@ -124,6 +124,12 @@ pub struct Status {
     /// How many routers are connected to it, unless none has been since it started.
     #[serde(default, with = "Added::<436>")]
     pub routers: Option<u32>,
+    /// If it leads: the members whose stores are ready, and whose SQL port some router cannot reach.
+    #[serde(default, with = "Added::<811>")]
+    pub unreached: Vec<MemberId>,
+    /// Whether it leads, and clients cannot reach its primary.
+    #[serde(default, with = "Added::<812>")]
+    pub is_out_of_reach: bool,
 }
 
 impl Status {

@@ -65,6 +65,8 @@ pub enum HandoverCause {
     Sick(Delay),
     #[error("an operator prefers that member to this one")]
     Preference,
+    #[error("routers cannot reach this member's SQL port, and can reach that one's")]
+    Unreached,
 }
 
 /// A change of role or membership that is worth logging. `Display` gives the line.

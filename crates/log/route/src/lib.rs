@@ -24,6 +24,8 @@ pub struct Route {
     pub primary: Option<(MemberId, String)>,
     /// The address of the log node of each member in that epoch, but for any that may have been removed.
     pub logs: Vec<(MemberId, String)>,
+    /// The SQL address of each of those members.
+    pub stores: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
     /// What an operator must know, if a forced recovery keeps this process from every member.
@@ -60,10 +62,15 @@ impl Route {
     }
 }
 
-/// Keeps `publish` up to date, for ever.
-pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Sender<Route>) {
+/// Keeps `publish` up to date, for ever. Each list of members that comes from `unreached` is passed on to the log nodes.
+pub async fn follow(
+    credentials: Credentials,
+    peers: &[Peer],
+    publish: watch::Sender<Route>,
+    unreached: watch::Receiver<Vec<MemberId>>,
+) {
     let mut directory = Directory::new(peers);
-    let mut views = Views::new(credentials.clone(), peers);
+    let mut views = Views::new(credentials.clone(), peers, unreached);
     loop {
         let mut route = Route::default();
         if let Some(Weighed { views: believed, highest, advice }) = views.weigh() {
@@ -125,8 +132,9 @@ impl Directory {
                 && best.membership.revoked().oldest_valid(Identity::Member(member.id)).generation > 0
         };
         let logs = best.membership.members().iter().filter(|member| !may_be_removed(member));
+        let stores = logs.clone().map(|member| (member.id, self.dialled[&member.id].sql.clone())).collect();
         let logs = logs.map(|member| (member.id, self.dialled[&member.id].log.clone()));
-        Route { epoch: best.epoch, primary, logs: logs.collect(), ..Route::default() }
+        Route { epoch: best.epoch, primary, logs: logs.collect(), stores, ..Route::default() }
     }
 }
 

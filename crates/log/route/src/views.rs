@@ -38,6 +38,8 @@ pub(crate) struct Weighed {
 
 pub(crate) struct Views {
     credentials: Credentials,
+    /// What every log node is told.
+    unreached: watch::Receiver<Vec<MemberId>>,
     /// The generation in which the watches began.
     generation: Generation,
     /// The places in the router's file stay watched, whatever a view says. Otherwise a removed member that answers first
@@ -58,12 +60,13 @@ struct Watch {
 }
 
 impl Views {
-    pub fn new(credentials: Credentials, peers: &[Peer]) -> Self {
+    pub fn new(credentials: Credentials, peers: &[Peer], unreached: watch::Receiver<Vec<MemberId>>) -> Self {
         let filed = peers.iter().map(|peer| (peer.id, peer.log.clone())).collect();
         let waits_until = Some(Instant::now() + FIRST_WAIT);
         let mut views = Self {
             generation: credentials.generation(),
             credentials,
+            unreached,
             filed,
             watches: BTreeMap::new(),
             waits_until,
@@ -84,7 +87,12 @@ impl Views {
         for place in wanted {
             self.watches.entry(place).or_insert_with_key(|(member, log)| {
                 let client = Client::of_member(self.credentials.clone(), log, *member);
-                Watch { current: client.watch(), client, is_heard: false, newest: None }
+                Watch {
+                    current: client.watch_as_router(self.unreached.clone()),
+                    client,
+                    is_heard: false,
+                    newest: None,
+                }
             });
         }
     }

@@ -21,10 +21,18 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
         .filter_map(|member| on_waiting(member, members).or_else(|| on_member(member, has_majority)));
     on_the_whole(primary, votes, members)
         .into_iter()
+        .chain(members.iter().filter(|member| member.is_unreached).map(on_unreached))
         .chain(members.iter().filter_map(on_sickness))
         .chain(members.iter().filter_map(on_clock))
         .chain(on_each)
         .collect()
+}
+
+fn on_unreached(MemberReport { id, sql, .. }: &MemberReport) -> String {
+    format!(
+        "A router cannot reach member {id} at {sql}, though its store runs. Another member is the primary if one can be \
+         reached. Check the firewall and the router's address for it."
+    )
 }
 
 fn on_sickness(member: &MemberReport) -> Option<String> {
@@ -174,6 +182,7 @@ mod tests {
             copy: None,
             awaited: None,
             sick: None,
+            is_unreached: false,
             clock_ahead_seconds: None,
             candidacy: Default::default(),
             sql: String::new(),

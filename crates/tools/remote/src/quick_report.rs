@@ -57,8 +57,10 @@ impl Remote {
     }
 
     fn vouched_by(&self, leader: &Status, engine: String) -> Option<ClusterReport> {
-        let names_nobody =
-            leader.sick.is_empty() && leader.wrong_clocks.is_empty() && leader.routers != Some(0);
+        let names_nobody = leader.sick.is_empty()
+            && leader.unreached.is_empty()
+            && leader.wrong_clocks.is_empty()
+            && leader.routers != Some(0);
         let primary = leader.view.primary.filter(|&primary| primary == leader.node.member && names_nobody)?;
         let own = (primary, leader.store?.applied);
         let vouch = |Member { id, addresses, .. }: &Member| {
@@ -84,6 +86,7 @@ impl Remote {
                 store_build: None,
                 awaited: None,
                 sick: None,
+                is_unreached: false,
                 clock_ahead_seconds: None,
                 candidacy: leader.view.membership.candidacy(*id),
                 log_bytes: is_primary.then_some(leader.history.bytes),

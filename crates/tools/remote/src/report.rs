@@ -84,6 +84,9 @@ pub struct MemberReport {
     pub awaited: Option<Vec<MemberId>>,
     /// What makes it much slower than a majority, or did when it lately handed over for that.
     pub sick: Option<Symptom>,
+    /// Whether its store is ready, and yet some router cannot reach its SQL port.
+    #[serde(default)]
+    pub is_unreached: bool,
     /// How far its time of day is ahead of the other members', if it is far from theirs.
     pub clock_ahead_seconds: Option<i64>,
     /// Whether an operator prefers it as the primary, or has barred or drained it.
@@ -215,10 +218,13 @@ impl ClusterReport {
                 Health::Unavailable
             }
             Some(_) if members.iter().any(|member| member.holdup.is_some()) => Health::Unavailable,
+            Some(_) if best.is_some_and(|status| status.is_out_of_reach) => Health::Unavailable,
             Some(_) if !differences.is_empty() => Health::Degraded,
             Some(_) if !disputes.is_empty() => Health::Degraded,
             Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
-            Some(_) if members.iter().any(|member| member.sick.is_some()) => Health::Degraded,
+            Some(_) if members.iter().any(|member| member.sick.is_some() || member.is_unreached) => {
+                Health::Degraded
+            }
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
             Some(_) => Health::Degraded,
         };
@@ -315,6 +321,7 @@ impl MemberReport {
             copy: None,
             awaited,
             sick: sick.iter().find(|(member, _)| *member == id).map(|&(_, symptom)| symptom),
+            is_unreached: poll.best_log_node().is_ok_and(|(_, status)| status.unreached.contains(&id)),
             clock_ahead_seconds: clocks.iter().find(|(member, _)| *member == id).map(|&(_, ahead)| ahead),
             candidacy: poll.membership().map(|membership| membership.candidacy(id)).unwrap_or_default(),
             sql: seen.addresses.sql.clone(),
@@ -344,6 +351,7 @@ impl MemberReport {
     /// What is wrong with it, in a word or a few.
     pub fn trouble(&self) -> Option<String> {
         Some(match (self.role, &self.progress) {
+            _ if self.is_unreached => "out of a router's reach".into(),
             _ if self.is_healthy() => return self.sick.map(|symptom| format!("sick: {symptom}")),
             (Role::Down, _) => "down".into(),
             _ if let Some(holdup) = self.holdup => format!("holding up writes ({})", holdup.cause),

@@ -84,7 +84,7 @@ pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> an
         }
     };
     tokio::select! {
-        () = synod_route::follow(credentials, &config.peers, publish) => {}
+        () = synod_route::follow(credentials, &config.peers, publish, watch::channel(Vec::new()).1) => {}
         () = accept => {}
         () = shutdown => {}
     }

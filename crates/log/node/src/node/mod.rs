@@ -116,6 +116,8 @@ impl Node {
             contradicted: context.contradicted.clone(),
             readiness,
             routers: context.routers.count(),
+            unreached: self.core.unreached(now),
+            is_out_of_reach: self.core.is_out_of_reach(now),
         }
     }
 

@@ -14,6 +14,7 @@ mod progress;
 mod readiness;
 mod replication;
 mod succession;
+mod unreached;
 
 use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot, Symptom};
 
@@ -22,6 +23,8 @@ use self::diagnosis::Rehearsals;
 use self::lease::Lease;
 pub use self::membership::{Change, ChangeRefused};
 use self::progress::Progress;
+pub use self::unreached::RouterShare;
+use self::unreached::Unreached;
 use crate::confirm::ReadRequest;
 use crate::local::Local;
 use crate::state::State;
@@ -49,6 +52,7 @@ pub(crate) struct Leader {
     deaf_since: Option<Time>,
     /// The voters that the next heartbeat names as unheard. Only periodic ones do, since strong reads send thousands.
     unheard: Vec<MemberId>,
+    unreached: Unreached,
     heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
@@ -83,6 +87,7 @@ impl Core {
             rehearsals: Rehearsals::Off,
             deaf_since: None,
             unheard: Vec::new(),
+            unreached: Unreached::default(),
             heartbeat_at: now,
             notice_at: None,
             recently_chosen: [self.local.log.end().next(); _],
@@ -194,6 +199,7 @@ impl Leader {
     /// Sends the periodic heartbeat, and does the checks that run at the same pace.
     fn tick(&mut self, local: &mut Local, now: Time) {
         self.diagnose(local, now, now - self.heartbeat_at);
+        self.weigh_complaints(local, now);
         self.consider_handover(local, now);
         // Heartbeats are nearly all that an idle cluster costs, so it sends half as many. Under load
         // the full rate leaves the lease more slack for stalls.

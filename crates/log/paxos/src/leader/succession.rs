@@ -1,6 +1,6 @@
 //! Who should be the primary next, and when the leader hands over of its own accord.
 //!
-//! It does so if it is sick, or if an operator would rather have another member. Either way it is a planned
+//! It does so if it is sick or out of reach, or if an operator would rather have another member. It is a planned
 //! switchover: the store finishes its commits and releases the lease. A store that is too sick for that finds
 //! that its renewals have stopped counting, and an ordinary election follows.
 
@@ -61,12 +61,17 @@ impl Leader {
             let is_nominee = Some(peer.member) == self.nominee;
             (
                 is_nominee,
+                self.is_reached(peer),
                 peer.is_well(now, &local.config),
                 wish,
                 peer.store.report.applied,
                 Reverse(peer.member),
             )
         })
+    }
+
+    fn is_reached(&self, peer: &Progress) -> bool {
+        !self.unreached.complaints.contains_key(&peer.member)
     }
 
     /// Begins a handover if there is cause for one, and nobody has begun one yet.
@@ -82,6 +87,7 @@ impl Leader {
         let Some((to, cause)) = self.due_handover(local, now) else { return };
         match cause {
             HandoverCause::Sick(delay) => Self::blame_itself(local, now, delay.symptom),
+            HandoverCause::Unreached => {}
             HandoverCause::Preference => local.health.note_trial(now, &local.config, to),
         }
         (self.nominee, self.handover_by) = (Some(to), Some(now + local.config.lease_validity()));
@@ -89,7 +95,11 @@ impl Leader {
     }
 
     fn due_handover(&self, local: &Local, now: Time) -> Option<(MemberId, HandoverCause)> {
-        let ready = self.ready_peers(local, now).filter(|peer| can_write(peer));
+        let can_serve = |peer: &Progress| can_write(peer) && self.is_reached(peer);
+        let ready = self.ready_peers(local, now).filter(|peer| can_serve(peer));
+        if self.unreached.keeps_clients_from(local.member(), now) {
+            return Some((self.best_of(ready, local, now)?.member, HandoverCause::Unreached));
+        }
         if let Some(delay) = self.own_sickness(local, now) {
             let better = ready.filter(|peer| {
                 peer.vitals.probation.is_none() && peer.would_do_better(delay, now, &local.config)
@@ -100,7 +110,7 @@ impl Leader {
         // The cluster still commits at full speed, so this is no reason to go against the operator's wishes.
         if let Some(delay) = self.deafness(local, now) {
             let better = self.ready_peers(local, now).filter(|peer| {
-                can_write(peer)
+                can_serve(peer)
                     && peer.is_well(now, &local.config)
                     && wish(peer.member) >= wish(local.member())
                     && self.hears_more(peer, local, now)

@@ -118,6 +118,7 @@ fn member_row(member: &MemberReport) -> String {
 /// What makes it more or less likely to be the primary.
 fn standing(member: &MemberReport) -> String {
     match member.candidacy {
+        _ if member.is_unreached => "unreached".into(),
         _ if member.sick.is_some() => "sick".into(),
         Candidacy { is_drained: true, .. } => "drained".into(),
         Candidacy { preference: Preference::Normal, .. } => "-".into(),
