@@ -17,4 +17,5 @@ mod routing;
 pub mod runbook;
 mod switchover;
 mod tailing;
+mod unreached;
 mod verify;

@@ -26,7 +26,6 @@ pub mod revocation_list;
 mod sender;
 mod socket;
 mod syn_filter;
-mod time_slice;
 mod timer;
 mod tls;
 
@@ -43,5 +42,4 @@ pub use receiver::Receiver;
 pub use sender::Sender;
 pub use syn_filter::{Call, SynFilter};
 pub use synod_types::Identity;
-pub use time_slice::shorten_time_slice;
 pub use timer::Timer;

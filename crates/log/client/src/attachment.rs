@@ -10,7 +10,7 @@ use synod_net::{BusyPoll, Receiver, Sender};
 use synod_types::{CommitClock, Epoch, Headroom, Level, Pace, Position, Symptom, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
-use crate::{Client, Error, Lease, Report};
+use crate::{Client, Error, Lease, ProcessId, Report};
 
 /// Reports and renewals are dropped beyond this backlog: the log node has stopped reading, and
 /// later ones say more than these would.
@@ -136,7 +136,7 @@ pub struct Reporter(pub(crate) Weak<Links>);
 impl Client {
     /// Attaches as this log node's database. That takes the credentials of the node's own member.
     pub async fn attach(&self) -> Result<Attachment, Error> {
-        let call = Call::Attach { reads: Some(Level::NEWEST) };
+        let call = Call::Attach { reads: Some(Level::NEWEST), process: ProcessId::own() };
         let mut control = self.0.endpoint.dial(call, Some(USER_TIMEOUT)).await?;
         let (attachment, period) = match control.receiver.recv().await? {
             ToStore::Attached { attachment, lease } => (attachment, lease),

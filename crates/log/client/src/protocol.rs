@@ -12,7 +12,7 @@ use synod_types::{
     Preference, Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
-use crate::{Confirmation, Outline, Report, Status, View};
+use crate::{Confirmation, Outline, ProcessId, Report, Status, View};
 
 /// The largest message of a connection that carries no transactions.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
@@ -32,6 +32,9 @@ pub enum Call {
         /// The newest format level that it reads. A store that does not say is refused.
         #[serde(default, with = "Added::<590>")]
         reads: Option<Level>,
+        /// The store's process.
+        #[serde(default, with = "Added::<814>")]
+        process: Option<ProcessId>,
     },
     /// The attached store sends each [`Batch`] on this connection.
     Append {

@@ -147,6 +147,8 @@ enum Scenario {
     },
     /// More load than the cluster can take must cause no failover
     Overload,
+    /// Nor must 2,000 connections on crowded cores
+    CrowdedOverload,
     /// A follower with a slow disk must not hold up a failover
     SlowFollower,
     /// The cluster shrinks to three members of which one has the data, and then loses that one
@@ -308,6 +310,7 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
             scenario::no_better_primary(&stage, &controls, &sicknesses)
         }
         Scenario::Overload => scenario::overload(&stage),
+        Scenario::CrowdedOverload => scenario::crowded_overload(&stage),
         Scenario::SlowFollower => scenario::slow_follower(&stage),
         Scenario::Shrink => scenario::shrink(stage),
         Scenario::UnseenRollback => scenario::unseen_rollback(stage),

@@ -6,15 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
 use rustix::fs::Mode;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit, umask};
 use synod_telemetry::logging;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-
-const TIME_SLICE: Duration = Duration::from_micros(300);
 
 /// A panic is a broken invariant. A process that lived on without the thread might hold the lease
 /// while doing nothing, or vouch for state that it can no longer trust; a dead one is replaced.
@@ -67,9 +64,27 @@ pub fn survive_hangups() {
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
 }
 
+/// Asks for short turns on a core, for this thread and all that it starts. They get no more CPU by it.
+///
+/// Linux often wakes a thread on a busy core though others are idle, and by default lets whoever runs there
+/// go on for milliseconds. If the woken thread was to poll the sockets, every client waits that long.
+/// Kernels before 6.12 ignore the request.
+fn shorten_time_slice() {
+    const SLICE_NANOSECONDS: u64 = 300_000;
+    // SAFETY: the structure is all integers, and both calls get its address and its true size.
+    unsafe {
+        let (mut settings, size) = (std::mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());
+        let is_known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut settings, size, 0) == 0;
+        if is_known && settings.sched_policy == libc::SCHED_OTHER as u32 {
+            settings.sched_runtime = SLICE_NANOSECONDS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0);
+        }
+    }
+}
+
 /// Does a process's `job` on a runtime with that many worker threads, or one a core if that is fewer.
 pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    synod_net::shorten_time_slice(TIME_SLICE);
+    shorten_time_slice();
     let workers = workers.min(std::thread::available_parallelism().map_or(1, usize::from));
     let runtime =
         Builder::new_multi_thread().worker_threads(workers).thread_name("worker").enable_all().build()?;

@@ -16,7 +16,7 @@ const CALLS: [Call; 8] = [
     Call::Peer { bulk: false },
     Call::Peer { bulk: true },
     Call::History,
-    Call::Attach { reads: Some(Level::NEWEST) },
+    Call::Attach { reads: Some(Level::NEWEST), process: None },
     Call::Append { attachment: 0 },
     Call::Subscribe { after: Position(0) },
     Call::Watch,
@@ -183,7 +183,9 @@ async fn a_store_that_is_too_old_for_the_level_gets_no_more_of_the_log() {
     cluster.restart(log(1)).await;
     let attach = async || {
         let mut store =
-            call(&cluster, &cluster.credentials(1), Call::Attach { reads: Some(Level(2)) }).await.unwrap();
+            call(&cluster, &cluster.credentials(1), Call::Attach { reads: Some(Level(2)), process: None })
+                .await
+                .unwrap();
         (store.receiver.recv::<ToStore>().await.ok(), store)
     };
     let (answer, store) = attach().await;

@@ -5,7 +5,6 @@
 //! lost lease, a switchover and a lost log node all take the same path. Each cycle has its own attachment.
 //! Dropping that releases any lease, and keeps the events of an earlier epoch from reaching a later cycle.
 
-mod crowd;
 mod doubts;
 mod follow;
 mod joined;

@@ -54,6 +54,7 @@ pub(super) fn run<E: Engine>(
         period,
         cores: available_parallelism().map_or(1, |cores| cores.get() as u32),
         cpu_wait: Duration::ZERO,
+        is_short_of_cpu: false,
         folder: supervisor.config.store.dir.clone(),
         file: None,
         sync: None,
@@ -79,6 +80,8 @@ struct Probes {
     cores: u32,
     /// The result of the last interval.
     cpu_wait: Duration,
+    /// Whether that took half as long again as it should, even if the store's own threads were the cause.
+    is_short_of_cpu: bool,
     folder: PathBuf,
     /// A file without a name in the store's folder, so that a crash leaves nothing behind.
     file: Option<Arc<File>>,
@@ -100,7 +103,11 @@ impl Probes {
         self.file = self.file.or_else(|| tempfile::tempfile_in(&self.folder).ok().map(Arc::new));
         for _ in 0..INTERVALS_PER_PERIOD {
             self.probe_disk();
-            self.probe_cpu();
+            if self.reporter.is_rehearsing() && !self.is_failing_over() {
+                self.rehearse();
+            } else {
+                self.probe_cpu();
+            }
         }
         self
     }
@@ -110,35 +117,43 @@ impl Probes {
     /// A fair scheduler wakes a thread that only sleeps on time, however crowded its core is. But work would be a
     /// waste on a quiet machine. So the probe works for a quarter of its last wait, and a tenth of the time at most.
     /// That may be most of what a starved store gets, so it does no work while a failover may be waiting for that store.
-    ///
-    /// A replica has less to do than its primary, and so waits less on cores that are just as crowded. While the primary is
-    /// starved, the replica's probe therefore works for a quarter of the time, to show what it would get in that one's place.
     fn probe_cpu(&mut self) {
         let interval = self.period / INTERVALS_PER_PERIOD;
         let turn = interval / NAPS_PER_INTERVAL;
-        let is_rehearsing = self.reporter.is_rehearsing() && !self.is_failing_over();
         let most = if self.is_failing_over() { Duration::ZERO } else { interval / 10 };
-        let work = if is_rehearsing { turn / 4 } else { (self.cpu_wait / 4).min(most) / NAPS_PER_INTERVAL };
+        let work = (self.cpu_wait / 4).min(most) / NAPS_PER_INTERVAL;
         let before = Usage::now();
         let mut planned = Duration::ZERO;
         while before.at.elapsed() < interval {
             sleep(turn - work);
-            if is_rehearsing {
-                let done_at = thread_time() + work;
-                while thread_time() < done_at {}
-            } else {
-                let woke = Instant::now();
-                while woke.elapsed() < work {}
-            }
+            let woke = Instant::now();
+            while woke.elapsed() < work {}
             planned += turn;
         }
+        self.is_short_of_cpu = before.at.elapsed() > planned * 3 / 2;
         self.cpu_wait = Usage::now().cpu_wait_since(&before, planned, self.cores);
         report(&self.reporter, Symptom::Cpu, self.cpu_wait);
+    }
+
+    /// Works without a break for a tenth of one interval, and reports how much of the whole it would have lost at that pace.
+    ///
+    /// A replica has less to do than its primary, and so waits less on cores that are just as crowded. This shows what it
+    /// would get in the place of a primary that is starved.
+    fn rehearse(&self) {
+        let (interval, began) = (self.period / INTERVALS_PER_PERIOD, Instant::now());
+        let done_at = thread_time() + interval / 10;
+        while thread_time() < done_at {}
+        let took = began.elapsed();
+        let lost = interval.mul_f64(took.saturating_sub(interval / 10).div_duration_f64(took));
+        sleep(interval.saturating_sub(took));
+        report(&self.reporter, Symptom::Cpu, lost.max(began.elapsed().saturating_sub(interval)));
     }
 
     /// Reports the sync that is under way, which may never end, or else starts one if that is due.
     fn probe_disk(&mut self) {
         match &self.sync {
+            // A sync would seem slow because its thread gets no core.
+            _ if self.is_short_of_cpu => {}
             Some(sync) if !sync.task.is_finished() => {
                 report(&self.reporter, Symptom::StoreDisk, sync.began.elapsed().div_f64(sync.allowance));
             }

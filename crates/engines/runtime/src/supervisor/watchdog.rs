@@ -15,7 +15,8 @@ use tokio::task::JoinHandle;
 const STUCK_AFTER_PERIODS: u32 = 5;
 const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 
-/// On [crowded](super::crowd) cores any thread may stand still for seconds, so each part gets this many times as long.
+/// If the pipeline itself has lately stood still, the cores are crowded, and any other thread may do so for seconds. Each
+/// part then gets this many times as long.
 const CROWD_ALLOWANCE: u32 = 6;
 
 /// What the pipeline sees at one tick.
@@ -23,7 +24,6 @@ const CROWD_ALLOWANCE: u32 = 6;
 pub(super) struct Observation {
     pub at: Instant,
     pub hears_log_node: bool,
-    pub are_cores_crowded: bool,
     pub binlog_has_room: bool,
     /// See [`Engine::is_responsive`](crate::Engine::is_responsive).
     pub is_responsive: bool,
@@ -47,6 +47,8 @@ pub(super) enum Stall {
 pub(super) struct Watchdog {
     period: Duration,
     before: Option<Observation>,
+    /// When a tick last came very late.
+    stood_still_at: Option<Instant>,
     sessions: Handle,
     /// An empty task on the sessions' threads. Its finishing shows that they still run tasks.
     probe: JoinHandle<()>,
@@ -64,6 +66,7 @@ impl Watchdog {
         Self {
             period,
             before: None,
+            stood_still_at: None,
             probe: sessions.spawn(async {}),
             sessions,
             log_node: Streak::default(),
@@ -83,7 +86,15 @@ impl Watchdog {
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
         let is_any_waiting = now.sequenced > now.applied || !disk_moves || !now.is_responsive;
         self.commits.count(is_any_waiting && now.applied == before.applied, step);
-        let step = if now.are_cores_crowded { step / CROWD_ALLOWANCE } else { step };
+        if step == self.period / 4 {
+            self.stood_still_at = Some(now.at);
+        }
+        // The view is cleared only after two silent periods. Half a period more leaves time to reconnect.
+        if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
+            return Some(Stall::LogNodeSilent);
+        }
+        let is_crowded = self.stood_still_at.is_some_and(|at| now.at - at < STUCK_AFTER_AT_LEAST);
+        let step = if is_crowded { step / CROWD_ALLOWANCE } else { step };
         // Probing at every tick would wake an idle store's threads for nothing, so it is done once a period.
         let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
         if threads_move {
@@ -95,10 +106,6 @@ impl Watchdog {
             (self.threads.count(!threads_move, step), "its SQL threads are stuck"),
             (self.engine.count(!now.is_responsive, step), "its engine does not respond"),
         ];
-        // The view is cleared only after two silent periods. Half a period more leaves time to reconnect.
-        if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
-            return Some(Stall::LogNodeSilent);
-        }
         let limit = (self.period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
         streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Stall::Stuck(what))
     }
@@ -147,7 +154,6 @@ mod tests {
         Observation {
             at: Instant::now(),
             hears_log_node: true,
-            are_cores_crowded: false,
             binlog_has_room: true,
             is_responsive: true,
             sequenced: sent,
@@ -165,9 +171,16 @@ mod tests {
     }
 
     #[test]
-    fn a_part_gets_longer_while_the_cores_are_crowded() {
-        let stall = watch(false, |tick| Observation { are_cores_crowded: tick < 123, ..at(8, 8, 7) });
-        assert_eq!(stall, Some((Stall::Stuck("its disk is stuck"), 15)));
+    fn a_part_gets_longer_while_the_pipeline_keeps_standing_still() {
+        let sessions = Builder::new_current_thread().build().unwrap();
+        let (mut watchdog, began) =
+            (Watchdog::new(Duration::from_secs(1), sessions.handle().clone()), Instant::now());
+        let mut ticks = (0..1000).filter(|tick| !(1..5).contains(&(tick % 30)));
+        let found_at = ticks.find(|tick| {
+            let at_tick = began + Duration::from_millis(100 * tick);
+            watchdog.check(Observation { at: at_tick, ..at(8, 8, 7) }).is_some()
+        });
+        assert_eq!(found_at.map(|tick| tick / 10), Some(32));
     }
 
     #[test]

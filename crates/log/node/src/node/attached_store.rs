@@ -36,6 +36,8 @@ pub struct AttachedStore {
     /// The newest format level that it reads.
     pub reads: Level,
     pub heard_at: Time,
+    /// When it was last granted its lease, or renewed it.
+    pub renewed_at: Time,
     sender: Sender,
     report: Option<Report>,
     stands: bool,
@@ -62,6 +64,7 @@ impl AttachedStore {
             number,
             reads,
             heard_at: now,
+            renewed_at: now,
             sender,
             report: None,
             stands: false,
@@ -96,6 +99,7 @@ impl AttachedStore {
             // A renewal that comes too late needs no answer, because the store is sent `LeaseEnded`
             // anyway.
             FromStore::Renew(epoch) if self.lease() == Some(epoch) => {
+                self.renewed_at = now;
                 if core.renew(now, epoch).is_ok() {
                     // It is told the headroom again, and so knows that this node still runs.
                     self.term.iter_mut().for_each(|term| term.headroom = None);
@@ -151,7 +155,7 @@ impl AttachedStore {
         // This epoch's record has closed any earlier term, and the store must hear of that first.
         self.bring_up_to_date(core, now);
         self.term = Some(PrimaryTerm { epoch, has_ended: false, told: (tip.position, None), headroom: None });
-        self.stands = false;
+        (self.stands, self.renewed_at) = (false, now);
         self.tell_core(core, now);
         self.tell_headroom(core.headroom(now));
         self.sender.queue(&ToStore::Granted { epoch, tip });

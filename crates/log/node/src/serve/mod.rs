@@ -1,6 +1,7 @@
 //! A task for each connection that was let in. Who may call for what is settled by then: see
 //! [`Call`].
 
+mod cover;
 mod force;
 mod orders;
 mod outcome;
@@ -58,8 +59,8 @@ async fn serve(node: Shared, relay: Rc<orders::Relay>, caller: Caller, call: Cal
     }
     match call {
         Call::Peer { bulk } => peer(&node, caller.into_connection(), bulk).await,
-        Call::Attach { reads } => {
-            store::attach(&node, caller.into_connection(), reads.unwrap_or_default()).await
+        Call::Attach { reads, process } => {
+            store::attach(&node, caller.into_connection(), reads.unwrap_or_default(), process).await
         }
         Call::Append { attachment } => store::append(&node, caller.into_connection(), attachment).await,
         Call::Subscribe { after } => subscription::serve(&node, caller.into_connection(), after).await,

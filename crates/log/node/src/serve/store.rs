@@ -6,13 +6,16 @@
 
 use std::time::Duration;
 
+use synod_client::ProcessId;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::{Connection, Error};
 use synod_paxos::Time;
 use synod_types::{Batch, Level, TurnedAway};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::cover;
 use crate::node::{AttachedStore, Node, Shared};
 
 /// How long a store that attaches waits for the previous one to detach, since the end of that
@@ -27,7 +30,12 @@ const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
 const REFUSE_AFTER: Duration = Duration::from_secs(5);
 
 /// A store that only `reads` an earlier level is refused. It might misread a record, as by running a provisional change.
-pub async fn attach(node: &Shared, connection: Connection, reads: Level) -> Result<(), Error> {
+pub async fn attach(
+    node: &Shared,
+    connection: Connection,
+    reads: Level,
+    process: Option<ProcessId>,
+) -> Result<(), Error> {
     let Connection { mut receiver, sender, .. } = connection;
     let level = node.look(|node, _| node.core.base().membership.level());
     if reads < level {
@@ -52,6 +60,8 @@ pub async fn attach(node: &Shared, connection: Connection, reads: Level) -> Resu
     });
     info!("the store has attached");
     let _leaving = Leaving { node, number };
+    let mut covering = JoinSet::new();
+    process.map(|process| covering.spawn_local(cover::run(node.clone(), process)));
     loop {
         let message: FromStore = receiver.recv().await?;
         node.update(|node, now| {

@@ -56,7 +56,10 @@ impl Rehearsal {
             busy,
             meter,
         };
-        Some(Self { padding, until, is_leader_starved, ..current.unwrap_or(fresh) })
+        let current = current.unwrap_or(fresh);
+        // The store takes part only from now on.
+        let began = if is_leader_starved && !current.is_leader_starved { now } else { current.began };
+        Some(Self { began, padding, until, is_leader_starved, ..current })
     }
 
     pub fn is_over(&self, now: Time) -> bool {

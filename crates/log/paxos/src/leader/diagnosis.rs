@@ -24,7 +24,7 @@ const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
 pub(super) enum Rehearsals {
     Off,
     /// The leader waits for its own machine, so the followers need only show that they reach each other.
-    Bare(Symptom),
+    Bare,
     /// It waits for the network, so they must show that they could carry its load.
     Padded {
         until: Time,
@@ -64,7 +64,7 @@ impl Leader {
         let in_flight = self.peers.iter().filter(|peer| peer.is_live(now)).map(Progress::in_flight_bytes);
         match self.rehearsals {
             Rehearsals::Off | Rehearsals::Paused { .. } => None,
-            Rehearsals::Bare(_) => Some(0),
+            Rehearsals::Bare => Some(0),
             Rehearsals::Padded { .. } => Some(in_flight.max().unwrap_or(0).try_into().unwrap_or(u32::MAX)),
         }
     }
@@ -72,7 +72,11 @@ impl Leader {
     /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better. Those
     /// that have lately handed over for the same symptom do not count, since it may follow the lease around.
     pub(super) fn own_sickness(&self, local: &Local, now: Time) -> Option<Delay> {
-        let delay = self.usual_delay(local, now)?;
+        // Until the followers have heard of that, their results are from before their stores took part.
+        let have_stores_rehearsed =
+            self.starved_since.is_some_and(|since| now >= since + 2 * local.config.late_after());
+        let delay =
+            self.usual_delay(local, now).filter(|it| it.symptom != Symptom::Cpu || have_stores_rehearsed)?;
         let is_better = |peer: &Progress| {
             peer.vitals.probation != Some(delay.symptom) && peer.would_do_better(delay, now, &local.config)
         };
@@ -172,6 +176,8 @@ impl Leader {
             true => Some(Symptom::Network),
             false => self.own_delay(local, now, Frequency::Occasionally).map(|delay| delay.symptom),
         };
+        self.starved_since =
+            symptom.and(self.starved_since.or((symptom == Some(Symptom::Cpu)).then_some(now)));
         let [running, paused] = REHEARSAL_PERIODS.map(|periods| now + local.config.lease * periods);
         let is_quick = |peer: &Progress| {
             peer.is_live(now) && peer.vitals.rehearsed.is_some_and(|it| it < local.config.sick_delay())
@@ -187,7 +193,7 @@ impl Leader {
                 going @ (Rehearsals::Padded { until } | Rehearsals::Paused { until }),
             ) if now < until => going,
             (Some(Symptom::Network), _) => Rehearsals::Padded { until: running },
-            (Some(symptom), _) => Rehearsals::Bare(symptom),
+            (Some(_), _) => Rehearsals::Bare,
         };
     }
 

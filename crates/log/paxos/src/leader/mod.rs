@@ -48,6 +48,8 @@ pub(crate) struct Leader {
     /// When the lease ends at the latest, if this leader has decided to hand over.
     handover_by: Option<Time>,
     rehearsals: Rehearsals,
+    /// When this leader first waited for its CPU, during the present rehearsals.
+    starved_since: Option<Time>,
     /// Since when some follower has reached a voter that this leader does not hear.
     deaf_since: Option<Time>,
     /// The voters that the next heartbeat names as unheard. Only periodic ones do, since strong reads send thousands.
@@ -85,6 +87,7 @@ impl Core {
             nominee: None,
             handover_by: None,
             rehearsals: Rehearsals::Off,
+            starved_since: None,
             deaf_since: None,
             unheard: Vec::new(),
             unreached: Unreached::default(),
@@ -235,7 +238,7 @@ impl Leader {
             retention: local.retained.retention(),
             sick: local.health.sick.clone(),
             rehearse: self.rehearsal_bytes(now),
-            is_starved: self.rehearsals == Rehearsals::Bare(Symptom::Cpu),
+            is_starved: self.starved_since.is_some(),
             unheard: std::mem::take(&mut self.unheard),
         };
         let followers: Vec<_> = self.peers.iter().map(|peer| peer.member).collect();

@@ -34,7 +34,9 @@ pub use self::outrun::{Upset, outrun};
 pub use self::returning::returning_primary;
 pub use self::rollback::unseen_rollback;
 pub use self::shrink::shrink;
-pub use self::sick::{Control, Sickness, no_better_primary, overload, sick_primary, slow_follower};
+pub use self::sick::{
+    Control, Sickness, crowded_overload, no_better_primary, overload, sick_primary, slow_follower,
+};
 pub use self::stale::stale_primary;
 pub use self::steady::steady;
 

@@ -141,6 +141,22 @@ pub fn overload(stage: &Stage) -> Result<Summary> {
     })
 }
 
+/// The same while each member shares a core with two busy threads, and all payments are small.
+pub fn crowded_overload(stage: &Stage) -> Result<Summary> {
+    stage.trial("crowded-overload", Mix::Probes, |cluster, context| {
+        let _crowds = Vec::from_iter(context.target.member_list().into_iter().map(|it| cluster.crowd(it, 2)));
+        let words = format!(
+            "load --quiet --router --database {} --rate max --connections 2000 --accounts 50000 --skew uniform --duration 30s",
+            context.target.database
+        );
+        let mut load = context.target.command(&words.split(' ').collect::<Vec<_>>());
+        require_same_epoch(context, "overload on crowded cores", || {
+            context.recorder.say(&finish(&mut load, 3 * COMMAND_PATIENCE)?.into_result()?);
+            Ok(())
+        })
+    })
+}
+
 /// Kills the primary while one follower's disk is capped at 20 operations a second.
 pub fn slow_follower(stage: &Stage) -> Result<Summary> {
     let mut summary = Summary::default();

@@ -29,7 +29,7 @@ impl Story {
                 .unwrap();
         let address = listener.address().to_string();
         let (store, (node, _)) = tokio::join!(
-            dial(&credentials, &address, None, &Call::Attach { reads: None }, None),
+            dial(&credentials, &address, None, &Call::Attach { reads: None, process: None }, None),
             listener.accept()
         );
         let mut cluster = Cluster::led_by_a(3, Cluster::config());

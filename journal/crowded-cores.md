@@ -1,0 +1,40 @@
+# Crowded cores
+
+**The problem.** On MariaDB, 2,000 busy connections on cores that other processes crowd made one primary after another lose its lease. Each failover
+closed every session, and the clients that came back deposed the next. Primaries also handed over as "starved" to members on the very same cores.
+
+All figures are single runs of 30 s, with three members, the load and six busy processes on three cores, **on a machine at a load average of 60 to 200**.
+
+| with 2,000 connections | leases that ran out | terms ended as "stuck" | handovers |
+|---|--:|--:|--:|
+| before | 7 or more | 3 | 2 |
+| a spare thread of the store renews while the cores are crowded | 4 | 0 | 0 |
+| the same, with short time slices for that thread and the pipeline | 4 | 0 | 2 |
+| **the log node renews for a store that it sees running** | 0 | 0 | 1 |
+| the same, and no disk is blamed while the probe gets no core | RESULT |
+
+## Renewals
+
+Up to 1,800 threads were runnable. The pipeline is one of them, and stood still for up to 12 s, for a core or for a lock whose holder had none.
+
+We first guessed that a thread which only sleeps is always woken on time. It is not: ours was seen runnable for a whole second, even with a slice of 100 µs.
+And the count of runnable threads, by which it decided, fell below 50 while all sessions queued for one lock. A higher priority takes a privilege.
+A lower one for the sessions would give their cores to the neighbours, wherever the kernel does not group threads by service.
+
+The log node is outside that crowd. If a renewal is late, it reads the store's line in `/proc` twice, and renews for a store that has 200 threads, is not stopped,
+and has used CPU in between. A frozen or deadlocked store is therefore replaced as soon as before. **One that has that many threads, a stuck commit path and busy
+readers now keeps its lease for 8 s,** which is still within 10 s. Safety never rested on the lease.
+
+The watchdog called a disk or the engine stuck after 5 s. While the pipeline itself keeps standing still, each part now gets six times as long.
+
+## Handovers
+
+A primary was sick if it waited four times as long as the others. But on equally crowded cores it always does, since it has more to do, and a fair scheduler
+favours whoever asks for little. So while the leader is starved, the followers' stores now show what they would get.
+
+Our first probe worked for a quarter of the time, in short turns. That is less than a fair share beside two busy threads, so it saw nothing. It now works for 10 ms without
+a break in every 100, and reports the share that it lost. A successor must lose under 40%, so it must have a core to spare. No ratio excuses more.
+
+The price is that a starved primary stays if its peers have no free core either, even if they are less crowded.
+
+A probe's sync also seemed slow when its thread got no core, so no sync is timed just after an interval in which the probe was short of CPU.
