@@ -11,7 +11,6 @@ All figures are single runs of 30 s, with three members, the load and six busy p
 | a spare thread of the store renews while the cores are crowded | 4 | 0 | 0 |
 | the same, with short time slices for that thread and the pipeline | 4 | 0 | 2 |
 | **the log node renews for a store that it sees running** | 0 | 0 | 1 |
-| the same, and no disk is blamed while the probe gets no core | RESULT |
 
 ## Renewals
 
@@ -34,6 +33,9 @@ favours whoever asks for little. So while the leader is starved, the followers' 
 
 Our first probe worked for a quarter of the time, in short turns. That is less than a fair share beside two busy threads, so it saw nothing. It now works for 10 ms without
 a break in every 100, and reports the share that it lost. A successor must lose under 40%, so it must have a core to spare. No ratio excuses more.
+
+Two more runs handed over all the same. A rehearsal can begin for another symptom, before the stores take part, so it now starts anew when they do. And the probe ran only while the log grew,
+so beside a primary that committed nothing, silence passed for a free core. Neither run was traced, so these causes come from reading.
 
 The price is that a starved primary stays if its peers have no free core either, even if they are less crowded.
 

@@ -1,13 +1,14 @@
 //! A database's attachment to its own log node, through which it reports its progress, stands for primary and
 //! hears about its lease and its commits.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use synod_net::{BusyPoll, Receiver, Sender};
 use synod_types::{CommitClock, Epoch, Headroom, Level, Pace, Position, Symptom, TurnedAway, TxnId};
+use tokio::sync::watch;
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, ProcessId, Report};
@@ -125,7 +126,7 @@ pub(crate) struct Links {
     pub appends: Sender,
     /// The last position that has been sent on `appends`.
     pub sent: AtomicU64,
-    is_rehearsing: AtomicBool,
+    is_rehearsing: watch::Sender<bool>,
 }
 
 /// Sends reports for an [`Attachment`] from any thread, without waiting. It does nothing once the attachment
@@ -149,7 +150,7 @@ impl Client {
             control: control.sender,
             appends: appends.sender,
             sent: AtomicU64::new(0),
-            is_rehearsing: false.into(),
+            is_rehearsing: watch::Sender::new(false),
         });
         Ok(Attachment {
             events: control.receiver,
@@ -245,7 +246,7 @@ impl Attachment {
                 return Ok(None);
             }
             ToStore::Rehearse(is_on) => {
-                self.links.is_rehearsing.store(is_on, Relaxed);
+                self.links.is_rehearsing.send_replace(is_on);
                 return Ok(None);
             }
             ToStore::Time(time) => {
@@ -295,7 +296,18 @@ impl Reporter {
     /// Whether the primary is starved of CPU, as of the last event read. This database should then keep a core partly busy
     /// and report its [waits](Self::waited), so that it is handed the lease only if it would do better.
     pub fn is_rehearsing(&self) -> bool {
-        self.0.upgrade().is_some_and(|links| links.is_rehearsing.load(Relaxed))
+        self.0.upgrade().is_some_and(|links| *links.is_rehearsing.borrow())
+    }
+
+    /// Returns once that is so. If the attachment is dropped, it never does.
+    pub async fn until_rehearsing(&self) {
+        let flag = self.0.upgrade().map(|links| links.is_rehearsing.subscribe());
+        if let Some(mut flag) = flag
+            && flag.wait_for(|is_on| *is_on).await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
     }
 
     /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer up, so

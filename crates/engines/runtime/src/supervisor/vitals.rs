@@ -39,7 +39,7 @@ const TRAFFIC_SYNCS: usize = 8;
 /// A shorter wait could not matter, and is not worth a message.
 const NEGLIGIBLE: Duration = Duration::from_millis(10);
 
-/// Measures for a lease period whenever the store has advanced, until it is dropped.
+/// Measures for a lease period whenever the store has advanced or is to rehearse, until it is dropped.
 pub(super) fn run<E: Engine>(
     reporter: Reporter,
     period: Duration,
@@ -62,7 +62,14 @@ pub(super) fn run<E: Engine>(
     };
     async move {
         let mut seen = state.engine().position();
-        while state.engine().wait_applied(seen.next()).await.is_ok() {
+        loop {
+            let engine = state.engine();
+            tokio::select! {
+                applied = engine.wait_applied(seen.next()) => if applied.is_err() { return },
+                // A starved primary may commit nothing, and silence would pass for a free core.
+                () = probes.reporter.until_rehearsing() => {}
+            }
+            drop(engine);
             seen = state.engine().position();
             let Ok(idle) = spawn_blocking(move || probes.measure()).await else { return };
             probes = idle;
