@@ -2353,3 +2353,17 @@ A reviewer who wrote none of it listed the Rust tests whose names have gone, and
 | `configured_users.rs` | Only [the ten tests at level 2](#tests-of-clusters-that-serve-below-format-level-3-are-gone) and their helpers are gone |
 | `old_voters.rs`, `promises/witnesses.rs` | Loops and copies for each engine became `for_each_engine!`, with the same steps and assertions |
 | The fuzzer's `contents.rs` | Its queries moved unchanged to `dialect/`, with the four catalogs and `CHECK TABLE ... EXTENDED` |
+
+### Two tests raced with work in the background
+
+Both failed in one run of CI, and then about once in a hundred runs by hand.
+
+`history::a_statement_that_waits_for_a_row_keeps_the_version_that_was_made_meanwhile` got 1213 for its `DELETE`. A scan that waits for a row's current version
+blocks the gap before it, and the holder's update inserts its history there. A plain server gives the same deadlock every time. The test had passed only while purge had not yet removed
+the last round's rows, at which the scan then waited. The row now has an older version, so the scan always waits there, and that version is expected too.
+
+`failing_disks::a_damaged_definition_is_not_taken_for_one_without_rules_or_columns` got 1290 for its second statement. The first had started a scrub, which found the damage and rightly
+took the member out of service. The files are now 80 zeros in place of 512: the server fails on their header as before, and the scrub takes them for files that are being written.
+That showed a second race, in 39 of 480 runs on a crowded machine. The table was flushed before it was damaged, so a task in the background could open it again, and the query then had no reason to fail. It is now flushed afterwards, and passed 160 runs of 160.
+
+*Check: pending*

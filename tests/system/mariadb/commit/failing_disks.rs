@@ -276,10 +276,11 @@ async fn a_damaged_definition_is_not_taken_for_one_without_rules_or_columns() {
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, words TEXT, FULLTEXT (words)); CREATE TABLE u (id INT PRIMARY KEY);
         SELECT * FROM t";
     cluster.write(schema).await;
-    as_owner(&cluster, 1, "FLUSH LOCAL TABLES u").await.ok();
     let files = ["t.frm", "u.frm"].map(|name| cluster.data(store(1)).join("engine/synod").join(name));
     let kept = files.each_ref().map(|file| std::fs::read(file).unwrap());
-    files.iter().for_each(|file| std::fs::write(file, [0; 512]).unwrap());
+    // The scrub passes over a file this short. For a longer one it would take the member out of service at any moment.
+    files.iter().for_each(|file| std::fs::write(file, [0; 80]).unwrap());
+    as_owner(&cluster, 1, "FLUSH LOCAL TABLES u").await.ok();
     let mut session = cluster.connect(1).await;
     let columns =
         "SELECT * FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'synod' AND TABLE_NAME = 'u'";

@@ -50,9 +50,10 @@ async fn a_statement_that_waits_for_a_row_keeps_the_version_that_was_made_meanwh
     cluster.write(SCHEMA).await;
     let (mut holder, mut waiter) = (cluster.connect_primary().await, cluster.connect_primary().await);
     for (change, added) in CHANGES {
-        play(&mut holder, "DELETE FROM price | DELETE HISTORY FROM price | INSERT price VALUES (1, 1, 0)")
+        play(&mut holder, "DELETE FROM price | DELETE HISTORY FROM price | INSERT price VALUES (1, 0, 0)")
             .await;
-        play(&mut holder, "BEGIN | SELECT * FROM price FOR UPDATE").await;
+        // A scan waits at this old version. At the current one it would deadlock with the holder, whose history goes before that.
+        play(&mut holder, "UPDATE price SET cents = 1 | BEGIN | SELECT * FROM price FOR UPDATE").await;
         let overtake = async {
             let waits = "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'";
             wait_until("the wait", async || holder.query(waits).await.unwrap().text()[0][1] == "1").await;
@@ -61,7 +62,7 @@ async fn a_statement_that_waits_for_a_row_keeps_the_version_that_was_made_meanwh
         // A `REPLACE` dates its row before it waits, so it has to be sent again.
         let steps = if change.starts_with("REPLACE") { &format!("1205 {change} | {change}") } else { change };
         tokio::join!(play(&mut waiter, steps), overtake);
-        assert_eq!(ask(&mut waiter, VERSIONS).await, format!("1,2{added}"), "{change}");
+        assert_eq!(ask(&mut waiter, VERSIONS).await, format!("0,1,2{added}"), "{change}");
         let overlaps = "SELECT COUNT(*) FROM price FOR SYSTEM_TIME ALL a, price FOR SYSTEM_TIME ALL b
             WHERE a.cents < b.cents AND a.row_end > b.row_start";
         assert_eq!(ask(&mut waiter, overlaps).await, "0", "{change}");
