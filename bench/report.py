@@ -69,7 +69,8 @@ def payment_tables(groups):
         rates = [run["rate"] for run in runs]
         spread = [f"{min(rates):,}", f"**{statistics.median_low(rates):,}**", f"{max(rates):,}"]
         details = cells(median_run(runs, "rate"), conns=",", p50=".1f", p99=".1f", cpu=",", bytes=",", lag=".2f")
-        return [title, count(runs), *spread, *details]
+        stolen = ", ".join(str(run["stolen"]) for run in sorted(runs, key=lambda run: run["rate"]) if "stolen" in run)
+        return [title, count(runs), *spread, *details, stolen]
 
     def unlimited(title, runs):
         rates = [run.get("max", 0) for run in runs]
@@ -77,7 +78,7 @@ def payment_tables(groups):
         return [title, *spread, *cells(median_run(runs, "max"), max_conns=",", max_p99=".1f", max_lag=".2f")]
 
     spread, seconds = ["Worst", "Median", "Best", "Connections"], distinct(groups.values(), "seconds")
-    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s"]
+    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
     return [
         f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {seconds} s.",
         table(["Payments a second", "Runs", *spread, *details], [limited(*group) for group in groups.items()]),

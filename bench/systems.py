@@ -90,10 +90,19 @@ class SynodOnMariaDB(Synod):
     up = ["--engine=mariadb", f"--set=mariadb.options_file={ROOT / 'bench/peers/innodb.cnf'}"]
 
 
+class SynodOnPostgres(Synod):
+    title, protocol = "Synod on PostgreSQL", "postgres"
+    up = ["--engine=postgres", f"--set=postgres.options_file={ROOT / 'bench/peers/postgresql.conf'}"]
+
+
 class OtherBuild(Synod):
     @staticmethod
     def binary(options):
         return options.other
+
+
+class OtherBuildOnMariaDB(OtherBuild, SynodOnMariaDB):
+    pass
 
 
 class Peer(System):
@@ -172,7 +181,9 @@ class Galera(MariaDB):
 SYSTEMS = {
     "synod": Synod,
     "synod-mariadb": SynodOnMariaDB,
+    "synod-postgres": SynodOnPostgres,
     "other": OtherBuild,
+    "other-mariadb": OtherBuildOnMariaDB,
     "postgres": Postgres,
     "semisync": SemiSync,
     "semisync-synced": SemiSyncSynced,

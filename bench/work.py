@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import search
 from shell import PATIENCE_SECONDS, Failure, cpu_seconds, disk_megabytes, resident_megabytes, run, say
-from systems import Synod, SynodOnMariaDB
+from systems import Synod
 
 P99_LIMIT_MS = 10
 STOP_EARLY = f"--stop-above-p99={P99_LIMIT_MS}ms"
@@ -30,8 +30,12 @@ class Work(NamedTuple):
     runs: int = 1
 
 
+DOUBLE_ENTRY = "--payment=double-entry --skew=zipf"
 PAYMENTS = {
-    "main": Work("The main number: double-entry Zipf payments", "--payment=double-entry --skew=zipf", 60, runs=3),
+    "main": Work("The main number: double-entry Zipf payments", DOUBLE_ENTRY, 60, runs=3),
+    "inserts-first": Work("The same with their inserts first", f"{DOUBLE_ENTRY} --inserts-first"),
+    "call": Work("The same as one call of a stored program", f"{DOUBLE_ENTRY} --style=call"),
+    "prepared": Work("The same as prepared statements, with a round trip each", f"{DOUBLE_ENTRY} --style=prepared"),
     "uniform": Work("Uniform transfers", "--skew=uniform"),
     "zipf": Work("Zipf transfers", "--skew=zipf"),
     "hot": Work("Transfers to one hot account", "--skew=hot"),
@@ -43,7 +47,7 @@ ROWS = [*PAYMENTS, "round", "steady"]
 
 def applies(row, kind):
     """Peers have only the rows of payments. A round of the log is measured without any engine, so once is enough."""
-    return row in PAYMENTS or (issubclass(kind, Synod) and (row, kind) != ("round", SynodOnMariaDB))
+    return row in PAYMENTS or (issubclass(kind, Synod) and not (row == "round" and kind.up))
 
 
 def measure(kind, row, options, hint):
