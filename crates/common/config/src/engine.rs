@@ -70,11 +70,7 @@ pub struct MariaDbConfig {
     pub server: Option<PathBuf>,
     /// An option file of the operator's own, which is read after Synod's.
     pub options_file: Option<PathBuf>,
-    /// Whether one thread runs the commits of all sessions, where the machine allows that. By default it does on the
-    /// server releases for which that has been checked.
-    // With 1,000 connections it made 21,387 transfers a second against 6,539, in one run each. It is off on other
-    // releases, since it is sound only if a commit does not depend on its kernel thread. Set it to true once you have
-    // checked that in your release's source. See journal/mariadb-speed.md.
+    /// Has no effect: each session commits on its own thread. Files of earlier releases may have it.
     pub commit_thread: Option<bool>,
 }
 

@@ -1,10 +1,13 @@
 //! Lets the server's threads, which block, wait for the same things as the runtime's tasks.
 
 use std::pin::pin;
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
 
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
 pub const WAIT: Duration = Duration::from_secs(5);
@@ -14,6 +17,9 @@ pub const POLL: Duration = Duration::from_millis(2);
 
 /// How often a thread that may wait for long looks up, to see whether it has been killed.
 pub const RECHECK_PERIOD: Duration = Duration::from_millis(20);
+
+/// To sleep and be woken takes about this long on a busy machine.
+const SPIN: Duration = Duration::from_micros(100);
 
 struct Unpark(Thread);
 
@@ -25,6 +31,44 @@ impl Wake for Unpark {
 
 thread_local! {
     static WAKER: Waker = Arc::new(Unpark(thread::current())).into();
+}
+
+/// The waker that unparks the current thread.
+pub fn waker() -> Waker {
+    WAKER.with(Waker::clone)
+}
+
+/// Spins for a lock that is held only briefly, for a thread that holds rows. It gives up if that takes as long as a sleep.
+pub fn spin_for<T>(lock: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
+    let mut began = None;
+    loop {
+        let guard = (!lock.is_locked()).then(|| lock.try_lock()).flatten();
+        if guard.is_some() || began.get_or_insert_with(Instant::now).elapsed() > SPIN {
+            return guard;
+        }
+        std::hint::spin_loop();
+    }
+}
+
+/// A thread that wakes others, for one that has no time for that.
+pub struct Wakers(Sender<Vec<Waker>>);
+
+impl Wakers {
+    pub fn start() -> std::io::Result<Self> {
+        let (sender, receiver) = channel::<Vec<Waker>>();
+        thread::Builder::new()
+            .name("synod-wake".into())
+            .spawn(move || receiver.iter().flatten().for_each(Waker::wake))?;
+        Ok(Self(sender))
+    }
+
+    pub fn wake(&self, wakers: Vec<Waker>) {
+        match wakers.len() {
+            // To wake the thread would cost about as much.
+            ..=2 => wakers.into_iter().for_each(Waker::wake),
+            _ => self.0.send(wakers).expect("the thread never ends"),
+        }
+    }
 }
 
 /// Waits for `future` on this thread.

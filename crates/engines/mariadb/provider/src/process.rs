@@ -55,6 +55,8 @@ impl Process {
                 stop_at_once(&format!("an applier cannot finish position {position}"))
             }
             Fault::Full(why) => stop_at_once(why),
+            // The way back ends the process, once the clients are answered.
+            Fault::Restart(_) => {}
             fault => exit(fault),
         }
     }

@@ -10,23 +10,23 @@ use synod_config::{Config, ConfigFile};
 use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Feed, Marker, VoidChanges};
 use synod_runtime::{Role, Runtime};
 use synod_telemetry::{Metrics, logging};
-use synod_types::{Numbering, Timestamp, Tip};
+use synod_types::{Numbering, Position, Timestamp, Tip};
 use tokio::sync::SetOnce;
-use wsrep::{Server, Sql};
+use wsrep::{Fence, Server, Sql};
 
 use crate::accounts::configured;
 use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
 use crate::apply::{fulltext, replay};
-use crate::commit::committer::{self, Committer};
 use crate::commit::order::Order;
 use crate::commit::permits::{PERMITS, Permits};
 use crate::commit::sequences::Caches;
+use crate::commit::turn::HAS_BATCH;
 use crate::commit::victims::Victims;
 use crate::engine::MariaDb;
 use crate::maintenance::inspect::{self, Inspections};
-use crate::maintenance::sql_thread::SqlThread;
-use crate::park::{POLL, WAIT, block_on, wait_up_to};
+use crate::maintenance::sql_thread::{SqlThread, flush_redo};
+use crate::park::{self, POLL, WAIT, Wakers, block_on, wait_up_to};
 use crate::process::{Process, exit, exit_on_panic, stop_at_once};
 use crate::reads::snapshots::Snapshots;
 use crate::reads::{self, Reads};
@@ -51,10 +51,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     let tasks = tasks.worker_threads(2).thread_name("synod-worker").enable_all().build();
     let metrics = Metrics::new();
     let counter = |name, help| metrics.counter(&format!("synod_mariadb_{name}_total"), help);
-    let lending = committer::lending(config.mariadb.commit_thread, &server.release())
-        .inspect_err(|why| tracing::info!("each session commits on its own thread, which is slower: {why}"));
     let provider = ProviderState {
-        lending: lending.ok(),
         permits: Permits::new(PERMITS),
         process: Process::new(server.clone(), paths),
         standing: Standing::new(config.member),
@@ -66,7 +63,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         started_at: tip.position,
         snapshots: Snapshots::default(),
         is_ready: AtomicBool::new(false),
-        committer: Committer::start().map_err(|error| error.to_string())?,
+        wakers: Wakers::start().map_err(|error| error.to_string())?,
         queue: Queue::new(tip),
         schema: Schema::new(marker),
         void_changes: VoidChanges::read(".".as_ref()).map_err(|error| error.to_string())?.0.into(),
@@ -104,9 +101,24 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         is_stopped: false.into(),
     };
     provider.install()?;
+    wsrep::set_fence(fence()).map_err(|error| error.to_string())?;
     synod_mariadb_server::start_pulse().map_err(|error| error.to_string())?;
     wsrep::at_exit(note_stop);
     Ok(ProviderState::get())
+}
+
+fn fence() -> Fence {
+    Fence {
+        mark: || if crate::planted::is_on("no-fence") { 0 } else { ProviderState::get().order.exposed().0 },
+        wait: |mark| {
+            let order = &ProviderState::get().order;
+            if !order.is_chosen(Position(mark)) {
+                // The session whose turn it is may be waiting for this write, and has yet to tell of its batch.
+                HAS_BATCH.notify_one();
+                order.wait_until_chosen(Position(mark)).unwrap_or_else(|_| park::forever());
+            }
+        },
+    }
 }
 
 /// Runs the store, from the moment at which the server has started.
@@ -136,7 +148,9 @@ pub async fn run(provider: &'static ProviderState) {
         wsrep::prove_ranges(sql)?;
         wsrep::prove_comparisons(sql)?;
         wsrep::find_fields(sql)?;
-        wsrep::prove_row_checks(sql)
+        wsrep::prove_row_checks(sql)?;
+        wsrep::prove_sight(sql)?;
+        wsrep::prove_fence(sql, |sql| flush_redo(sql).map_err(|error| error.to_string()))
     }) {
         exit(&format!("Synod cannot start in MariaDB {}: {why}", provider.server.release()));
     }

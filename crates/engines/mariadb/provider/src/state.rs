@@ -12,12 +12,11 @@ use synod_runtime::{Role, Runtime};
 use synod_telemetry::{Counter, Histogram, Metrics};
 use synod_types::{Position, TxnId};
 use tokio::sync::SetOnce;
-use wsrep::{Lending, Server};
+use wsrep::Server;
 
 use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
 use crate::catalog::Catalog;
-use crate::commit::committer::Committer;
 use crate::commit::order::{Hold, Order};
 use crate::commit::permits::Permits;
 use crate::commit::sequences::Caches;
@@ -25,7 +24,7 @@ use crate::commit::turn::Turns;
 use crate::commit::victims::Victims;
 use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::SqlThread;
-use crate::park::wait_up_to;
+use crate::park::{Wakers, wait_up_to};
 use crate::process::Process;
 use crate::reads::Reads;
 use crate::reads::snapshots::Snapshots;
@@ -49,9 +48,7 @@ pub struct ProviderState {
     pub snapshots: Snapshots,
     /// Whether the server lets clients read tables yet.
     pub is_ready: AtomicBool,
-    pub committer: Committer,
-    /// `None` if each session commits on its own thread.
-    pub lending: Option<Lending>,
+    pub wakers: Wakers,
     pub queue: Queue,
     pub schema: Schema,
     /// The schema changes that are void because they lost their primary.
@@ -110,8 +107,8 @@ impl ProviderState {
     pub fn commit_parts(&'static self) -> commit::Parts {
         commit::Parts {
             order: &self.order,
-            committer: &self.committer,
-            lending: self.lending,
+            wakers: &self.wakers,
+            start_over: || commit::way_back::begin(Self::get()),
             victims: &self.victims,
             queue: &self.queue,
             schema: &self.schema,

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use synod_mariadb_record::Draft;
 use synod_telemetry::Counter;
-use synod_types::{MAX_TXN_BYTES, Tip};
+use synod_types::MAX_TXN_BYTES;
 use wsrep::{Flags, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::cascade_conflicts::{self, Claim, Work};
 use crate::commit::conflicts::Keys;
-use crate::commit::sequencer::Offer;
+use crate::commit::sequencer::{Offer, Unsettled};
 use crate::commit::write_sets;
 use crate::schema::rehearsal;
 use crate::standing::Standing;
@@ -38,7 +38,7 @@ impl WriteSet {
     }
 }
 
-/// Returns once the transaction is chosen. The caller must then commit it.
+/// Returns once the transaction is sequenced, and it is its turn. The caller must then commit it.
 pub fn certify(
     standing: &Standing,
     refused: &Counter,
@@ -46,7 +46,7 @@ pub fn certify(
     transaction: u64,
     rows: &mut WriteSet,
     flags: Flags,
-) -> Result<Tip, ClientError> {
+) -> Result<Unsettled, ClientError> {
     if !flags.is_whole() {
         return Err(ClientError::new(
             client_error::NOT_SUPPORTED,
@@ -84,7 +84,7 @@ pub fn certify(
     if work.may_miss_children() {
         sequencer.read_links();
     }
-    sequencer.commit(
+    sequencer.commit_rows(
         thread,
         &mut rows.draft,
         Offer::Rows { transaction, keys: &rows.keys, work: &work, flags },

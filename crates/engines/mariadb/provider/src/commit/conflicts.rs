@@ -17,11 +17,6 @@ const SLOTS: usize = 1 << 20;
 /// A transaction with more keys is applied alone. That bounds the time that it holds the commit lock.
 const MAX_KEYS: usize = 4096;
 
-/// A row is hot if it is written twice within this many transactions.
-const HOT_DISTANCE: u64 = 16;
-/// Rows count as hot while this many of the last 128 transactions have written one.
-const HOT_TRANSACTIONS: u32 = 8;
-
 /// The rows and tables that a transaction has touched.
 #[derive(Default)]
 pub struct Keys {
@@ -137,14 +132,12 @@ pub struct Conflicts {
     catalog: Position,
     /// Is `None` until the catalog has been read since then.
     tables: Option<Tables>,
-    /// A bit for each recent transaction, which is set if it wrote a hot row.
-    hot: u128,
 }
 
 impl Conflicts {
     /// Nothing is known about the keys up to `start`.
     pub fn new(start: Position) -> Self {
-        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, tables: None, hot: 0 }
+        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, tables: None }
     }
 
     /// A schema change has ended at `position`.
@@ -169,10 +162,6 @@ impl Conflicts {
         self.tables.as_ref().is_none_or(|tables| tables.children_of_many_parents.contains(&child))
     }
 
-    pub fn has_hot_rows(&self) -> bool {
-        self.hot.count_ones() >= HOT_TRANSACTIONS
-    }
-
     /// Records the transaction at `position`, and returns the last earlier one that it conflicts with.
     /// `has_removed` says whether it may have removed a value from a table's column.
     pub fn add(
@@ -185,9 +174,6 @@ impl Conflicts {
             self.barrier = position;
             return position.previous();
         };
-        let is_recent = |written| written > 0 && position.0 - written <= HOT_DISTANCE;
-        let is_hot = |key: &Key| key.is_write && !key.is_of_table && is_recent(self.slots[key.slot()][0]);
-        self.hot = self.hot << 1 | u128::from(keys.keys.iter().any(is_hot));
         let uses = keys
             .keys
             .iter()
@@ -244,22 +230,5 @@ mod tests {
         assert_eq!(add(&[("text.b", true)]), 18);
         assert_eq!(add(&[("exact.", true)]), 17);
         assert_eq!(add(&[("f", true)]), 20);
-    }
-
-    #[test]
-    fn rows_are_hot_while_many_transactions_write_the_same_one() {
-        let (mut conflicts, mut position) = (Conflicts::new(Position(0)), Position(0));
-        conflicts.set_tables(position, Tables::new(&[], &[]));
-        let mut is_hot_if_one_in = |count: u64| {
-            for _ in 0..200 {
-                position = position.next();
-                let row = if position.0 % count == 0 { 0 } else { position.0 };
-                let mut keys = Keys::default();
-                keys.add([b"bank", b"rows", &row.to_le_bytes()[..]].into_iter(), true);
-                conflicts.add(position, &keys, |_, _| false);
-            }
-            conflicts.has_hot_rows()
-        };
-        assert_eq!([1000, 1, 10, 20].map(&mut is_hot_if_one_in), [false, true, true, false]);
     }
 }

@@ -4,100 +4,158 @@
 //! The order can be *held* at a position, for a backup, a comparison or a step of a sequence. Whoever is about to commit *claims* its
 //! positions first. A claim beyond a hold has to wait, and a hold below a claim is refused.
 //!
-//! Only what is chosen can be claimed, and only what is claimed can commit. So `committed <= claimed <= chosen` at all times.
-//! A claim beyond what is chosen ends the process before InnoDB commits.
+//! Only what is claimed can commit. An applier can claim only what is chosen, and so can a schema change. A session may claim
+//! its position *early*, as soon as it is sequenced. So InnoDB can be ahead of the log, and the order's *position* is the
+//! lower of the two. Whoever goes by that learns of nothing that could yet be undone.
 
-use std::collections::BTreeMap;
-use std::pin::Pin;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
-use std::task::{Context, Poll, Waker};
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Waker;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_types::{Position, Tip};
 
-use crate::park::block_on;
+use crate::commit::watermark::{Reached, Watermark};
+use crate::park::{block_on, block_on_unless, spin_for};
 
 pub struct Order {
-    /// The position of the tip, for those who need no more than that.
-    position: AtomicU64,
-    /// The last position that is known to be chosen.
-    chosen: AtomicU64,
+    committed: Watermark,
+    chosen: Watermark,
+    /// The last position that was claimed early.
+    exposed: AtomicU64,
+    is_abandoned: AtomicBool,
     state: Mutex<State>,
     released: Condvar,
 }
 
 struct State {
+    /// The last transaction that is both committed and chosen.
     tip: Tip,
+    /// Those after it that are committed.
+    ahead: VecDeque<Tip>,
     claimed: Position,
     /// The last position that a claim has asked for, though a hold may have kept it back.
     wanted: Position,
     holds: Vec<Position>,
-    /// By the position that each waits for, and then by arrival.
-    waiters: BTreeMap<(Position, u64), Waker>,
-    arrivals: u64,
 }
+
+/// InnoDB has an early commit of which this process will never hear that it is chosen.
+#[derive(Debug, PartialEq)]
+pub struct Abandoned;
 
 impl Order {
     pub fn new(tip: Tip) -> Self {
-        let state = State {
-            tip,
-            claimed: tip.position,
-            wanted: tip.position,
-            holds: Vec::new(),
-            waiters: BTreeMap::new(),
-            arrivals: 0,
-        };
+        let position = tip.position;
+        let state =
+            State { tip, ahead: VecDeque::new(), claimed: position, wanted: position, holds: Vec::new() };
         Self {
-            position: tip.position.0.into(),
-            chosen: tip.position.0.into(),
+            committed: Watermark::new(position),
+            chosen: Watermark::new(position),
+            exposed: 0.into(),
+            is_abandoned: false.into(),
             state: Mutex::new(state),
             released: Condvar::new(),
         }
     }
 
-    /// The last position that is committed.
+    /// The last position that is both committed and chosen.
     pub fn position(&self) -> Position {
-        Position(self.position.load(Acquire))
+        self.committed.get().min(self.chosen.get())
     }
 
+    /// The transaction at that position.
     pub fn tip(&self) -> Tip {
         self.state.lock().tip
     }
 
+    /// Resolves once `position` is both committed and chosen.
+    pub async fn reached(&self, position: Position) {
+        self.committed.reached(position).await;
+        self.chosen.reached(position).await;
+    }
+
+    /// The last position that InnoDB shows. It may not be chosen, so it must reach a client only through the gate.
+    pub fn committed(&self) -> Position {
+        self.committed.get()
+    }
+
+    /// Resolves once InnoDB shows `position`.
+    pub fn shown(&self, position: Position) -> Reached<'_> {
+        self.committed.reached(position)
+    }
+
+    /// Whatever InnoDB has committed or logged so far is either chosen, or not beyond this position.
+    pub fn exposed(&self) -> Position {
+        Position(self.exposed.load(SeqCst))
+    }
+
     /// All up to `position` is chosen. This must come before a session or an applier hears of it.
     pub fn note_chosen(&self, position: Position) {
-        self.chosen.fetch_max(position.0, Release);
+        self.raise_chosen(position).into_iter().for_each(Waker::wake);
+    }
+
+    /// The same, but it leaves it to the caller to wake those who waited for that.
+    #[must_use]
+    pub fn raise_chosen(&self, position: Position) -> Vec<Waker> {
+        let mut state = self.state.lock();
+        // Another primary's transactions now have the positions of those that InnoDB has.
+        if !self.is_abandoned() {
+            self.chosen.raise(position);
+            state.settle(self.chosen.get());
+        }
+        drop(state);
+        self.chosen.take_due()
+    }
+
+    pub fn is_chosen(&self, position: Position) -> bool {
+        position <= self.chosen.get()
+    }
+
+    pub fn wait_until_chosen(&self, position: Position) -> Result<(), Abandoned> {
+        block_on_unless(self.chosen.reached(position), || {
+            (self.is_abandoned() && !self.is_chosen(position)).then_some(Abandoned)
+        })
+    }
+
+    /// A term will hear of no more that is chosen, and makes no more claims. If it fails, nothing more ever counts as chosen.
+    pub fn end_term(&self) -> Result<(), Abandoned> {
+        let _state = self.state.lock();
+        self.is_abandoned.fetch_or(!self.is_chosen(self.exposed()), SeqCst);
+        if self.is_abandoned() { Err(Abandoned) } else { Ok(()) }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned.load(SeqCst)
     }
 
     fn assert_chosen(&self, position: Position) {
-        let chosen = Position(self.chosen.load(Acquire));
+        let chosen = self.chosen.get();
         assert!(position <= chosen, "position {position} is about to commit, and only {chosen} is chosen");
     }
 
-    /// Resolves once `position` is committed.
-    pub fn reached(&self, position: Position) -> Reached<'_> {
-        Reached { order: self, position, key: None }
-    }
-
-    /// Wakes each waker once its position is committed.
+    /// Wakes each waker once its position is [committed](Self::committed).
     pub fn wake_at(&self, wakers: impl IntoIterator<Item = (Position, Waker)>) {
-        let mut due = Vec::new();
-        let mut state = self.state.lock();
-        for (position, waker) in wakers {
-            if position <= state.tip.position {
-                due.push(waker);
-            } else {
-                state.enlist(position, waker);
-            }
-        }
-        drop(state);
-        due.into_iter().for_each(Waker::wake);
+        self.committed.wake_at(wakers);
     }
 
-    /// Waits until `previous` is committed.
+    /// Waits until `previous` is [committed](Self::committed).
     pub fn wait_for_turn(&self, previous: Position) {
-        block_on(self.reached(previous));
+        block_on(self.shown(previous));
+    }
+
+    /// Claims a position that its term has sequenced, if all before it is committed, and no hold forbids it.
+    pub fn try_claim_early(&self, position: Position) -> bool {
+        let mut state = self.lock_in_turn();
+        let is_claimed = self.committed() == position.previous() && state.claim(position, position).is_some();
+        if is_claimed {
+            self.exposed.store(position.0, SeqCst);
+        }
+        is_claimed
+    }
+
+    fn lock_in_turn(&self) -> MutexGuard<'_, State> {
+        spin_for(&self.state).unwrap_or_else(|| self.state.lock())
     }
 
     /// Claims the positions from `first` to `last`, or as many as no hold forbids. Returns the last one claimed.
@@ -125,22 +183,19 @@ impl Order {
     /// Whether everything that was claimed is committed.
     pub fn is_quiet(&self) -> bool {
         let state = self.state.lock();
-        state.claimed == state.tip.position
+        state.claimed == self.committed()
     }
 
     /// Everything from after `previous` up to `tip` is now committed.
     pub fn advance(&self, previous: Position, tip: Tip) {
-        let mut due = Vec::new();
-        let mut state = self.state.lock();
-        assert_eq!(state.tip.position, previous, "a transaction has committed out of turn");
+        let mut state = self.lock_in_turn();
+        assert_eq!(self.committed(), previous, "a transaction has committed out of turn");
         assert!(tip.position <= state.claimed, "position {} has committed without a claim", tip.position);
-        state.tip = tip;
-        self.position.store(tip.position.0, Release);
-        while let Some(waiter) = state.waiters.first_entry().filter(|first| first.key().0 <= tip.position) {
-            due.push(waiter.remove());
-        }
+        state.ahead.push_back(tip);
+        state.settle(self.chosen.get());
+        self.committed.raise(tip.position);
         drop(state);
-        due.into_iter().for_each(Waker::wake);
+        self.committed.take_due().into_iter().for_each(Waker::wake);
     }
 
     /// Lets nothing beyond `position` commit while the result lives, unless something has been claimed there
@@ -163,10 +218,10 @@ impl Order {
 }
 
 impl State {
-    fn enlist(&mut self, position: Position, waker: Waker) -> (Position, u64) {
-        self.arrivals += 1;
-        self.waiters.insert((position, self.arrivals), waker);
-        (position, self.arrivals)
+    fn settle(&mut self, chosen: Position) {
+        while let Some(tip) = self.ahead.pop_front_if(|tip| tip.position <= chosen) {
+            self.tip = tip;
+        }
     }
 
     fn claim(&mut self, first: Position, last: Position) -> Option<Position> {
@@ -190,40 +245,6 @@ impl Drop for Hold<'_> {
         let own = state.holds.iter().position(|&held| held == self.position).expect("it is listed");
         state.holds.swap_remove(own);
         self.order.released.notify_all();
-    }
-}
-
-/// See [`Order::reached`].
-pub struct Reached<'a> {
-    order: &'a Order,
-    position: Position,
-    key: Option<(Position, u64)>,
-}
-
-impl Future for Reached<'_> {
-    type Output = ();
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        if self.order.position() >= self.position {
-            return Poll::Ready(());
-        }
-        let mut state = self.order.state.lock();
-        if state.tip.position >= self.position {
-            return Poll::Ready(());
-        }
-        match self.key {
-            Some(key) => drop(state.waiters.insert(key, context.waker().clone())),
-            None => self.key = Some(state.enlist(self.position, context.waker().clone())),
-        }
-        Poll::Pending
-    }
-}
-
-impl Drop for Reached<'_> {
-    fn drop(&mut self) {
-        if let Some(key) = self.key.filter(|_| self.order.position() < self.position) {
-            self.order.state.lock().waiters.remove(&key);
-        }
     }
 }
 
@@ -251,7 +272,34 @@ mod tests {
             }
         });
         assert_eq!(committed.into_inner(), Vec::from_iter(1..=40));
-        assert!(order.state.lock().waiters.is_empty());
+    }
+
+    #[test]
+    fn an_early_commit_counts_only_once_it_is_chosen() {
+        let order = Order::new(tip(0));
+        assert!(!order.try_claim_early(Position(2)), "it is not its turn");
+        for position in 1..=3 {
+            assert!(order.try_claim_early(Position(position)));
+            order.advance(Position(position - 1), tip(position));
+        }
+        order.note_chosen(Position(2));
+        assert_eq!((order.tip(), order.position(), order.committed()), (tip(2), Position(2), Position(3)));
+        assert_eq!(block_on_unless(order.reached(Position(3)), || Some("waits")), Err("waits"));
+        let hold = order.hold(None);
+        assert!(!order.try_claim_early(Position(4)));
+        drop(hold);
+        order.note_chosen(Position(3));
+        assert_eq!((order.tip(), order.end_term()), (tip(3), Ok(())));
+    }
+
+    #[test]
+    fn the_next_primarys_log_does_not_vouch_for_an_abandoned_commit() {
+        let order = Order::new(tip(0));
+        assert!(order.try_claim_early(Position(1)));
+        assert_eq!(order.end_term(), Err(Abandoned));
+        order.advance(Position(0), tip(1));
+        order.note_chosen(Position(9));
+        assert_eq!((order.tip(), order.wait_until_chosen(Position(1))), (tip(0), Err(Abandoned)));
     }
 
     #[test]
@@ -269,7 +317,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "only 1 is chosen")]
-    fn a_session_cannot_commit_what_is_not_chosen() {
+    fn a_schema_change_cannot_commit_what_is_not_chosen() {
         let order = Order::new(tip(0));
         order.note_chosen(Position(1));
         order.claim(Position(2));

@@ -157,11 +157,14 @@ pub fn snapshot_at(
             if let Err(error) = audit::prepare_session(sql) {
                 return drop(deliver.send(Err(error)));
             }
-            if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {
+            if block_on_unless(provider.order.shown(position), is_unwanted).is_err() {
                 return;
             }
             let begun = audit::begin_snapshot(sql);
             drop(hold);
+            if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {
+                return;
+            }
             let is_undisturbed =
                 || provider.schema.last_begun() <= position && !provider.closed.initialized();
             match begun {

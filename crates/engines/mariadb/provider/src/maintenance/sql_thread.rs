@@ -88,21 +88,8 @@ impl SqlThread {
 
     /// Makes all that is committed durable now. `position` must be the last of that, with nothing else committing.
     pub fn flush_now(&self, provider: &ProviderState, position: Position) -> Result<(), String> {
-        let flush = |sql: &mut Sql| {
-            let (target, _) = log_sequence(sql)?;
-            // `FLUSH` does nothing unless commits are set to flush too.
-            let setting = sql.cells("SELECT @@global.innodb_flush_log_at_trx_commit")?.concat();
-            sql.query("SET GLOBAL innodb_flush_log_at_trx_commit = 1")?;
-            let flushed = sql.query("FLUSH LOCAL ENGINE LOGS");
-            sql.query(&format!("SET GLOBAL innodb_flush_log_at_trx_commit = {setting}"))?;
-            flushed?;
-            while log_sequence(sql)?.1 < target {
-                thread::sleep(CLOSE_RETRY);
-            }
-            Ok::<_, SqlError>(())
-        };
         let flushing =
-            Sql::spawn(&provider.server, "synod-flush", flush).map_err(|error| error.to_string())?;
+            Sql::spawn(&provider.server, "synod-flush", flush_redo).map_err(|error| error.to_string())?;
         flushing.join().expect("a panic ends the process").map_err(|error| error.to_string())?;
         self.flushed.fetch_max(position.0, SeqCst);
         Ok(())
@@ -240,6 +227,21 @@ fn certificate_time(provider: &ProviderState) -> Option<SystemTime> {
         .into_iter()
         .filter_map(|file| fs::metadata(file).ok()?.modified().ok())
         .max()
+}
+
+/// Makes all that InnoDB has logged durable.
+pub fn flush_redo(sql: &mut Sql) -> Result<(), SqlError> {
+    let (target, _) = log_sequence(sql)?;
+    // `FLUSH` does nothing unless commits are set to flush too.
+    let setting = sql.cells("SELECT @@global.innodb_flush_log_at_trx_commit")?.concat();
+    sql.query("SET GLOBAL innodb_flush_log_at_trx_commit = 1")?;
+    let flushed = sql.query("FLUSH LOCAL ENGINE LOGS");
+    sql.query(&format!("SET GLOBAL innodb_flush_log_at_trx_commit = {setting}"))?;
+    flushed?;
+    while log_sequence(sql)?.1 < target {
+        thread::sleep(CLOSE_RETRY);
+    }
+    Ok(())
 }
 
 /// How far InnoDB's redo log reaches, and how far it is durable.

@@ -72,7 +72,7 @@ pub fn confirm_within(
     }
     let role_changed = || admission.is_over().then(|| provider.standing.role_changed(&admission));
     let position = block_on_unless(
-        ticket.answered(|position| provider.order.position() >= position),
+        ticket.answered(|position| provider.order.committed() >= position),
         || {
             let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
             role_changed()

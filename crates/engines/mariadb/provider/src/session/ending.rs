@@ -81,9 +81,9 @@ impl Local {
         if ends_request {
             self.freshness.end_request(thread);
             self.permit = None;
-            self.cork = None;
             self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
+            self.session.is_at_gate.store(false, Release);
             self.session.is_busy.store(false, SeqCst);
         }
     }

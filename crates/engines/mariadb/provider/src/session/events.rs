@@ -17,7 +17,7 @@ use crate::session::confirmation::confirm_late;
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
 use crate::session::statements::{addresses, has_denial, is_unsound_write, only_reads};
-use crate::session::{LOCAL, Local, with};
+use crate::session::{LOCAL, Local, verdict, with};
 use crate::state::ProviderState;
 
 pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
@@ -44,6 +44,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
             end_statement(provider, thread, failed, ends_request)
         }
         Event::RolledBack { had_work } => roll_back(thread, had_work),
+        Event::Committed => verdict::wait(thread),
         Event::StoppedCommit => {
             refuse(
                 thread,
@@ -64,6 +65,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
 }
 
 fn connect(provider: &ProviderState, thread: &Thread) {
+    thread.forget_sight();
     let greeted_in = with(thread, |local| local.session.admission.get().cloned());
     let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
     if let Some(admission) = greeted_in {
@@ -108,7 +110,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
         local.request.is_one_shot = is_one_shot;
         let has_many_answers = || thread.with_query(|query| query.contains(&b';'));
         if is_one_shot && thread.is_before_first_statement() && has_many_answers() {
-            local.cork = thread.cork();
+            thread.collect_answers();
         }
     });
     check_statement(provider, thread);

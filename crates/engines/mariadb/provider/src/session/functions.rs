@@ -74,15 +74,22 @@ pub fn may_ask_for_position(thread: &Thread) -> bool {
 fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
     answer(thread, |provider| {
         session::with(thread, |local| local.session.admission(&provider.standing))?;
-        match thread.snapshot_position() {
-            Some(position) => if_known(position),
+        let position = match thread.snapshot_position() {
+            Some(position) => if_known(position)?,
             None => {
                 // A locking read gets a commit's rows a moment before the member has its position.
                 provider.snapshots.between_commits(|| ());
-                Ok(provider.order.position().0)
+                provider.order.committed().0
             }
-        }
+        };
+        Ok(tell_of(thread, position))
     })
+}
+
+/// Has the thread's answer wait until `position` is chosen.
+fn tell_of(thread: &Thread, position: u64) -> u64 {
+    session::with(thread, |local| local.gate.note(Position(position)));
+    position
 }
 
 fn if_known(position: u64) -> Result<u64, ClientError> {
@@ -129,12 +136,12 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
                 "a schema change or a large commit is under way; try again",
             )
         };
-        block_on_unless(provider.order.reached(hold.position), || {
+        block_on_unless(provider.order.shown(hold.position), || {
             ClientError::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
         let earlier = thread.snapshot_position();
         thread.begin_snapshot();
-        earlier.map_or(Ok(hold.position.0), if_known)
+        earlier.map_or(Ok(hold.position.0), if_known).map(|position| tell_of(thread, position))
     })
 }
 

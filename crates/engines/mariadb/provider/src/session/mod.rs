@@ -9,10 +9,12 @@ pub mod confirmation;
 mod ending;
 pub mod events;
 pub mod functions;
+pub mod gate;
 pub mod held_id;
 pub mod lookup;
 pub mod shared;
 mod statements;
+pub mod verdict;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -20,13 +22,15 @@ use std::sync::Arc;
 
 use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
-use wsrep::{Cork, Thread};
+use wsrep::Thread;
 
 use crate::client_error::ClientError;
 use crate::commit::permits::Permit;
+use crate::commit::sequencer::Unsettled;
 use crate::engine::MariaDb;
 use crate::reads::freshness::Freshness;
 use crate::rules::variables::Program;
+use crate::session::gate::Gate;
 use crate::session::held_id::HeldId;
 use crate::session::shared::Session;
 
@@ -65,8 +69,9 @@ pub struct Local {
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
     permit: Option<Permit<'static>>,
-    /// Holds back the answers to a one-shot request's statements, until the last.
-    cork: Option<Cork>,
+    /// The commit whose verdict it has yet to wait for, with what `last_commit` and [`Request::committed`] were before.
+    unsettled: Option<(Unsettled, (Position, Option<TxnId>))>,
+    pub gate: Gate,
     request: Request,
 }
 
@@ -75,6 +80,8 @@ struct Request {
     /// The addresses of its text, if it came as text.
     text: Range<usize>,
     is_one_shot: bool,
+    /// A part of its answer has come to the gate.
+    has_sent: bool,
     /// It has run as far as a table, so it could lose its transaction on a stock server too.
     has_used_table: bool,
     /// It has made a table that is not in the log, as `CREATE TABLE ... SELECT` does.
@@ -132,7 +139,8 @@ impl Local {
             is_in_transaction: false,
             unconfirmed: None,
             permit: None,
-            cork: None,
+            unsettled: None,
+            gate: Gate::default(),
             request,
         }
     }
@@ -164,10 +172,6 @@ impl Local {
 
     pub fn is_confirmed_later(&self) -> bool {
         self.unconfirmed.is_some()
-    }
-
-    pub fn take_permit(&mut self) -> Option<Permit<'static>> {
-        self.permit.take()
     }
 }
 

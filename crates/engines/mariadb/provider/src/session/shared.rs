@@ -34,6 +34,8 @@ pub struct Session {
     pub(super) is_busy: AtomicBool,
     /// The current request has tried to commit, so the client needs its answer.
     pub(super) is_owed_answer: AtomicBool,
+    /// Its answer waits for the log, or has waited in vain.
+    pub(super) is_at_gate: AtomicBool,
 }
 
 impl Session {
@@ -50,6 +52,7 @@ impl Session {
             is_reader: false.into(),
             is_busy: false.into(),
             is_owed_answer: false.into(),
+            is_at_gate: false.into(),
         }
     }
 
@@ -102,6 +105,10 @@ impl Session {
 
     pub fn is_owed_answer(&self) -> bool {
         self.is_owed_answer.load(SeqCst)
+    }
+
+    pub fn is_at_gate(&self) -> bool {
+        self.is_at_gate.load(SeqCst)
     }
 
     pub fn owe_answer(&self) {

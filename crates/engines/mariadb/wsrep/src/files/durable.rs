@@ -42,7 +42,9 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         let flags = if name == SCHEMA_CHANGE_LOG { flags | libc::O_DSYNC } else { flags };
         crate::schema::definition::before_open(name.to_bytes());
         let file = crate::files::room::noted(libc::openat64(AT_FDCWD, path, flags, mode));
-        if file < 0 && flags & libc::O_CREAT == 0 && unread::may_exist() {
+        if file >= 0 {
+            crate::files::fence::note_open(name, flags, file);
+        } else if flags & libc::O_CREAT == 0 && unread::may_exist() {
             unread::note_failure(name.to_bytes());
         }
         file

@@ -1,5 +1,6 @@
 //! Takes the place of some functions of the C library, so that a power cut or a failing disk loses and hides nothing.
 
 pub(crate) mod durable;
+pub(crate) mod fence;
 pub(crate) mod room;
 pub(crate) mod unread;

@@ -7,7 +7,7 @@ use std::ffi::c_int;
 
 use crate::innodb::chosen;
 use crate::innodb::tally::Tally;
-use crate::innodb::transaction::{Session, TRANSACTION};
+use crate::innodb::transaction::{IS_UNREPORTED, Session, TRANSACTION};
 use crate::server::cache::Cache;
 use crate::server::provider::tell;
 use crate::session::interruptions;
@@ -41,7 +41,13 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
     guarded(|| unsafe {
         crate::innodb::snapshot::note_end(&Thread::new(thread), is_whole);
         let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
-        let finish = |is_whole| chosen::commit(&Thread::new(thread), || own(is_whole));
+        let finish = |is_whole| {
+            let error = chosen::commit(&Thread::new(thread), || own(is_whole));
+            if IS_UNREPORTED.take() {
+                tell(&Thread::new(thread), Event::Committed);
+            }
+            error
+        };
         let Some(session) = Session::of(Thread::new(thread)) else {
             return if is_whole { finish(is_whole) } else { own(is_whole) };
         };

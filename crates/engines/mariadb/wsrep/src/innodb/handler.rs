@@ -233,6 +233,9 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         } else if Table(table).mode() == Mode::Plain {
             snapshot::expect_read();
         }
+        if lock != libc::F_UNLCK {
+            crate::innodb::sight::note(&thread, Table(table).mode() == Mode::Plain);
+        }
         error
     })
 }
@@ -251,6 +254,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         let error =
             if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own).0 } else { own() };
         snapshot::may_be_dropped();
+        crate::innodb::sight::note(&thread, false);
         if table.mode() != Mode::Plain {
             let is_plain =
                 thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;

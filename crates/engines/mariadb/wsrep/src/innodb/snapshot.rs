@@ -24,6 +24,8 @@ thread_local! {
     static HAS_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
     /// The position of the snapshot that the thread has now.
     static POSITION: Cell<Option<u64>> = const { Cell::new(None) };
+    /// No snapshot that the thread has ever had is beyond this position.
+    static NEWEST: Cell<u64> = const { Cell::new(0) };
     /// Whether the thread has locked a table for plain reads, and unlocked none since.
     static WILL_READ: Cell<bool> = const { Cell::new(false) };
     /// Whether the thread has come through [`take_snapshot`].
@@ -61,6 +63,11 @@ impl Thread {
     pub fn forget_snapshot(&self) {
         forget_position();
     }
+}
+
+/// The position of the newest snapshot that the thread can have read.
+pub(crate) fn newest(thread: &Thread) -> u64 {
+    POSITION.get().filter(|_| thread.keeps_snapshot()).unwrap_or(NEWEST.get())
 }
 
 /// InnoDB may have taken a snapshot that includes `position`. An earlier one stands.
@@ -103,6 +110,7 @@ pub(crate) fn note_end(thread: &Thread, is_whole: bool) {
 pub(crate) fn under_guard<T>(call: impl Fn() -> T) -> (T, u64) {
     let mut result = None;
     let position = (calls().take_snapshot)(&Thread::current(), &mut || result = Some(call()));
+    NEWEST.set(position);
     (result.expect("the provider runs what it is given"), position)
 }
 

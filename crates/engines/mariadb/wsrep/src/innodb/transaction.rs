@@ -3,10 +3,8 @@
 //!
 //! The server builds a write set with its binlog's code, which does not always hear what InnoDB undoes. So this keeps a [`Tally`]
 //! of InnoDB's changes, against which the provider holds the write set.
-//!
-//! Its state is thread-local, and so goes with a [loan](crate::ThreadHandoff).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
 use std::time::Instant;
 
@@ -79,6 +77,8 @@ pub(super) struct Insert {
 
 thread_local! {
     pub(super) static TRANSACTION: RefCell<Transaction> = RefCell::default();
+    /// Whether the provider has certified a transaction, and has yet to hear that it is committed.
+    pub(super) static IS_UNREPORTED: Cell<bool> = const { Cell::new(false) };
     pub(super) static IMAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -277,6 +277,7 @@ pub(crate) fn note_success(thread: &Thread) {
 pub(crate) fn note_certified() {
     interruptions::settle(&Thread::current());
     TRANSACTION.with_borrow_mut(|it| it.is_certified = true);
+    IS_UNREPORTED.set(true);
 }
 
 /// Has InnoDB unlock a table, which is what `own` does. With `autocommit`, InnoDB commits when the last one is unlocked,

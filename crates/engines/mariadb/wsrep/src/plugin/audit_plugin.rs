@@ -93,7 +93,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             }
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {
-                crate::loan::assert_not_lent();
                 crate::innodb::generated::end_opening();
                 crate::schema::programs::HAS_RUN.set(false);
                 if command() == c"Reset connection" {

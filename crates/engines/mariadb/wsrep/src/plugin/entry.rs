@@ -298,7 +298,6 @@ unsafe extern "C" fn leave_commit_order<P: Provider>(
 
 unsafe extern "C" fn release<P: Provider>(_: Opaque, handle: &mut Handle) -> Status {
     guarded(|| {
-        crate::loan::assert_not_lent();
         let state = std::mem::replace(&mut handle.state, null_mut());
         if !state.is_null() {
             // SAFETY: `write_set` made it, and the only pointer to it has just been cleared.

@@ -93,6 +93,9 @@ pub enum Event<'a> {
         /// Whether it had changed a row or finished a statement.
         had_work: bool,
     },
+    /// InnoDB has committed what was [certified](Provider::certify), and has let its rows go. The thread holds no mutex, so the
+    /// provider may wait here. An error that it raises is the client's answer.
+    Committed,
     /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
     /// about to fail.
     StoppedCommit,

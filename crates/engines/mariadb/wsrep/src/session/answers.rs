@@ -3,7 +3,7 @@
 //! No interface tells a plugin exactly when a request is over, or with which error. But all that a session sends goes through
 //! one function pointer in its `Vio`, with or without TLS, and this module puts itself there.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -16,7 +16,18 @@ use crate::sys::structures::Write;
 use crate::sys::symbols::symbols;
 use crate::{Event, Sql, Thread};
 
+/// No more of a request's answers are collected than this.
+const MAX_COLLECTED_BYTES: usize = 4 << 10;
+
+/// The server's `DA_OK`, `DA_EOF` and `DA_OK_BULK`.
+const OK: u32 = 1;
+const END_OF_ROWS: u32 = 2;
+const OK_OF_BATCH: u32 = 3;
+
 thread_local! {
+    /// Whether the current request's answers wait for its last, and those that do.
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    static COLLECTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
     static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
     /// Whether the current request has had its last answer.
@@ -39,6 +50,8 @@ pub(crate) fn watch(thread: &Thread) {
     let is_replaced = pairs.into_iter().any(|(own, ours)| unsafe { replace_write(transport, own, ours) });
     assert!(is_replaced, "a session writes with `vio_write` or `vio_ssl_write`");
     WATCHED.set(transport);
+    IS_COLLECTING.set(false);
+    COLLECTED.take();
 }
 
 /// # Safety
@@ -95,17 +108,43 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // A preparation commits nothing. It is answered while the statement is the current one, which would seem to have run.
     let is_last = thread.has_answered() && !thread.is_in_prepare_request();
     IS_ANSWERED.set(IS_ANSWERED.get() || thread.has_answered());
+    // SAFETY: the caller vouches for them.
+    let answer = unsafe { crate::sys::abi::slice(bytes, length) };
+    let mut collected = COLLECTED.take();
+    if IS_COLLECTING.get() && !is_last && collected.len() + length <= MAX_COLLECTED_BYTES {
+        collected.extend(answer);
+        COLLECTED.set(collected);
+        return length as isize;
+    }
+    IS_COLLECTING.set(IS_COLLECTING.get() && !is_last);
     let may_send = (calls().may_send)(&thread, is_last) && (!is_last || (calls().may_answer)(&thread));
-    let stand_in = STAND_IN.take();
-    // SAFETY: the length is the packet's own.
-    let write_whole =
-        |packet: &[u8]| unsafe { own(transport, packet.as_ptr(), packet.len()) } == packet.len() as isize;
-    if !may_send || !stand_in.as_deref().is_none_or(write_whole) {
+    let write_whole = |mut rest: &[u8]| {
+        while !rest.is_empty() {
+            // SAFETY: the length is that of the bytes.
+            let Ok(count @ 1..) = usize::try_from(unsafe { own(transport, rest.as_ptr(), rest.len()) })
+            else {
+                return None;
+            };
+            rest = &rest[count..];
+        }
+        Some(length as isize)
+    };
+    let written = match STAND_IN.take() {
+        _ if !may_send => None,
+        Some(stand_in) => write_whole(&stand_in),
+        None if collected.is_empty() => Some(write()),
+        None => {
+            collected.extend(answer);
+            write_whole(&collected)
+        }
+    };
+    collected.clear();
+    COLLECTED.set(collected);
+    let Some(written) = written else {
         // The server closes a connection to which it cannot write.
         set_errno(libc::EPIPE);
         return -1;
-    }
-    let written = if stand_in.is_some() { length as isize } else { write() };
+    };
     // The server reports the end of any other request itself.
     if is_last && (thread.error() != 0 || thread.is_interrupted()) {
         let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
@@ -157,11 +196,27 @@ pub(crate) fn probe(thread: &Thread, event: &Event) {
 }
 
 impl Thread {
+    /// Has the current request's answers leave together with its last. The server would send each statement's OK by itself,
+    /// while rows are locked, and each packet costs the kernel's whole TCP path and a wake-up of the client.
+    pub fn collect_answers(&self) {
+        IS_COLLECTING.set(true);
+    }
+
+    /// Whether the current statement has ended, with an OK or with its last row.
+    pub fn has_succeeded(&self) -> bool {
+        [OK, END_OF_ROWS].contains(&self.progress().0.load(SeqCst))
+    }
+
+    /// Whether it has ended with an OK, and so without rows.
+    pub fn answers_with_ok(&self) -> bool {
+        [OK, OK_OF_BATCH].contains(&self.progress().0.load(SeqCst))
+    }
+
     /// The request has ended with a `COMMIT` or a `ROLLBACK`. Says OK if that has succeeded and the session is about to be
     /// closed, as after `RELEASE`. With a replication library, the server answers no such session.
     pub fn answer_release(&self) {
         /// No rows, no insert ID, no transaction, and no warnings.
-        const OK: [u8; 7] = [0; 7];
+        const PACKET: [u8; 7] = [0; 7];
         // SAFETY: a `Thread` is alive for as long as it is lent.
         let is_released = !unsafe { (symbols().is_connection_alive)(self.0) };
         let has_succeeded = self.error() == 0 && self.progress().has_ended() && !self.has_written();
@@ -173,7 +228,7 @@ impl Thread {
         {
             // SAFETY: this is the session's own network state, through which the server sends each answer in this way.
             unsafe {
-                (symbols().my_net_write)(network, OK.as_ptr(), OK.len());
+                (symbols().my_net_write)(network, PACKET.as_ptr(), PACKET.len());
                 (symbols().net_flush)(network);
             }
         }

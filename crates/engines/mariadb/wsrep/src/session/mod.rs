@@ -3,7 +3,6 @@
 pub(crate) mod answers;
 pub(crate) mod cleared;
 pub(crate) mod clock;
-pub(crate) mod cork;
 pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;

@@ -7,24 +7,26 @@ mod schema_changes;
 pub mod term;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_mariadb_record::Draft;
 use synod_types::{BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
-use tokio::sync::Notify;
-use wsrep::{Flags, Lending, Thread, ThreadHandoff};
+use wsrep::{Flags, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::Parts;
 use crate::commit::cascade_conflicts::{CascadeConflicts, Work, removals};
 use crate::commit::conflicts::{Conflicts, Keys};
 use crate::commit::ids::Ids;
+use crate::commit::turn::{self, HAS_BATCH, Turn};
 use crate::commit::victims::Fate;
-use crate::park::{RECHECK_PERIOD, Ticket};
+use crate::park::{self, RECHECK_PERIOD, block_on_unless, spin_for};
 use crate::session;
 use crate::session::shared::Session;
 
@@ -42,7 +44,7 @@ pub enum Offer<'a> {
     SchemaChange,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Verdict {
     Chosen,
     Refused,
@@ -52,9 +54,8 @@ enum Verdict {
 /// A transaction that is sequenced, and not known to be chosen.
 struct Pending {
     tip: Tip,
-    ticket: Option<Arc<Ticket<Verdict>>>,
-    /// The session's thread, if it is for the committer to run.
-    loan: Option<ThreadHandoff>,
+    /// That of the session which waits for the verdict.
+    waker: Option<Waker>,
     /// The payload, if an applier commits it, or may have to.
     to_apply: Option<Bytes>,
 }
@@ -62,7 +63,19 @@ struct Pending {
 /// A transaction in the log's hands.
 pub struct Sent {
     tip: Tip,
-    ticket: Arc<Ticket<Verdict>>,
+}
+
+/// A session's transaction that InnoDB commits, perhaps before it is chosen.
+pub struct Unsettled {
+    sequencer: Arc<Sequencer>,
+    pub tip: Tip,
+}
+
+impl Unsettled {
+    /// Waits for the log's verdict.
+    pub fn wait(self, thread: &Thread) -> Result<Tip, ClientError> {
+        self.sequencer.wait(thread, Sent { tip: self.tip })
+    }
 }
 
 pub struct Sequencer {
@@ -71,14 +84,19 @@ pub struct Sequencer {
     state: Mutex<State>,
     /// Signalled when sessions that were kept waiting may try again.
     gate: Condvar,
-    has_batch: Notify,
-    /// What the conflict table last said, for those who should not wait for the commit lock.
-    has_hot_rows: AtomicBool,
+    /// The last position of which the term has heard that it is chosen.
+    chosen: AtomicU64,
+    /// The verdict on all beyond that, once the term has ended.
+    ending: OnceLock<Verdict>,
+    /// Held while verdicts are passed on, so that they arrive in order. It comes before the commit lock.
+    telling: Mutex<()>,
 }
 
 struct State {
     batches: BatchBuilder,
     pending: VecDeque<Pending>,
+    /// The last record that is no session's transaction.
+    last_for_applier: Position,
     ids: Ids,
     conflicts: Conflicts,
     cascades: CascadeConflicts,
@@ -112,6 +130,7 @@ impl Sequencer {
         let state = Mutex::new(State {
             batches: BatchBuilder::new(epoch, tip),
             pending: VecDeque::new(),
+            last_for_applier: tip.position,
             ids: Ids::default(),
             conflicts: Conflicts::new(tip.position),
             cascades: CascadeConflicts::new(),
@@ -128,8 +147,9 @@ impl Sequencer {
             epoch,
             state,
             gate: Condvar::new(),
-            has_batch: Notify::new(),
-            has_hot_rows: false.into(),
+            chosen: tip.position.0.into(),
+            ending: OnceLock::new(),
+            telling: Mutex::new(()),
         })
     }
 
@@ -138,18 +158,24 @@ impl Sequencer {
         Reservation { id, sequencer: Some(self.clone()) }
     }
 
-    /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
-    /// and if it is rows, end the loan under which the committer is running the thread.
+    /// Puts the thread's transaction in the log, and returns once the caller is to commit it. A schema change is then chosen.
     pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, ClientError> {
         self.try_commit(thread, draft, offer)
             .inspect_err(|_| session::with(thread, |local| local.id.abandon()))
     }
 
+    /// The same for rows, whose verdict may be yet to come.
+    pub fn commit_rows(
+        self: Arc<Self>,
+        thread: &Thread,
+        draft: &mut Draft,
+        offer: Offer,
+    ) -> Result<Unsettled, ClientError> {
+        self.commit(thread, draft, offer).map(|tip| Unsettled { sequencer: self, tip })
+    }
+
     fn try_commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, ClientError> {
-        let (session, held_id, permit) =
-            session::with(thread, |local| (local.session.clone(), local.id.get(), local.take_permit()));
-        // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
-        drop(permit);
+        let (session, held_id) = session::with(thread, |local| (local.session.clone(), local.id.get()));
         if held_id.is_some_and(|it| it.epoch != self.epoch) {
             return Err(self.parts.standing.not_primary());
         }
@@ -158,12 +184,12 @@ impl Sequencer {
             return Err(ClientError::too_large());
         }
         session.owe_answer();
-        let ticket = Ticket::new();
         let transaction = match offer {
             Offer::Rows { transaction, .. } => Some(transaction),
             Offer::SchemaChange => None,
         };
-        let mut state = self.wait_for_room(thread, transaction, Duration::MAX)?;
+        let (turn, mut state) =
+            self.wait_for_turn(thread, transaction, Duration::MAX, transaction.is_some())?;
         if state.is_winding_down && transaction.is_none() {
             drop(state);
             return Err(self.parts.standing.not_primary());
@@ -195,14 +221,38 @@ impl Sequencer {
         let mut reservation = session::with(thread, |local| local.id.take());
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id));
         let reserved = outlived.map(TxnId::sequel).or(reserved);
-        let lending = self.parts.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
-        let (lender, loan) = lending.map(Lending::lend).unzip();
-        let to_apply = matches!(offer, Offer::SchemaChange).then(|| Bytes::copy_from_slice(payload));
-        let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, to_apply);
-        if let Some(lender) = lender {
-            lender.sleep();
+        let Some(mut turn) = turn else {
+            let tip = self.push(state, reserved, payload, true, Bytes::copy_from_slice(payload));
+            return self.wait(thread, Sent { tip });
+        };
+        turn.begins_batch = state.batches.bytes() == 0;
+        let tip = self.append(&mut state, reserved, payload, true, None);
+        if self.parts.order.try_claim_early(position) {
+            drop(state);
+            turn::expect(tip, true, Some(turn));
+            return Ok(tip);
         }
-        self.wait(thread, Sent { tip, ticket })
+        // An applier's record takes a round of the log, during which others should be sequenced too. Those then wake one
+        // after another, and newcomers are kept from joining that slow line, or it would never end.
+        let is_behind_applier = state.last_for_applier > self.parts.order.committed();
+        drop(state);
+        HAS_BATCH.notify_one();
+        self.wait_in_line(thread, tip, Some(turn).filter(|_| !is_behind_applier))
+    }
+
+    /// Waits until a transaction may commit that could not as soon as it was sequenced.
+    fn wait_in_line(&self, thread: &Thread, tip: Tip, turn: Option<Turn>) -> Result<Tip, ClientError> {
+        let order = self.parts.order;
+        let _ = block_on_unless(order.shown(tip.position.previous()), || self.ending.get());
+        let state = self.state.lock();
+        let is_claimed = !state.is_deposed && order.try_claim_early(tip.position);
+        drop(state);
+        if !is_claimed {
+            // The order is held, or the term is over. If it is refused now, the server can still roll it back.
+            self.wait(thread, Sent { tip })?;
+        }
+        turn::expect(tip, is_claimed, turn);
+        Ok(tip)
     }
 
     /// Puts a step of a sequence in the log, and has `write` take it once it is chosen. The thread's transaction and its ID have no
@@ -218,7 +268,6 @@ impl Sequencer {
         // A replica locks the sequence against everything else that uses it.
         let mut keys = Keys::default();
         keys.set_serial();
-        let ticket = Ticket::new();
         let mut state = self.wait_for_room(thread, thread.transaction(), STEP_WAIT_LIMIT)?;
         state.throttle.admit(draft.bytes()).map_err(ClientError::not_admitted)?;
         let position = state.batches.tip().position.next();
@@ -226,8 +275,8 @@ impl Sequencer {
         let hold =
             self.parts.order.hold(Some(position.previous())).expect("only what is sequenced is claimed");
         let payload = draft.write_set(state.conflicts.add(position, &keys, |_, _| false), Flags::PLAIN.0);
-        self.push(state, None, payload, Some(ticket.clone()), None, Some(nothing));
-        let is_chosen = matches!(ticket.wait(), Verdict::Chosen);
+        self.push(state, None, payload, true, nothing);
+        let is_chosen = self.verdict(position) == Verdict::Chosen;
         if is_chosen {
             write();
         }
@@ -245,16 +294,30 @@ impl Sequencer {
         transaction: Option<u64>,
         patience: Duration,
     ) -> Result<MutexGuard<'_, State>, ClientError> {
+        self.wait_for_turn(thread, transaction, patience, false).map(|(_, state)| state)
+    }
+
+    /// The same, and it also takes the session's turn if it `needs_turn`.
+    fn wait_for_turn(
+        &self,
+        thread: &Thread,
+        transaction: Option<u64>,
+        patience: Duration,
+        needs_turn: bool,
+    ) -> Result<(Option<Turn>, MutexGuard<'_, State>), ClientError> {
         loop {
-            let mut state = self.state.lock();
+            let turn = needs_turn.then(Turn::try_take).flatten();
+            let lacks_turn = needs_turn && turn.is_none();
+            let mut state = spin_for(&self.state).unwrap_or_else(|| self.state.lock());
             if state.is_deposed {
                 drop(state);
                 return Err(self.parts.standing.not_primary());
             }
             let is_full = state.batches.bytes() > MAX_QUEUED_BYTES || state.throttle.is_holding_back();
-            if !is_full && state.schema_change.is_none() {
-                return Ok(state);
+            if !is_full && state.schema_change.is_none() && !lacks_turn {
+                return Ok((turn, state));
             }
+            drop(turn);
             if state.schema_change.is_some() && state.schema_change_began.elapsed() > patience {
                 return Err(ClientError::new(
                     client_error::TIMED_OUT,
@@ -265,7 +328,9 @@ impl Sequencer {
             if may_be_in_the_way && transaction.is_some() {
                 return Err(ClientError::aborted());
             }
-            self.gate.wait_for(&mut state, RECHECK_PERIOD);
+            if !lacks_turn {
+                self.gate.wait_for(&mut state, RECHECK_PERIOD);
+            }
             drop(state);
             if transaction.is_some_and(|it| self.parts.victims.is_aborted(it)) {
                 return Err(ClientError::aborted());
@@ -279,41 +344,65 @@ impl Sequencer {
         }
     }
 
+    /// Sequences a record in whose place an applier gets `to_apply`.
     fn push(
         &self,
         mut state: MutexGuard<'_, State>,
         reserved: Option<TxnId>,
         payload: &[u8],
-        ticket: Option<Arc<Ticket<Verdict>>>,
-        loan: Option<ThreadHandoff>,
+        is_awaited: bool,
+        to_apply: Bytes,
+    ) -> Tip {
+        let tip = self.append(&mut state, reserved, payload, is_awaited, Some(to_apply));
+        state.last_for_applier = tip.position;
+        drop(state);
+        HAS_BATCH.notify_one();
+        tip
+    }
+
+    /// If it `is_awaited`, the current thread is woken for the verdict.
+    fn append(
+        &self,
+        state: &mut State,
+        reserved: Option<TxnId>,
+        payload: &[u8],
+        is_awaited: bool,
         to_apply: Option<Bytes>,
     ) -> Tip {
         if let Some(id) = reserved {
             state.ids.redeem(id.original().number);
         }
         let number = reserved.map_or_else(|| state.ids.fresh(), |id| id.number);
-        let is_first = state.batches.bytes() == 0;
         let now = state.clock.now();
         state.batches.set_time(now);
         let tip = state.batches.push(number, payload);
-        let committed = self.parts.order.position();
+        let committed = self.parts.order.committed();
         assert!(
             committed < tip.position,
             "position {} is sequenced, and {committed} is committed",
             tip.position
         );
-        state.pending.push_back(Pending { tip, ticket, loan, to_apply });
-        drop(state);
-        if is_first {
-            self.has_batch.notify_one();
-        }
+        state.pending.push_back(Pending { tip, waker: is_awaited.then(park::waker), to_apply });
         tip
+    }
+
+    /// Waits for it. The current thread must have sequenced that position.
+    fn verdict(&self, position: Position) -> Verdict {
+        loop {
+            // No more is chosen once the term has ended, so that is read first.
+            let ending = self.ending.get();
+            match ending {
+                _ if position.0 <= self.chosen.load(SeqCst) => return Verdict::Chosen,
+                Some(&verdict) => return verdict,
+                None => std::thread::park(),
+            }
+        }
     }
 
     /// Waits for the log's verdict. Neither `KILL` nor a timeout ends this wait, since they cannot take a
     /// transaction back.
     pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, ClientError> {
-        match sent.ticket.wait() {
+        match self.verdict(sent.tip.position) {
             Verdict::Chosen => Ok(sent.tip),
             Verdict::Refused => Err(self.parts.standing.not_primary()),
             Verdict::Unknown => Err(session::with(thread, |local| local.note_doubt(sent.tip.id))),

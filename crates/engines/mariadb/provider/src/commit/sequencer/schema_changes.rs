@@ -11,7 +11,6 @@ use crate::client_error::ClientError;
 use crate::commit::conflicts::Tables;
 use crate::commit::key_graph::{self, Relinking};
 use crate::commit::sequencer::{Sent, Sequencer, State};
-use crate::park::Ticket;
 use crate::schema::Schema;
 use crate::schema::outcome::Ending;
 
@@ -53,9 +52,8 @@ impl Sequencer {
             Some(users) if !ending.is_void => draft.result_with_users(change, ending.error, &users),
             _ => draft.schema_result(change, ending.error, ending.is_void),
         });
-        let ticket = is_awaited.then(Ticket::new);
-        let tip = self.push(state, None, &payload, ticket.clone(), None, Some(payload.clone()));
-        ticket.map(|ticket| Sent { tip, ticket })
+        let tip = self.push(state, None, &payload, is_awaited, payload.clone());
+        is_awaited.then_some(Sent { tip })
     }
 
     /// The last schema change that has begun, unless one is yet to end, or the term is over.
@@ -71,7 +69,7 @@ impl Sequencer {
             && !state.throttle.is_holding_back()
             && state.throttle.require_room(payload.len()).is_ok();
         if may_log {
-            self.push(state, None, &payload, None, None, Some(payload.clone()));
+            self.push(state, None, &payload, false, payload.clone());
         }
         may_log
     }

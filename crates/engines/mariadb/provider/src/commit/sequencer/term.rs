@@ -1,13 +1,14 @@
 //! The runtime's side of a term: it takes the batches, and says what is chosen and when the term is over.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use synod_runtime::{Fault, Term};
 use synod_types::{Batch, CommitClock, Position, TxnId};
 
 use crate::commit::sequencer::{MAX_QUEUED_BYTES, Pending, Sequencer, Verdict};
+use crate::commit::turn::HAS_BATCH;
 use crate::park::WAIT;
 
 /// The runtime's side of a [`Sequencer`].
@@ -29,7 +30,7 @@ impl Term for MariaDbTerm {
     async fn next_batch(&self) -> Option<Batch> {
         loop {
             match self.take_batch() {
-                None => self.0.has_batch.notified().await,
+                None => HAS_BATCH.notified().await,
                 batch => return batch,
             }
         }
@@ -49,10 +50,6 @@ impl Term for MariaDbTerm {
         let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.original().number, user);
         self.0.parts.sql_thread.wake();
         is_fenced.then(|| state.batches.tip().position)
-    }
-
-    fn has_hot_rows(&self) -> bool {
-        self.0.has_hot_rows.load(Relaxed)
     }
 
     fn set_clock(&self, clock: CommitClock) {
@@ -112,39 +109,33 @@ impl Sequencer {
 
     /// Returns the last position that is sequenced.
     fn chosen(&self, through: Position) -> Position {
-        // The lock is kept until the queue and the committer know of these, so that they hear of them in order.
+        let _telling = self.telling.lock();
         let mut state = self.state.lock();
         let sequenced = state.batches.tip().position;
         let count = state.pending.partition_point(|pending| pending.tip.position <= through);
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
-        if let (Some(first), Some(last)) = (chosen.first(), chosen.last()) {
-            let (first, committed) = (first.tip.position, self.parts.order.position());
-            assert!(committed < first, "position {first} has committed before it was chosen");
-            self.parts.order.note_chosen(last.tip.position);
-        }
-        self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
-        let (mut loans, mut wakers) = (Vec::new(), Vec::new());
-        for pending in chosen {
-            let Some(ticket) = pending.ticket else { continue };
-            let waker = ticket.answer(Verdict::Chosen);
-            match pending.loan {
-                Some(loan) => loans.push(loan),
-                // Its session does not commit it, or waits for its turn itself.
-                None if pending.to_apply.is_some() => wakers.push((Position(0), waker)),
-                None => wakers.push((pending.tip.position.previous(), waker)),
-            }
-        }
-        self.has_hot_rows.store(state.conflicts.has_hot_rows(), Relaxed);
-        self.parts.committer.add(loans, state.conflicts.has_hot_rows());
         drop(state);
-        self.parts.order.wake_at(wakers);
+        if let Some(last) = chosen.last().map(|it| it.tip.position) {
+            let readers = self.parts.order.raise_chosen(last);
+            self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
+            self.chosen.store(last.0, SeqCst);
+            // Those at the gate may hold rows, so they go first.
+            self.parts
+                .wakers
+                .wake(readers.into_iter().chain(chosen.into_iter().filter_map(|it| it.waker)).collect());
+        }
         sequenced
     }
 
     /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
-    /// subscription, like another primary's.
+    /// subscription, like another primary's. If InnoDB has committed one, the server must start over before that.
     fn end(&self, verdict: Verdict) -> u64 {
         self.depose();
+        let _telling = self.telling.lock();
+        // The order may belong to a later term by now.
+        if self.ending.get().is_some() {
+            return 0;
+        }
         let mut state = self.state.lock();
         let pending = std::mem::take(&mut state.pending);
         if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
@@ -153,7 +144,12 @@ impl Sequencer {
             self.parts.server.set_read_only(true);
         }
         drop(state);
-        pending.iter().filter_map(|it| it.ticket.as_ref()).for_each(|ticket| ticket.answer(verdict).wake());
+        let is_abandoned = self.parts.order.end_term().is_err();
+        self.ending.get_or_init(|| verdict);
+        pending.iter().filter_map(|it| it.waker.as_ref()).for_each(|waker| waker.wake_by_ref());
+        if is_abandoned {
+            (self.parts.start_over)();
+        }
         pending.len() as u64
     }
 }

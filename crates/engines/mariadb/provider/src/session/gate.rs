@@ -1,0 +1,86 @@
+//! The gate: no answer leaves before the log has chosen every commit that it can rest on.
+//!
+//! A primary's InnoDB is ahead of the log, so a statement can see rows that may yet be undone. [`Gate::rests_on`] is the last
+//! position that the session can have seen, and an answer waits until that is chosen. Only these do not wait:
+//!
+//! - The OK of a write that has changed rows in an open transaction. It means nothing unless the commit succeeds, and that comes later in the log.
+//! - An answer that cannot depend on anything that the session has seen, such as that of `SELECT synod_role()`.
+//! - The errors which say that this member is not the primary, or does not know an outcome.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_types::Position;
+use wsrep::{Sight, Thread};
+
+use crate::client_error::{NOT_PRIMARY, UNKNOWN_OUTCOME};
+use crate::commit::order::Order;
+use crate::reads::one_shot::may_return_rows;
+use crate::session::with;
+use crate::state::ProviderState;
+use crate::{planted, reads};
+
+#[derive(Default)]
+pub struct Gate {
+    /// What the session has seen stays in its variables, its temporary tables and its own changes. So this outlasts a request.
+    rests_on: Position,
+}
+
+impl Gate {
+    /// The session's next answer may tell of the commits up to `position`.
+    pub fn note(&mut self, position: Position) {
+        self.rests_on = self.rests_on.max(position);
+    }
+}
+
+/// The last early commit that can be among what the thread has seen. A finer bound, as by table or by row, belongs here.
+fn last_seen(order: &Order, thread: &Thread, sight: Sight) -> Position {
+    match sight {
+        Sight::Nothing => Position(0),
+        // The snapshots of the socket file need not have exact positions.
+        Sight::Snapshot(position) if thread.is_remote() => Position(position).min(order.exposed()),
+        Sight::Snapshot(_) | Sight::Changed | Sight::Latest => order.exposed(),
+    }
+}
+
+/// Waits until the thread may send a part of its answer, and says whether it may. With `is_last`, its request is over.
+pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> bool {
+    let (order, sight) = (&provider.order, thread.sight());
+    let (rests_on, is_first) = with(thread, |local| {
+        local.gate.note(last_seen(order, thread, sight));
+        (local.gate.rests_on, !std::mem::replace(&mut local.request.has_sent, true))
+    });
+    let ends_statement =
+        is_last || (thread.is_in_text_request() && thread.has_succeeded() && !thread.is_nested());
+    if ends_statement {
+        thread.forget_sight();
+    }
+    if order.is_chosen(rests_on) || is_exempt(thread, sight, ends_statement) || planted::is_on("no-gate") {
+        return true;
+    }
+    // A session that waits for its client or for the log should keep no other out.
+    let session = with(thread, |local| (local.permit = None, local.session.clone()).1);
+    session.is_at_gate.store(true, SeqCst);
+    if order.wait_until_chosen(rests_on).is_ok() {
+        session.is_at_gate.store(false, SeqCst);
+        return true;
+    }
+    // The answer is void. If no error can take its place, the connection is closed.
+    let failure = with(thread, |local| local.make_truthful(provider.standing.not_primary()));
+    let is_settled = with(thread, |local| local.unsettled.is_none());
+    is_first && is_last && is_settled && thread.answer_with_error(failure.code, &failure.message)
+}
+
+fn is_exempt(thread: &Thread, sight: Sight, ends_statement: bool) -> bool {
+    if [NOT_PRIMARY, UNKNOWN_OUTCOME].contains(&thread.error()) {
+        // The rows that a statement has found before its error leave together with that.
+        return sight == Sight::Nothing || !thread.with_query(may_return_rows);
+    }
+    match sight {
+        Sight::Changed => ends_statement && thread.answers_with_ok() && thread.has_written(),
+        Sight::Nothing => {
+            let is_constant = |query: &[u8]| reads::reads_no_rows(query) && !query.contains(&b'@');
+            thread.is_in_prepare_request() || (thread.is_in_text_request() && thread.with_query(is_constant))
+        }
+        Sight::Snapshot(_) | Sight::Latest => false,
+    }
+}
