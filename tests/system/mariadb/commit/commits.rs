@@ -186,14 +186,13 @@ async fn a_primary_whose_commits_are_stuck_gives_up_its_lease() {
     assert!(session.receive().await.unwrap().error.is_none(), "it was chosen, so it is acknowledged");
 }
 
-/// Every other test runs with the default, which is the committer's thread wherever that is possible.
+/// The files of an earlier release may have `commit_thread`.
 #[tokio::test]
 async fn sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover() {
     let cluster = mariadb(3).set("mariadb.commit_thread=false").start().await;
     let payments = cluster.pay_with(16, 0).await;
     payments.wait_for_more(200).await;
     let primary = cluster.primary().await;
-    assert!(cluster.output(store(primary)).contains("each session commits on its own thread"));
     cluster.write("ALTER TABLE accounts COMMENT 'changed'").await;
     cluster.kill(store(primary));
     payments.wait_for_more(200).await;

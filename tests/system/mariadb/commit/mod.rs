@@ -5,6 +5,7 @@ mod commits;
 mod cursor_loops;
 mod denials;
 mod dropped_errors;
+mod escapes;
 mod failing_disks;
 mod fulltext_turns;
 mod generated;
