@@ -2365,5 +2365,11 @@ the last round's rows, at which the scan then waited. The row now has an older v
 `failing_disks::a_damaged_definition_is_not_taken_for_one_without_rules_or_columns` got 1290 for its second statement. The first had started a scrub, which found the damage and rightly
 took the member out of service. The files are now 80 zeros in place of 512: the server fails on their header as before, and the scrub takes them for files that are being written.
 That showed a second race, in 39 of 480 runs on a crowded machine. The table was flushed before it was damaged, so a task in the background could open it again, and the query then had no reason to fail. It is now flushed afterwards, and passed 160 runs of 160.
+## Early commit on MariaDB
+
+**`traps::neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_commit`** read the table on the primary while four commits waited for frozen log nodes, and demanded no rows.
+InnoDB now has those rows, and the answer is held back. So the test demands that the read is still unanswered after 400 ms, and that every row which it gets in the end is committed.
+
+**`commits::sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover`** no longer looks for the message that the committer's thread is off, since there is no such thread. Its faults and its check of the ledger are as before.
 
 *Check: pending*

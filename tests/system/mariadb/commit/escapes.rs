@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use synod_mysql_protocol::client::Connection;
 use tokio::task::JoinSet;
 
-use crate::mariadb::{ask, mariadb};
+use crate::mariadb::{as_owner, ask, mariadb};
 use crate::support::{BINARY, Cluster, PASSWORD, Process, USER, files_in, log, run, store, wait_until};
 
 const RESTART: &str = "restarting the server";
@@ -238,16 +238,11 @@ async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_co
     for name in ["commit", "next commit", "local read", "locked read", "no rows", "duplicate"] {
         assert_eq!(siege.errors.get(name), Some(&1290), "{name}");
     }
-    let mut session = siege.cluster.connect(siege.old).await;
-    let space =
-        ask(&mut session, "SELECT SPACE FROM information_schema.INNODB_SYS_TABLES WHERE NAME = 'synod/t'")
-            .await;
+    let space = "SELECT SPACE FROM information_schema.INNODB_SYS_TABLES WHERE NAME = 'synod/t'";
+    let space = as_owner(&siege.cluster, siege.old, space).await.ok().replace('\n', ",");
     let pages =
         std::fs::read_to_string(siege.cluster.data(store(siege.old)).join("engine/ib_buffer_pool")).unwrap();
-    assert!(
-        pages.lines().any(|page| page.starts_with(&format!("{space},"))),
-        "the table's pages are not listed"
-    );
+    assert!(pages.lines().any(|page| page.starts_with(&space)), "the table's pages are not listed");
 }
 
 /// With this method InnoDB never syncs its redo log, and writes a page as soon as the write of its redo has returned.
@@ -314,7 +309,7 @@ async fn a_redo_log_on_dev_shm_is_not_mapped_and_can_be_resized() {
     cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
     cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
     let payments = cluster.pay().await;
-    crate::mariadb::as_owner(&cluster, 1, "SET GLOBAL innodb_log_file_size = 8 << 20").await.ok();
+    as_owner(&cluster, 1, "SET GLOBAL innodb_log_file_size = 8 << 20").await.ok();
     payments.wait_for_more(100).await;
     let maps =
         std::fs::read_to_string(format!("/proc/{}/maps", cluster.pid(store(1)).unwrap().as_raw_nonzero()))

@@ -11,6 +11,8 @@ async fn neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_com
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let mut killer = cluster.connect(primary).await;
     killer.query("SET wsrep_sync_wait = 0").await.unwrap();
+    let mut reader = cluster.connect(primary).await;
+    reader.query("SET wsrep_sync_wait = 0").await.unwrap();
     let mut victims = Vec::new();
     for (row, (limit, kill)) in
         [(0.0, "KILL QUERY"), (0.0, "KILL HARD CONNECTION"), (0.2, "DO"), (0.0, "DO")].into_iter().enumerate()
@@ -35,7 +37,11 @@ async fn neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_com
         let _ = killer.query(kill).await;
     }
     assert_eq!(ask(&mut killer, waiting).await, "4", "a commit was answered before it was chosen");
-    assert_eq!(ask(&mut killer, "SELECT COUNT(*) FROM t").await, "0", "rows show that are not chosen");
+    reader.send("SELECT id FROM t");
+    reader.flush().await.unwrap();
+    let held = waiting.replace("COMMIT", "SELECT id FROM t");
+    wait_until("the read of rows that are not chosen to wait", async || ask(&mut killer, &held).await == "1")
+        .await;
     let wake = async {
         tokio::time::sleep(std::time::Duration::from_millis(300)).await;
         cluster.others(primary).into_iter().for_each(|member| cluster.wake(log(member)));
@@ -43,10 +49,12 @@ async fn neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_com
     assert!(tokio::join!(cluster.stop(store(primary)), wake).0.success());
 
     let mut judge = cluster.connect(cluster.primary_other_than(primary).await).await;
+    let seen = reader.receive().await.and_then(|it| it.last()).map_or(Vec::new(), |it| it.text().concat());
     for (row, (session, kill, id)) in victims.iter_mut().enumerate() {
         let status = ask(&mut judge, &format!("SELECT synod_txn_status('{id}')")).await;
         let rows = ask(&mut judge, &format!("SELECT COUNT(*) FROM t WHERE id = {row}")).await;
         assert_eq!(rows == "1", status == "committed", "{kill}");
+        assert!(rows == "1" || !seen.contains(&row.to_string()), "rows show that are not chosen");
         match session.receive().await.map(|response| response.error.map(|error| error.code)) {
             Ok(None) => assert_eq!(status, "committed", "{kill}"),
             Ok(Some(1180)) | Err(_) => {}

@@ -84,7 +84,7 @@ pub fn prove_fence(sql: &mut Sql, flush: impl FnOnce(&mut Sql) -> Result<(), Str
     let counts = || (QUEUE.lock().queued, SYNCS.load(SeqCst));
     let (writes, syncs) = counts();
     // This logs a little, and changes no row and no position.
-    for statement in ["BEGIN", "INSERT INTO mysql.wsrep_allowlist VALUES ('synod')", "ROLLBACK"] {
+    for statement in ["START TRANSACTION", "INSERT INTO mysql.wsrep_allowlist VALUES ('synod')", "ROLLBACK"] {
         sql.query(statement).map_err(|error| error.to_string())?;
     }
     flush(sql)?;
@@ -167,7 +167,7 @@ impl Write {
             // SAFETY: that many bytes were copied there. The file stays open until the queue is drained.
             let count = unsafe {
                 let rest = self.blocks.as_ptr().byte_add(done).cast();
-                libc::pwrite(self.file, rest, self.length - done, self.offset + done as i64)
+                OWN_PWRITE(self.file, rest, self.length - done, self.offset + done as i64)
             };
             done += usize::try_from(count).ok().filter(|&it| it > 0).ok_or_else(io::Error::last_os_error)?;
         }
@@ -175,18 +175,38 @@ impl Write {
     }
 }
 
-// The rest takes the place of functions of the C library, and passes its arguments on to those, under their second names.
+// The rest takes the place of functions of the C library, and passes its arguments on to those.
 
 unsafe extern "C" {
     fn __close(file: c_int) -> c_int;
     fn __write(file: c_int, bytes: *const c_void, length: usize) -> isize;
 }
 
+// SAFETY: the C library has these two, with these types.
+static OWN_PWRITE: LazyLock<unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize> =
+    LazyLock::new(|| unsafe { std::mem::transmute_copy(&libc::dlsym(libc::RTLD_NEXT, c"pwrite".as_ptr())) });
+// SAFETY: as above.
+static OWN_FDATASYNC: LazyLock<extern "C" fn(c_int) -> c_int> = LazyLock::new(|| unsafe {
+    std::mem::transmute_copy(&libc::dlsym(libc::RTLD_NEXT, c"fdatasync".as_ptr()))
+});
+
+/// A library that was preloaded ahead of this one may pass the server's call on under this second name.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: see above.
+    unsafe { write_at(file, bytes, length, offset) }
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: see above.
+    unsafe { write_at(file, bytes, length, offset) }
+}
+
+unsafe fn write_at(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let Some(fence) = FENCE.get().filter(|_| is_redo(file)) else {
         // SAFETY: see above.
-        return unsafe { libc::pwrite(file, bytes, length, offset) };
+        return unsafe { OWN_PWRITE(file, bytes, length, offset) };
     };
     guarded(|| {
         queue(fence, file, bytes.cast(), length, offset);
@@ -199,16 +219,11 @@ unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, 
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: c_int) -> c_int {
-    type Sync = extern "C" fn(c_int) -> c_int;
-    // SAFETY: the C library has the function under this one name, and with this type.
-    static OWN: LazyLock<Sync> = LazyLock::new(|| unsafe {
-        std::mem::transmute::<*mut c_void, Sync>(libc::dlsym(libc::RTLD_NEXT, c"fdatasync".as_ptr()))
-    });
     if is_redo(file) {
         drain();
         SYNCS.fetch_add(1, SeqCst);
     }
-    OWN(file)
+    OWN_FDATASYNC(file)
 }
 
 /// InnoDB maps its redo log on persistent memory and on `/dev/shm`, whatever its settings are. If it cannot, it writes.
