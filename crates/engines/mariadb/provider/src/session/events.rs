@@ -44,7 +44,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
             end_statement(provider, thread, failed, ends_request)
         }
         Event::RolledBack { had_work } => roll_back(thread, had_work),
-        Event::Committed => verdict::wait(thread),
+        Event::Committed => verdict::after_commit(thread),
         Event::StoppedCommit => {
             refuse(
                 thread,

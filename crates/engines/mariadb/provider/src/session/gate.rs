@@ -15,7 +15,7 @@ use wsrep::{Sight, Thread};
 use crate::client_error::{NOT_PRIMARY, UNKNOWN_OUTCOME};
 use crate::commit::order::Order;
 use crate::reads::one_shot::may_return_rows;
-use crate::session::with;
+use crate::session::{verdict, with};
 use crate::state::ProviderState;
 use crate::{planted, reads};
 
@@ -44,6 +44,9 @@ fn last_seen(order: &Order, thread: &Thread, sight: Sight) -> Position {
 
 /// Waits until the thread may send a part of its answer, and says whether it may. With `is_last`, its request is over.
 pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> bool {
+    if verdict::wait(thread).is_err() {
+        return false;
+    }
     let (order, sight) = (&provider.order, thread.sight());
     let (rests_on, is_first) = with(thread, |local| {
         local.gate.note(last_seen(order, thread, sight));
@@ -57,7 +60,7 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     if order.is_chosen(rests_on) || is_exempt(thread, sight, ends_statement) || planted::is_on("no-gate") {
         return true;
     }
-    // A session that waits for its client or for the log should keep no other out.
+    // A session that waits for the log should keep no other out.
     let session = with(thread, |local| (local.permit = None, local.session.clone()).1);
     session.is_at_gate.store(true, SeqCst);
     if order.wait_until_chosen(rests_on).is_ok() {
@@ -66,8 +69,7 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     }
     // The answer is void. If no error can take its place, the connection is closed.
     let failure = with(thread, |local| local.make_truthful(provider.standing.not_primary()));
-    let is_settled = with(thread, |local| local.unsettled.is_none());
-    is_first && is_last && is_settled && thread.answer_with_error(failure.code, &failure.message)
+    is_first && is_last && thread.answer_with_error(failure.code, &failure.message)
 }
 
 fn is_exempt(thread: &Thread, sight: Sight, ends_statement: bool) -> bool {

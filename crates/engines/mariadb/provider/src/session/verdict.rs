@@ -4,6 +4,7 @@
 
 use wsrep::Thread;
 
+use crate::client_error::ClientError;
 use crate::commit::fulltext_turns;
 use crate::commit::sequencer::Unsettled;
 use crate::session::answers::refuse;
@@ -16,23 +17,27 @@ pub fn expect(thread: &Thread, unsettled: Unsettled) {
         local.note_commit(unsettled.tip);
         local.note_committer(thread);
         local.gate.note(unsettled.tip.position);
-        assert!(local.unsettled.replace((unsettled, before)).is_none(), "a session waits for each verdict");
+        local.unsettled = Some((unsettled, before));
     });
 }
 
 /// InnoDB has committed that transaction.
-pub(super) fn wait(thread: &Thread) {
-    let (unsettled, permit) = with(thread, |local| (local.unsettled.take(), local.permit.take()));
-    let (unsettled, before) = unsettled.expect("only what is certified is reported");
-    drop(permit);
-    thread.transaction().into_iter().for_each(fulltext_turns::end);
-    match unsettled.wait(thread) {
-        // All that it has seen comes earlier in the log.
-        Ok(_) => thread.forget_sight(),
-        Err(failure) => {
-            with(thread, |local| (local.last_commit, local.request.committed) = before);
-            thread.forget_error();
-            refuse(thread, failure);
-        }
+pub(super) fn after_commit(thread: &Thread) {
+    if let Err(failure) = wait(thread) {
+        thread.forget_error();
+        refuse(thread, failure);
     }
+}
+
+/// Waits for the verdict, unless the session has it. If a file fails it, the server may answer without finishing its commit.
+pub(super) fn wait(thread: &Thread) -> Result<(), ClientError> {
+    let Some((unsettled, before)) = with(thread, |local| local.unsettled.take()) else { return Ok(()) };
+    with(thread, |local| local.permit = None);
+    thread.transaction().into_iter().for_each(fulltext_turns::end);
+    unsettled
+        .wait(thread)
+        .inspect_err(|_| with(thread, |local| (local.last_commit, local.request.committed) = before))?;
+    // All that it has seen comes earlier in the log.
+    thread.forget_sight();
+    Ok(())
 }
