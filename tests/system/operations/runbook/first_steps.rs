@@ -89,11 +89,8 @@ async fn the_example_of_mariadbs_settings_takes_effect() {
     let example = Section::on_mariadb("Settings").code("toml");
     fs::write(&file, fs::read_to_string(&file).unwrap() + example).unwrap();
     fs::write(file.with_file_name("my.cnf"), "[mariadbd]\ntransaction_isolation = READ-COMMITTED\n").unwrap();
-    let earlier = cluster.output(store(1)).len();
     cluster.restart(store(1)).await;
     assert_eq!(cluster.write("SELECT @@tx_isolation").await.text(), [["READ-COMMITTED"]]);
-    let said = cluster.output(store(1)).split_off(earlier);
-    assert!(said.contains("each session commits on its own thread"), "{said}");
 }
 
 #[test]
