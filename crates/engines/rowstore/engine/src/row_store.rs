@@ -129,8 +129,12 @@ impl Engine for RowStore {
         self.0.scrub(pace).map_err(io::Error::other)
     }
 
-    fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Fault> {
-        store::scrub_checkpoint(dir, pace).map_err(fault)
+    fn check_file(name: &str, path: &Path) -> Result<(), Fault> {
+        store::check_file(name, path).map_err(fault)
+    }
+
+    fn check_checkpoint(dir: &Path) -> Result<(), Fault> {
+        store::check_checkpoint(dir).map_err(fault)
     }
 }
 

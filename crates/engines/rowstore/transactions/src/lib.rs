@@ -40,7 +40,7 @@ pub use data::{
     BadValue, Catalog, Collation, Column, ColumnType, Decimal, Direction, Increment, Key, KeyRange, Row,
     Schema, SchemaChange, Table, TableId, Value,
 };
-pub use engine::scrub_checkpoint;
+pub use engine::{check_checkpoint, check_file};
 pub use error::{Error, Fault, Result};
 pub use options::Options;
 pub use primary::{Primary, PrimaryTerm, Reservation};

@@ -3,14 +3,15 @@
 //! The *donor* has its engine make a checkpoint, which is a tree of files that never change, and the
 //! *recipient* fetches them. Both keep the checkpoint and its manifest on disk under one ID, so after a crash
 //! of either the transfer resumes at the byte that it had reached. Each file is checksummed from one disk to
-//! the other, and the whole is scrubbed before it is used. Both also report the checkpoint's position as
-//! needed, so that the log after it is not trimmed meanwhile.
+//! the other, and the engine checks it for damage while the next ones arrive. Both also report the checkpoint's
+//! position as needed, so that the log after it is not trimmed meanwhile.
 //!
 //! A backup reads a donor's checkpoint too, through a [`Download`].
 
 mod donor;
 mod download;
 mod listing;
+mod parts;
 mod recipient;
 
 use std::io::{self, Read};

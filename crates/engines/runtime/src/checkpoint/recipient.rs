@@ -3,9 +3,8 @@
 //! as the file system allows.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
@@ -13,11 +12,9 @@ use synod_net::{Connection, Credentials, dial};
 use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use xxhash_rust::xxh3::Xxh3;
 
-use super::{
-    CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError, hash_next, receive,
-};
+use super::parts::{self, CheckError, Part, Unchecked};
+use super::{CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError, receive};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
@@ -32,15 +29,15 @@ const MIN_WAIT_FOR_DONOR: Duration = Duration::from_secs(5);
 const MAX_WAIT_FOR_DONOR: Duration = Duration::from_secs(10 * 60);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
-/// How much is written between fsyncs, so that none is long enough to hold up a log node on the same disk.
-const SYNC_EVERY_BYTES: u64 = 8 << 20;
+/// How many chunks may wait for the disk before the link does.
+const QUEUED_CHUNKS: usize = 8;
 
 /// How often a disk that has no room for the checkpoint is measured again.
 const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Names the member that the checkpoint in `incoming/` comes from. A transfer without this file starts anew, so
 /// its name changes whenever the layout of `incoming/` does.
-const DONOR_FILE: &str = "source";
+const DONOR_FILE: &str = "sender";
 
 /// The folder in `incoming/` for files that are not whole yet.
 const PARTS: &str = "parts";
@@ -70,6 +67,9 @@ enum Failure {
     Unreachable(String),
     /// This donor is of no use for now.
     Declined(String),
+    /// The donor's files were damaged before they were sent, which the transfer's checksums cannot show. Once installed,
+    /// such rows would count as a second copy of the data.
+    Damaged(String),
     /// The recipient's own disk failed.
     Disk(io::Error),
 }
@@ -85,6 +85,24 @@ impl From<TransferError> for Failure {
         match error {
             TransferError::Unreachable(error) => error.into(),
             TransferError::Declined(why) => Self::Declined(why),
+        }
+    }
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Corrupt(why) => Self::Damaged(format!("its rows are damaged ({why})")),
+            fault => Self::Disk(io::Error::other(fault)),
+        }
+    }
+}
+
+impl From<CheckError> for Failure {
+    fn from(error: CheckError) -> Self {
+        match error {
+            CheckError::Engine(fault) => fault.into(),
+            CheckError::Disk(error) => error.into(),
         }
     }
 }
@@ -111,7 +129,7 @@ impl<E: Engine> Recipient<'_, E> {
             match self.fetch_with_retries(donor, &address).await {
                 Ok(()) => return Ok(Fetched::Checkpoint(self.dir().files())),
                 Err(Failure::Disk(error)) => return Err(error.into()),
-                Err(Failure::Unreachable(why)) => {
+                Err(Failure::Unreachable(why) | Failure::Damaged(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     may_have_rows = true;
                 }
@@ -173,25 +191,33 @@ impl<E: Engine> Recipient<'_, E> {
         meter.set_left(total.saturating_sub(held));
         *self.state.no_donor_at.lock() = None;
         *self.state.rebuild.lock() = Some(Rebuild::new(manifest.position, meter));
-        let (mut fetched, mut unsynced) = (Vec::new(), 0);
+        let fetched = self.fetch_files(&mut connection, &manifest).await;
+        if let Ok(()) | Err(Failure::Damaged(_)) = fetched {
+            connection.sender.post(&Request::Done);
+        }
+        if let Err(Failure::Damaged(_)) = fetched {
+            let dir = self.dir();
+            blocking(move || dir.clear()).await?;
+        }
+        fetched?;
+        Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position, donor)?)
+    }
+
+    /// Fetches and checks the files that are not here yet, and then checks the whole.
+    async fn fetch_files(&self, from: &mut Connection, manifest: &Manifest) -> Result<(), Failure> {
+        let files = self.dir().files();
+        let mut unchecked = Unchecked::new(files.clone(), E::check_file);
         for (index, (name, size)) in manifest.files.iter().enumerate() {
-            let path = self.dir().files().join(name);
+            let path = files.join(name);
             if !path.exists() {
                 self.wait_for_room().await;
-                self.fetch_file(&mut connection, index, &path, *size).await?;
-                fetched.push((self.part(index), path));
-                unsynced += size;
-            }
-            if unsynced >= SYNC_EVERY_BYTES || fetched.len() == folder::SIDE_BY_SIDE {
-                complete(std::mem::take(&mut fetched)).await?;
-                unsynced = 0;
+                self.fetch_file(from, index, &path, *size).await?;
+                unchecked.push(Part { name: name.clone(), path: self.part(index), size: *size }).await?;
             }
         }
-        complete(fetched).await?;
-        let scrubbed = self.scrub(&manifest).await;
-        connection.sender.post(&Request::Done);
-        scrubbed?;
-        Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position, donor)?)
+        tracing::info!("the checkpoint has arrived; checking its last files before it is used");
+        unchecked.finish().await?;
+        Ok(blocking(move || E::check_checkpoint(&files)).await?)
     }
 
     /// Waits until the disk can take all that is left to fetch. Half a checkpoint is of no use, and filling
@@ -217,30 +243,6 @@ impl<E: Engine> Recipient<'_, E> {
         }
     }
 
-    /// The checksums of the transfer cannot show damage that the donor's files had already. Once
-    /// installed, such rows would count as a second copy of the data.
-    async fn scrub(&self, manifest: &Manifest) -> Result<(), Failure> {
-        tracing::info!("the checkpoint has arrived; reading it through before it is used");
-        let (dir, (read, mut progress)) = (self.dir(), mpsc::unbounded_channel());
-        let scrubbing = blocking(move || {
-            match E::scrub_checkpoint(&dir.files(), &mut |bytes| read.send(bytes).is_ok()) {
-                Ok(()) => Ok(()),
-                Err(Fault::Corrupt(why)) => {
-                    dir.clear()?;
-                    Err(Failure::Declined(format!("its rows are damaged ({why})")))
-                }
-                Err(fault) => Err(io::Error::other(fault).into()),
-            }
-        });
-        let showing = async {
-            *self.state.rebuild.lock() = Some(Rebuild::new(manifest.position, Meter::of(manifest.bytes())));
-            while let Some(bytes) = progress.recv().await {
-                self.advance(bytes);
-            }
-        };
-        tokio::join!(scrubbing, showing).0
-    }
-
     fn advance(&self, bytes: u64) {
         if let Some(Rebuild { meter, .. }) = &mut *self.state.rebuild.lock() {
             meter.set_left(meter.left().saturating_sub(bytes));
@@ -255,28 +257,24 @@ impl<E: Engine> Recipient<'_, E> {
         size: u64,
     ) -> Result<(), Failure> {
         let part = self.part(index);
-        let file = Arc::new(File::options().create(true).read(true).append(true).open(&part)?);
-        let (mut offset, reading) = (file.metadata()?.len(), file.clone());
+        let file = File::options().create(true).truncate(false).read(true).write(true).open(&part)?;
+        let offset = file.metadata()?.len();
         // The request goes first, so that both ends hash what was sent before at the same time.
         from.sender.post(&Request::Read { index, offset });
-        let mut hash = Xxh3::new();
-        hash = blocking(move || hash_next(&reading, offset, &mut hash).map(|()| hash)).await?;
-        let checksum = loop {
-            let chunk = match receive(from).await? {
-                Piece::Chunk(chunk) => chunk,
-                Piece::End(checksum) => break checksum,
-            };
-            hash.update(&chunk);
-            let (file, length) = (file.clone(), chunk.len() as u64);
-            let must_sync = offset / SYNC_EVERY_BYTES != (offset + length) / SYNC_EVERY_BYTES;
-            blocking(move || {
-                (&*file).write_all(&chunk).and_then(|()| if must_sync { file.sync_data() } else { Ok(()) })
-            })
-            .await?;
-            offset += length;
-            self.advance(length);
+        let (to_disk, chunks) = mpsc::channel(QUEUED_CHUNKS);
+        let receiving = async move {
+            loop {
+                let chunk = match receive(from).await? {
+                    Piece::Chunk(chunk) => chunk,
+                    Piece::End(checksum) => return Ok::<_, Failure>(checksum),
+                };
+                self.advance(chunk.len() as u64);
+                to_disk.send(chunk).await.map_err(io::Error::other)?;
+            }
         };
-        if (checksum, size) != (hash.digest(), offset) {
+        let (written, checksum) =
+            tokio::join!(blocking(move || parts::write(&file, offset, chunks)), receiving);
+        if written? != (checksum?, size) {
             // Most likely a part that a power cut left torn.
             fs::remove_file(&part)?;
             return Err(Failure::Unreachable(format!("{} arrived damaged", path.display())));
@@ -324,15 +322,4 @@ impl<E: Engine> Recipient<'_, E> {
     fn dir(&self) -> CheckpointDir {
         CheckpointDir(self.incoming.clone())
     }
-}
-
-/// Makes each part durable, and moves it to its real path.
-async fn complete(parts_and_paths: Vec<(PathBuf, PathBuf)>) -> io::Result<()> {
-    blocking(move || {
-        folder::side_by_side(&parts_and_paths, |(part, path)| {
-            File::open(part)?.sync_all()?;
-            folder::rename(part, path)
-        })
-    })
-    .await
 }

@@ -87,7 +87,12 @@ impl Driver for RowStoreDriver {
 
 /// A copy's checksums cannot show damage that the original had already, so every page is read first.
 fn open_scrubbed(store: &Store) -> Result<RowStore> {
-    RowStore::scrub_checkpoint(&store.rows(), &mut |_| true)?;
+    // Subfolders hold no rows, only the links that a scrub has left.
+    for (name, _) in synod_runtime::Listing::of(&store.rows())?.files.iter().filter(|it| !it.0.contains('/'))
+    {
+        RowStore::check_file(name, &store.rows().join(name))?;
+    }
+    RowStore::check_checkpoint(&store.rows())?;
     Ok(RowStore::open(&store.rows(), &store.config)?)
 }
 

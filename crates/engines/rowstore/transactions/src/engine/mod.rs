@@ -5,6 +5,7 @@
 //! in it, so after a crash the engine holds some whole prefix of the log and knows which.
 
 mod ceilings;
+mod check;
 mod gate;
 mod latency;
 mod pending;
@@ -18,10 +19,10 @@ use std::sync::Arc;
 use synod_types::{Position, Tip};
 use tokio::sync::watch;
 
+pub use check::{check_checkpoint, check_file};
 pub(crate) use gate::READ_THREADS;
 use gate::ReadGate;
 pub(crate) use rocks::Rocks;
-pub use rocks::scrub_checkpoint;
 
 use crate::data::Version;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};

@@ -360,15 +360,6 @@ fn scrub_step(
     cursor.status().map(|()| None)
 }
 
-/// Reads every row of a checkpoint that no store has open, as a scrub does. It blocks the calling thread.
-pub fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Fault> {
-    let mut resume = Some(Vec::new());
-    while let Some(from) = resume {
-        resume = scrub_step(dir, &from, pace).map_err(classify)?;
-    }
-    Ok(())
-}
-
 fn read_tip(db: &DB) -> Result<Tip, Fault> {
     match db.get(TIP_KEY).map_err(classify)?.as_deref() {
         None => Ok(Tip::default()),
@@ -394,12 +385,14 @@ fn unreadable(what: &str) -> Fault {
     Fault::Corrupt(format!("{what} cannot be read"))
 }
 
+pub(super) fn classify(error: rocksdb::Error) -> Fault {
+    classify_message(error.into_string())
+}
+
 /// Tells damage, which a peer's checkpoint repairs, from a full disk and from one that is failing.
-fn classify(error: rocksdb::Error) -> Fault {
-    let kind = error.kind();
-    let text = error.into_string();
+pub(super) fn classify_message(text: String) -> Fault {
     // RocksDB calls a missing file an I/O error, and a damaged footer or CURRENT all sorts of things.
-    if kind != ErrorKind::IOError || text.contains("No such file") {
+    if !text.starts_with("IO error") || text.contains("No such file") {
         Fault::Corrupt(text)
     } else if text.contains("No space left") || text.contains("quota exceeded") {
         Fault::Full(text)
