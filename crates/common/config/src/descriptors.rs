@@ -5,8 +5,8 @@
 
 use rustix::process::{Resource, getrlimit};
 
-/// The most files that the engine keeps open. It reopens the others as they are needed.
-const ENGINE_FILES: usize = 4096;
+/// The most files that the engine keeps open, which is enough for 4 TB. It reopens the others as they are needed.
+const ENGINE_FILES: usize = 32_768;
 
 /// The descriptors kept for the binlog, the scrubber, checkpoints, metrics, and the ports that the cluster
 /// uses.
@@ -32,7 +32,8 @@ impl Descriptors {
         Self::under(limit.unwrap_or(usize::MAX))
     }
 
-    fn under(limit: usize) -> Self {
+    /// The shares of `limit` descriptors.
+    pub fn under(limit: usize) -> Self {
         let engine = ENGINE_FILES.min(limit / 4);
         let clients = limit - engine - OTHER_FILES.min(limit / 2);
         let (logins, closing) = (clients.div_ceil(8), clients.div_ceil(16));

@@ -1,6 +1,6 @@
 //! Compiles the few lines of C++ that reach the parts of RocksDB which its C interface leaves out.
 
-const SOURCES: [&str; 1] = ["src/engine/check.cc"];
+const SOURCES: [&str; 2] = ["src/engine/check.cc", "src/engine/cold/files.cc"];
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys names its folder");

@@ -59,19 +59,24 @@ impl Options {
         self.sixteenths(5)
     }
 
-    /// All of the engine's write buffers.
+    /// All of the engine's write buffers. Larger ones would only make each insert slower.
     pub(crate) fn write_buffer_bytes(&self) -> usize {
-        self.sixteenths(4)
+        self.sixteenths(4).min(512 << 20)
     }
 
-    /// The primary's hot rows.
+    /// The primary's hot rows. They also get what the write buffers cannot use.
     pub(crate) fn hot_row_bytes(&self) -> usize {
-        self.sixteenths(3)
+        self.sixteenths(7) - self.write_buffer_bytes()
     }
 
-    /// What a replica remembers of the log's changes. It has no hot rows, so this is part of their share.
+    /// A replica's list of the changes that its engine has not got yet. It has no hot rows, so this is part of their share.
     pub(crate) fn recent_change_bytes(&self) -> usize {
-        self.sixteenths(2)
+        self.sixteenths(1)
+    }
+
+    /// A replica's hashes of rows that were updated earlier, each of which can save it a read. They get the rest of that share.
+    pub(crate) fn row_hash_bytes(&self) -> usize {
+        self.hot_row_bytes() - self.recent_change_bytes()
     }
 
     /// Change records that are sequenced or chosen but not in the engine. The rows they pin in the

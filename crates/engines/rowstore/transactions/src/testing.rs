@@ -113,3 +113,17 @@ pub fn tamper(dir: &Path, database: &str, table: &str) -> serde_json::Value {
     store.close().expect("the store closes");
     table.to_json(&altered)
 }
+
+/// A temporary folder whose files can leave the page cache, as they cannot if `/tmp` is in memory.
+pub fn folder_on_disk() -> TempDir {
+    TempDir::new_in("/var/tmp").expect("a temporary folder")
+}
+
+/// Drops the files in `dir` from the page cache, so that reading them goes to the disk.
+pub fn forget_cached_pages(dir: &Path) {
+    let entries = std::fs::read_dir(dir).expect("the folder exists").flatten();
+    for file in entries.filter_map(|entry| std::fs::File::open(entry.path()).ok()) {
+        file.sync_all().expect("the file can be synced");
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).expect("the kernel takes advice");
+    }
+}

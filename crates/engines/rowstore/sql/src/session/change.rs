@@ -13,7 +13,7 @@ use crate::syntax::Parameters;
 use crate::syntax::ast::{self, Action, Define, Statement, TableName};
 use crate::{Done, Sink, plan};
 
-/// How many statements, and keys of each, are read ahead: more than any payment has.
+/// How many statements, and keys in all, are read ahead: more than any payment has.
 const MAX_AHEAD: usize = 16;
 
 impl Session {
@@ -45,23 +45,30 @@ impl Session {
         Ok(())
     }
 
-    /// Reads the rows that the coming changes of the open transaction name, before it takes any
-    /// lock. This works out their keys twice, so it is only worth it for a client whose rows others want.
+    /// Reads the rows that the coming changes of the open transaction name, before it takes any lock. This works out
+    /// their keys twice, so it is only worth it for a client whose rows others want, or whose rows may be on disk.
     /// Whatever fails here fails again in its turn, and is reported then.
     pub(super) async fn read_ahead(&mut self, coming: &[Planned<'_>], parameters: &Parameters<'_>) {
+        let mut keys = Vec::new();
         for planned in coming.iter().take(MAX_AHEAD) {
-            let Statement::Change(change) = planned.statement else { return };
-            let context = self.context(&self.catalog, Binding::Values(parameters.values));
-            let keys = work::step(|| match planned.change(context.catalog.position()) {
-                Some(plan) => run::known_keys(plan, parameters, MAX_AHEAD),
-                None => run::known_keys(&plan::change(&context, change)?, parameters, MAX_AHEAD),
+            let Statement::Change(change) = planned.statement else { break };
+            let (context, most) =
+                (self.context(&self.catalog, Binding::Values(parameters.values)), MAX_AHEAD - keys.len());
+            let known = work::step(|| match planned.change(context.catalog.position()) {
+                Some(plan) => run::known_keys(plan, parameters, most),
+                None => run::known_keys(&plan::change(&context, change)?, parameters, most),
             });
-            let Ok(keys) = keys.await else { return };
-            let State::Open(open) = &mut self.state else { return };
-            for key in keys {
-                if open.txn.read_ahead(key).await.is_err() {
-                    return;
-                }
+            let Ok(known) = known.await else { break };
+            keys.extend(known);
+        }
+        let State::Open(open) = &mut self.state else { return };
+        if self.admission.engine().is_cold() {
+            _ = open.txn.warm(&keys).await;
+            return;
+        }
+        for key in keys {
+            if open.txn.read_ahead(key).await.is_err() {
+                return;
             }
         }
     }

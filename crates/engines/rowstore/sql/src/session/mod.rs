@@ -259,7 +259,9 @@ impl Session {
             }
             self.run(StatementCall { planned, parameters, sink, more_results }).await?;
             self.progress.statements += 1;
-            if self.met_contention && matches!(planned.statement, Statement::Begin { .. }) {
+            if matches!(planned.statement, Statement::Begin { .. })
+                && (self.met_contention || self.admission.engine().is_cold())
+            {
                 Box::pin(self.read_ahead(statements.as_slice(), parameters)).await;
             }
             if sink.is_full() {

@@ -9,7 +9,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use synod_types::Position;
+use tokio::runtime::Handle;
 
 use super::Layer;
 use super::recent::{Recalled, RecentChanges, Trace};
@@ -18,8 +20,8 @@ use crate::data::Version;
 use crate::engine::{self, READ_THREADS, ScanLength};
 use crate::{Catalog, Direction, Fault, Key, KeyRange, Result, Row};
 
-/// Fewer reads than this are not worth another thread, unless they go to the disk.
-const QUICK_READS_PER_THREAD: usize = 32;
+/// Fewer reads than this are not worth another thread. It is also how many each thread has under way at once.
+const READS_PER_THREAD: usize = 32;
 /// Fewer reads than this are not worth starting a scan.
 const READS_PER_SCAN: usize = 256;
 
@@ -72,34 +74,52 @@ pub(super) async fn check(
             break;
         }
     }
-    Ok(first_of([difference, read_and_compare(&unread, Arc::new(rows)).await?]))
+    Ok(first_of([difference, read_and_compare(unread, Arc::new(rows)).await?]))
 }
 
-async fn read_and_compare(unread: &[Expected], rows: Arc<Sources>) -> Result<Option<Difference>> {
-    let least = if rows.engine.is_quick() { QUICK_READS_PER_THREAD } else { 1 };
-    if unread.len() <= least {
-        for expected in unread {
-            let found = match expected.in_layers(&rows) {
-                Some(version) => version,
-                None => engine::fetch(&rows.engine, &expected.key).await?,
-            };
-            if let Some(difference) = expected.compare(found.row) {
-                return Ok(Some(difference));
-            }
+async fn read_and_compare(unread: Vec<Expected>, rows: Arc<Sources>) -> Result<Option<Difference>> {
+    let (difference, unread, per_thread) = match unread.len() {
+        ..=READS_PER_THREAD => {
+            let (difference, slow) = compare_without_blocking(unread, &rows).await;
+            (difference, slow, 1)
         }
-        return Ok(None);
-    }
-    let reads = unread.chunks(unread.len().div_ceil(READ_THREADS).max(least)).map(|share| {
-        let (share, reader) = (share.to_vec(), rows.clone());
+        count => (None, unread, count.div_ceil(READ_THREADS).max(READS_PER_THREAD)),
+    };
+    let reads = unread.chunks(per_thread).map(|share| {
+        let (mut share, reader) = (share.to_vec(), rows.clone());
         rows.engine.gate().off_thread(move || {
+            share.drain(..count_neighbors(&share, &reader)?);
+            let (difference, slow) = Handle::current().block_on(compare_without_blocking(share, &reader));
             let compare = |expected: &Expected| {
-                let found = expected.in_layers(&reader).map_or_else(|| reader.engine.get(&expected.key), Ok);
-                found.map(|found| expected.compare(found.row)).transpose()
+                reader.engine.get(&expected.key).map(|found| expected.compare(found.row)).transpose()
             };
-            share[count_neighbors(&share, &reader)?..].iter().find_map(compare).transpose()
+            Ok(first_of([difference, slow.iter().find_map(compare).transpose()?]))
         })
     });
-    Ok(first_of(try_join_all(reads).await?))
+    Ok(first_of(try_join_all(reads).await?.into_iter().chain([difference])))
+}
+
+/// Compares rows, reading those that are on disk side by side. Returns the first difference, and the rows before it that
+/// only a blocking read can get.
+async fn compare_without_blocking(
+    unread: Vec<Expected>,
+    rows: &Sources,
+) -> (Option<Difference>, Vec<Expected>) {
+    let read = |expected: Expected| async move {
+        match expected.in_layers(rows) {
+            None => (engine::try_fetch(&*rows.engine, &expected.key).await, expected),
+            found => (found, expected),
+        }
+    };
+    let (mut reads, mut slow) = (stream::iter(unread).map(read).buffered(READS_PER_THREAD), Vec::new());
+    while let Some((found, expected)) = reads.next().await {
+        match found.map(|found| expected.compare(found.row)) {
+            None => slow.push(expected),
+            Some(None) => {}
+            Some(difference) => return (difference, slow),
+        }
+    }
+    (None, slow)
 }
 
 /// How many of the first of these lie in the engine one after another, just as expected. Those of a large transaction often

@@ -61,9 +61,8 @@ impl Trace {
 impl RecentChanges {
     pub fn new(since: Position, options: &Options) -> Self {
         let [old, young] = [since; 2].map(|through| Generation { through, rows: HashMap::new() });
-        let share = options.recent_change_bytes();
-        let updated = vec![NO_ROW; share / 4 / size_of::<u64>()];
-        Self { since, old, young, max_generation: share / 4 / CHANGE_BYTES, updated }
+        let updated = vec![NO_ROW; options.row_hash_bytes() / size_of::<u64>()];
+        Self { since, old, young, max_generation: options.recent_change_bytes() / 2 / CHANGE_BYTES, updated }
     }
 
     pub fn since(&self) -> Position {

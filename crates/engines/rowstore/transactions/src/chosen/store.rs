@@ -167,6 +167,11 @@ impl Store {
         }
     }
 
+    /// Whether transactions have lately had to read their rows from the disk.
+    pub fn is_cold(&self) -> bool {
+        self.engine_rows().gate().has_read_directly()
+    }
+
     /// Frees what only a replica needs.
     pub(crate) fn forget_recent_changes(&self) {
         self.shared().recent.lock().take();

@@ -5,10 +5,10 @@
 //! the engine has ever held. With ordinary rows there is room for more reads than there are threads.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Error, Result};
 
@@ -20,8 +20,29 @@ const ROOM_BYTES: usize = 256 << 20;
 /// thread each, hundreds of reads spend the cores on waking one another, and keep the log node from running.
 pub(crate) const READ_THREADS: usize = 16;
 
+/// The most direct reads in flight. That is 128,000 a second on a disk that takes a millisecond.
+pub(super) const DIRECT_READS: usize = 128;
+
+/// A direct read is remembered for this many writes of the engine.
+const WRITES_UNTIL_FORGOTTEN: u8 = 2;
+
+/// A direct read's place among those in flight, and the room for its buffer.
+pub(super) struct DirectRoom {
+    place: Option<OwnedSemaphorePermit>,
+    _bytes: OwnedSemaphorePermit,
+}
+
+impl DirectRoom {
+    /// Gives up the place. The buffer keeps its room until this is dropped.
+    pub fn end_read(&mut self) {
+        self.place = None;
+    }
+}
+
 pub(crate) struct ReadGate {
     room: Arc<Semaphore>,
+    direct_reads: Arc<Semaphore>,
+    writes_until_forgotten: AtomicU8,
     largest_row: AtomicUsize,
     /// Only its pool of blocking threads is used. They start when needed, and end when idle.
     pool: Option<Runtime>,
@@ -35,6 +56,8 @@ impl ReadGate {
             .build();
         Self {
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
+            direct_reads: Arc::new(Semaphore::new(DIRECT_READS)),
+            writes_until_forgotten: AtomicU8::new(0),
             largest_row: largest_row.into(),
             pool: Some(pool.expect("a runtime without drivers asks nothing of the system")),
         }
@@ -43,6 +66,23 @@ impl ReadGate {
     /// Takes note of a row that is about to be written, and returns whether it is the largest so far.
     pub fn widen_for(&self, row_bytes: usize) -> bool {
         self.largest_row.fetch_max(row_bytes, Relaxed) < row_bytes
+    }
+
+    /// Waits for a place for a direct read, and gives `None` if there is no room for its `bytes`. It does not wait for room,
+    /// since the caller may hold some already, and could deadlock with a read of a long row.
+    pub(super) async fn admit_direct_read(&self, bytes: usize) -> Option<DirectRoom> {
+        self.writes_until_forgotten.store(WRITES_UNTIL_FORGOTTEN, Relaxed);
+        let place = self.direct_reads.clone().acquire_owned().await.ok();
+        Some(DirectRoom { place, _bytes: self.room.clone().try_acquire_many_owned(bytes as u32).ok()? })
+    }
+
+    /// Whether a read has lately had to go to the disk.
+    pub fn has_read_directly(&self) -> bool {
+        self.writes_until_forgotten.load(Relaxed) > 0
+    }
+
+    pub(super) fn count_write(&self) {
+        _ = self.writes_until_forgotten.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
     }
 
     /// Runs a read on a thread that may wait for the disk, once there is room for it.

@@ -1,4 +1,4 @@
-//! Decides whether a read that misses the engine's cache is worth sending to another thread.
+//! Decides whether the start of a scan is worth sending to another thread.
 //!
 //! While the operating system's cache holds the files, such a read takes less time than the two
 //! changes of thread would, and the reader may hold a hot row's lock all the while. Once reads

@@ -6,6 +6,7 @@
 
 mod ceilings;
 mod check;
+mod cold;
 mod gate;
 mod latency;
 mod pending;
@@ -20,6 +21,7 @@ use synod_types::{Position, Tip};
 use tokio::sync::watch;
 
 pub use check::{check_checkpoint, check_file};
+pub(crate) use cold::try_fetch;
 pub(crate) use gate::READ_THREADS;
 use gate::ReadGate;
 pub(crate) use rocks::Rocks;
@@ -33,7 +35,7 @@ pub(crate) const MAX_QUICK_ROW_BYTES: usize = 512 << 10;
 
 /// A readable view of the engine's rows, which is either frozen or always the newest.
 pub(crate) trait ReadView: Send + Sync + 'static {
-    /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
+    /// Whether scans have lately been quick enough to wait for.
     fn is_quick(&self) -> bool;
 
     /// The gate through which reads go to another thread, which bounds their memory.
@@ -42,8 +44,8 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     /// Whether `key` is known to have no row, without a search.
     fn rules_out(&self, key: &Key) -> bool;
 
-    /// Reads a row if it is short, and that needs no file.
-    fn get_cached(&self, key: &Key) -> Result<Lookup>;
+    /// Reads a row if it is short. It reports no fault, because [`try_fetch`] makes reads fail on purpose.
+    fn try_get(&self, key: &Key) -> Option<Version>;
 
     /// Reads a row.
     fn get(&self, key: &Key) -> Result<Version>;
@@ -59,13 +61,6 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     ) -> Result<()>;
 }
 
-/// What came of trying to read a row cheaply.
-pub(crate) enum Lookup {
-    Found(Version),
-    NotCached,
-    TooLong,
-}
-
 /// How much a scan is expected to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ScanLength {
@@ -79,10 +74,8 @@ pub(crate) type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a
 
 /// Reads a row without letting the disk hold up the other tasks of this thread.
 pub(crate) async fn fetch(rows: &Arc<dyn ReadView>, key: &Key) -> Result<Version> {
-    match rows.get_cached(key)? {
-        Lookup::Found(version) => return Ok(version),
-        Lookup::NotCached if rows.is_quick() => return rows.get(key),
-        Lookup::NotCached | Lookup::TooLong => {}
+    if let Some(version) = try_fetch(&**rows, key).await {
+        return Ok(version);
     }
     let (reader, key) = (rows.clone(), key.clone());
     rows.gate().off_thread(move || reader.get(&key)).await

@@ -12,15 +12,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
-use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
+use rocksdb::{DB, ReadOptions, Snapshot, WriteBatch, WriteOptions};
 use synod_types::{Position, Tip, codec};
 
 use super::ceilings::Ceilings;
 use super::latency::ReadLatency;
 use super::pending::PendingSpace;
 use super::{
-    FirstFault, Lookup, MAX_QUICK_ROW_BYTES, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine,
-    Update, tuning,
+    FirstFault, MAX_QUICK_ROW_BYTES, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine, Update,
+    tuning,
 };
 use crate::data::{Version, varint};
 use crate::read_mostly::ReadMostly;
@@ -63,7 +63,8 @@ struct Shared {
 struct OpenDb {
     /// These borrow `db`, and are declared first so that they are dropped first.
     snapshots: Mutex<HashMap<u64, Arc<Snapshot<'static>>>>,
-    cached_only: ReadOptions,
+    /// Kept, since making them for each read would cost an allocation.
+    newest: ReadOptions,
     db: Box<DB>,
 }
 
@@ -75,10 +76,9 @@ impl Rocks {
         let largest_row = db.get(LARGEST_ROW_KEY).map_err(classify)?.unwrap_or_default();
         let largest_row = varint::take(&mut &largest_row[..]).unwrap_or(0) as usize;
         let [newest_gate, snapshot_gate] = [largest_row; 2].map(ReadGate::new);
-        let mut cached_only = ReadOptions::default();
-        cached_only.set_read_tier(ReadTier::BlockCache);
+        let newest = ReadOptions::default();
         let pending = PendingSpace::of(&db, options);
-        let open = ReadMostly::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
+        let open = ReadMostly::new(Some(OpenDb { snapshots: Mutex::default(), newest, db }));
         let shared = Arc::new(Shared {
             open,
             first_fault,
@@ -152,6 +152,7 @@ impl StorageEngine for Rocks {
     }
 
     fn write(&self, update: &Update<'_>) -> Result<()> {
+        self.shared.newest_gate.count_write();
         let mut batch = WriteBatch::default();
         batch.put(TIP_KEY, codec::encode(&(FORMAT, update.tip)));
         if let Some(catalog) = update.catalog {
@@ -225,16 +226,16 @@ impl OpenDb {
         options
     }
 
-    fn get(&self, key: &Key, options: &ReadOptions, max_bytes: usize) -> Result<Lookup, Fault> {
-        match self.db.get_pinned_opt(key.as_bytes(), options) {
-            Ok(None) => Ok(Lookup::Found(Version::default())),
-            Ok(Some(stored)) if stored.len() > max_bytes => Ok(Lookup::TooLong),
-            Ok(Some(stored)) => {
+    /// Gives `None` for a row of more than `max_bytes`.
+    fn get(&self, key: &Key, snapshot: Option<u64>, max_bytes: usize) -> Result<Option<Version>, Fault> {
+        let options = if snapshot.is_some() { &self.read_options(snapshot) } else { &self.newest };
+        match self.db.get_pinned_opt(key.as_bytes(), options).map_err(classify)? {
+            None => Ok(Some(Version::default())),
+            Some(stored) if stored.len() > max_bytes => Ok(None),
+            Some(stored) => {
                 let (position, row) = split_stored(&stored)?;
-                Ok(Lookup::Found(Version { position, row: Some(Row::from_bytes(row)) }))
+                Ok(Some(Version { position, row: Some(Row::from_bytes(row)) }))
             }
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(Lookup::NotCached),
-            Err(error) => Err(classify(error)),
         }
     }
 
@@ -269,28 +270,17 @@ impl ReadView for Reader {
         self.shared.ceilings.rules_out(key)
     }
 
-    fn get_cached(&self, key: &Key) -> Result<Lookup> {
-        self.shared.with(|open| {
-            if self.rules_out(key) {
-                return Ok(Lookup::Found(Version::default()));
-            }
-            if self.snapshot.is_none() {
-                return open.get(key, &open.cached_only, MAX_QUICK_ROW_BYTES);
-            }
-            let mut options = open.read_options(self.snapshot);
-            options.set_read_tier(ReadTier::BlockCache);
-            open.get(key, &options, MAX_QUICK_ROW_BYTES)
-        })
+    fn try_get(&self, key: &Key) -> Option<Version> {
+        let open = self.shared.open.read();
+        let open = open.as_ref()?;
+        if self.rules_out(key) {
+            return Some(Version::default());
+        }
+        open.get(key, self.snapshot, MAX_QUICK_ROW_BYTES).ok()?
     }
 
     fn get(&self, key: &Key) -> Result<Version> {
-        self.shared.with(|open| {
-            let options = open.read_options(self.snapshot);
-            match self.shared.latency.time(|| open.get(key, &options, usize::MAX))? {
-                Lookup::Found(version) => Ok(version),
-                Lookup::NotCached | Lookup::TooLong => Err(unreadable("a row")),
-            }
-        })
+        self.shared.with(|open| open.get(key, self.snapshot, usize::MAX)?.ok_or_else(|| unreadable("a row")))
     }
 
     fn scan(

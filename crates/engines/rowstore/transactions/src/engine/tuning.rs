@@ -7,16 +7,17 @@ use crate::Options;
 /// One write buffer is being filled, one is being flushed, and two more ride out a slow disk.
 const WRITE_BUFFERS: usize = 4;
 
-/// Larger buffers only make each insert slower.
-const MAX_WRITE_BUFFER_BYTES: usize = 128 << 20;
-
 /// The share of a write buffer that its filter takes.
 const BUFFER_FILTER_RATIO: f64 = 0.02;
 
 /// One of these jobs flushes, and the rest compact.
 const BACKGROUND_JOBS: i32 = 4;
 
-const FILE_BYTES: u64 = 128 << 20;
+pub(super) const FILE_BYTES: u64 = 128 << 20;
+
+/// About what a full file of rows of 100 bytes pins while it is open.
+const PINNED_BYTES_PER_FILE: usize = 64 << 10;
+const MIN_OPEN_FILES: usize = 4096;
 
 /// The room that the compactions of a large store take at once. Each merges one file with the ten or so that
 /// it overlaps in the next level. This is not a limit: a backlog in level 0 can be larger.
@@ -48,7 +49,13 @@ fn start_compaction_threads() {
 }
 
 fn buffer_bytes(options: &Options) -> usize {
-    (options.write_buffer_bytes() / WRITE_BUFFERS).min(MAX_WRITE_BUFFER_BYTES)
+    options.write_buffer_bytes() / WRITE_BUFFERS
+}
+
+/// Every file should stay open, since opening one takes several reads. But each pins the top of its index and its filter in
+/// the block cache, so a small cache allows fewer.
+fn open_files(options: &Options) -> usize {
+    options.open_files.min((options.block_cache_bytes() / PINNED_BYTES_PER_FILE).max(MIN_OPEN_FILES))
 }
 
 fn staggered_buffer_bytes(options: &Options) -> usize {
@@ -61,7 +68,7 @@ pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
 
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
-    let mut db = common(options.open_files).get_options_from_string(GENTLE_WRITES).expect("valid options");
+    let mut db = common(open_files(options)).get_options_from_string(GENTLE_WRITES).expect("valid options");
     db.set_bytes_per_sync(WRITE_STEP_BYTES);
     db.set_writable_file_max_buffer_size(WRITE_STEP_BYTES);
     db.create_if_missing(true);
@@ -70,6 +77,7 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     // This returns a copy that keeps none of the bindings' own handles alive.
     let mut db = db.get_options_from_string(BLOCKS).expect("valid options");
 
+    db.set_env(super::cold::env());
     db.set_write_buffer_size(staggered_buffer_bytes(options));
     db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
     // Every insert first asks for a key that is not there. A filter answers without a search.

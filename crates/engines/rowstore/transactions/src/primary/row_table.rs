@@ -130,6 +130,16 @@ impl RowTable {
         Ok(claim)
     }
 
+    /// Locks a row only if the table has no slot for it, and so never waits.
+    pub fn lock_if_absent<'a>(&'a self, key: &'a Key, owner: Owner) -> Option<Claim<'a>> {
+        let (hash, stripe) = self.stripe(key);
+        let mut shard = stripe.shard.lock();
+        shard.find(hash, key).is_none().then(|| {
+            shard.admit(hash, key.clone(), owner);
+            Claim { table: self, key, owner, version: None, waited: false, shared: false }
+        })
+    }
+
     async fn sleep(
         &self,
         key: &Key,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use synod_types::Position;
@@ -152,6 +153,24 @@ impl Held {
             }
         }
         Ok(())
+    }
+
+    /// Brings rows into the row table, reading them side by side. Each is locked only while it is read, and this waits for
+    /// no lock, so it cannot deadlock.
+    pub async fn warm(&self, keys: &[Key]) -> Result<()> {
+        let (primary, owner) = (&self.primary, self.owner);
+        let mut loads = Vec::new();
+        for key in keys.iter().filter(|key| !primary.store().engine_rows().rules_out(key)) {
+            let Some(claim) = primary.rows().lock_if_absent(key, owner) else { continue };
+            loads.push(async move {
+                let version = primary.load(key).await?;
+                claim.keep();
+                let released = ReleasedRow { existed: version.row.is_some(), version };
+                primary.rows().release(key, owner, Some(released), primary.store().written());
+                Ok(())
+            });
+        }
+        try_join_all(loads).await.map(drop)
     }
 
     /// Locks a row. Unless `increments` is empty, it is all that will be done to the row.

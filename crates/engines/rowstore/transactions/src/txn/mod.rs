@@ -154,6 +154,12 @@ impl Transaction {
         self.writer()?.read_ahead(key).await
     }
 
+    /// Brings rows that it is going to lock into memory, all at once. This changes no answer, and is worth its cost only
+    /// while the store [`is_cold`](crate::Store::is_cold).
+    pub async fn warm(&mut self, keys: &[Key]) -> Result<()> {
+        self.writer()?.warm(keys).await
+    }
+
     /// Whether it has had to wait for any lock.
     pub fn has_waited(&self) -> bool {
         self.held().is_some_and(|held| held.has_waited)

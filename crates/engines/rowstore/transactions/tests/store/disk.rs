@@ -58,6 +58,70 @@ async fn a_checkpoint_opens_cold_with_every_row_and_takes_writes() {
     assert_eq!(store.scrub(&mut |_| true), Ok(()));
 }
 
+/// A store with the rows of `path`, whose file is open but in no cache.
+async fn cold_copy(path: &Path) -> (Store, TempDir) {
+    let dir = testing::folder_on_disk();
+    for file in fs::read_dir(path).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.path().join(file.file_name())).unwrap();
+    }
+    let store = open(dir.path()).unwrap();
+    Accounts::of(&store).get(&mut store.begin(), 1).await.unwrap();
+    testing::forget_cached_pages(dir.path());
+    (store, dir)
+}
+
+#[tokio::test]
+async fn warming_cold_rows_loses_no_update_and_leaves_no_lock() {
+    const PAYERS: i64 = 8;
+    let (_dir, path) = stored_bank().await;
+    let (store, _dir) = cold_copy(&path).await;
+    let (accounts, term) = (Accounts::of(&store), store.promote(Epoch(21)));
+    let pairs = || (1..ROWS / 2).step_by(500).map(|id| [id, ROWS - id]);
+    let pay = async |payer| {
+        for ids in pairs() {
+            let (mut txn, keys) = (term.primary().begin(), ids.map(|id| accounts.key(id)));
+            match payer % 2 {
+                0 => _ = would_wait(txn.warm(&keys)),
+                _ => txn.warm(&keys).await.unwrap(),
+            }
+            for id in ids {
+                accounts.add(&mut txn, id, 1).await.unwrap();
+            }
+            let _ = txn.commit(&mut None).await.unwrap();
+        }
+    };
+    futures_util::future::join_all((0..PAYERS).map(pay)).await;
+    assert!(store.is_cold());
+    for id in pairs().flatten() {
+        assert_eq!(accounts.lock(&mut term.primary().begin(), id).await, Ok(Some(id + PAYERS)));
+    }
+}
+
+/// The few rows of one batch are read by the caller, and the many of the other on threads.
+#[tokio::test]
+async fn a_replica_finds_a_wrong_row_among_those_that_it_reads_from_disk() {
+    for step in [1999, 7] {
+        let (_dir, path) = stored_bank().await;
+        let ((primary, _first), (sound, _second)) = (cold_copy(&path).await, cold_copy(&path).await);
+        testing::tamper(&path, "bank", "accounts");
+        let (tampered, third) = cold_copy(&path).await;
+        tampered.close().unwrap();
+        let tampered = open(third.path()).unwrap();
+        testing::forget_cached_pages(third.path());
+
+        let (accounts, term) = (Accounts::of(&primary), primary.promote(Epoch(21)));
+        let mut txn = term.primary().begin();
+        for id in (2..=ROWS).rev().step_by(step).chain([1]) {
+            accounts.add(&mut txn, id, 1).await.unwrap();
+        }
+        let _ = txn.commit(&mut None).await.unwrap();
+        let batch = term.take_batch().unwrap();
+        assert_eq!(sound.apply(batch.clone()).await, Ok(()));
+        let refused = tampered.apply(batch).await.unwrap_err().to_string();
+        assert!(refused.contains("row id = 1 has balance = 0 here"), "{refused}");
+    }
+}
+
 #[tokio::test]
 async fn a_folder_has_one_store_and_closing_frees_it_despite_old_readers() {
     let (_dir, path) = stored_bank().await;
