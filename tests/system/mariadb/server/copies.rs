@@ -111,6 +111,40 @@ async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_a
     payments.finish().await.check(&cluster).await;
 }
 
+/// A sparse file makes each donor's rows look larger than its disk. The copy leaves it out.
+#[tokio::test]
+async fn donors_without_room_for_a_copy_stream_their_rows_and_a_broken_stream_starts_over() {
+    let cluster = mariadb(3).trimming().proxied().start().await;
+    let payments = cluster.pay().await;
+    cluster.write("CREATE VIEW one AS SELECT 1").await;
+    outgrow_the_log(&cluster).await;
+    let member = replica(&cluster).await;
+    cluster.kill(store(member));
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+    for donor in cluster.others(member) {
+        let ballast = std::fs::File::create(cluster.data(store(donor)).join("engine/ballast")).unwrap();
+        ballast.set_len(15 << 40).unwrap();
+        cluster.link(Link::Store(member, donor)).cut_replies_after(2 << 20);
+    }
+    cluster.spawn(store(member));
+    cluster.wait_for_output(store(member), "as a stream").await;
+    let incoming = cluster.data(store(member)).join("incoming");
+    wait_until("the unpacking to begin", async || {
+        incoming.read_dir().is_ok_and(|mut it| it.next().is_some())
+    })
+    .await;
+    cluster.kill(store(member));
+    cluster.heal();
+    cluster.spawn(store(member));
+    wait_for_rebuilds(&cluster, member, 1).await;
+    assert!(cluster.output(store(member)).matches("as a stream").count() >= 2);
+
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    payments.wait_for_more(20).await;
+    payments.finish().await.check(&cluster).await;
+    cluster.synod("verify").await.ok();
+}
+
 /// Each of these characters takes five bytes on disk, so the table's files have the longest names that there can be.
 #[tokio::test]
 async fn a_table_with_the_longest_name_is_rebuilt() {

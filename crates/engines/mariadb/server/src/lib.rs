@@ -42,7 +42,7 @@ mod users;
 mod void_changes;
 
 pub use adopt::Adopted;
-pub use backup::checkpoint;
+pub use backup::{checkpoint, stream, stream_bytes, supplement, unpack};
 pub use before::Before;
 pub use definitions::find_damaged_definition;
 pub use error::Error;

@@ -7,20 +7,23 @@ use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use synod_net::{Connection, Sender};
+use synod_net::{Connection, Receiver, Sender};
 use synod_types::{MemberId, Position};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::listing::Listing;
+use super::streaming::StreamWriter;
 use super::{
-    Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError,
-    hash_next,
+    Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROOM, NO_ROWS, Piece, QUEUED_CHUNKS, Request,
+    STOPPED_COPY, TransferError, hash_next,
 };
 use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
@@ -40,6 +43,11 @@ const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 /// A transfer that resumes inside a file first hashes what was sent before, and sends a keep-alive each time
 /// it has read this much.
 const KEEP_ALIVE_EVERY_BYTES: u64 = 16 << 20;
+
+/// How long a recipient may take to unpack a stream after its end.
+const UNPACK_TIMEOUT: Duration = Duration::from_secs(6 * 60 * 60);
+
+const ENDED: &str = "the transfer has ended";
 
 /// Whom a checkpoint is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,10 +148,15 @@ impl Donor {
         recipient: Taker,
         state: &State<E>,
     ) -> Result<(), synod_net::Error> {
-        let Request::Open { resume } = receiver.recv().await? else { return Ok(()) };
-        let opened = tokio::select! {
-            opened = self.open_transfer(recipient, resume, state) => opened,
-            never = self.keep_alive_while_making(&sender) => match never {},
+        let opened = match receiver.recv().await? {
+            Request::Open { resume } => tokio::select! {
+                opened = self.open_transfer(recipient, resume, state, E::checkpoint) => opened,
+                never = self.keep_alive_while_making(&sender) => match never {},
+            },
+            Request::Stream if !recipient.is_backup() => {
+                self.stream(&sender, &mut receiver, recipient, state).await
+            }
+            _ => return Ok(()),
         };
         sender.send(&opened.clone().map_or_else(Answer::Declined, Answer::Ready)).await?;
         let Ok(manifest) = opened else { return Ok(()) };
@@ -193,6 +206,7 @@ impl Donor {
         recipient: Taker,
         resume: Option<u64>,
         state: &State<E>,
+        checkpoint: impl FnOnce(&E, &Path) -> io::Result<Position> + Send + 'static,
     ) -> Result<Arc<Manifest>, String> {
         if recipient.is_backup() && !E::CAN_BE_RESTORED {
             return Err(TransferError::NO_BACKUPS.into());
@@ -206,25 +220,91 @@ impl Donor {
         if resume.is_some() && recipient.is_backup() {
             return Err("it no longer has the checkpoint".into());
         }
-        if state.role() == Role::Recovering {
-            let lacks_donor = *state.no_donor_at.lock() == Some(state.engine().position());
-            *state.has_denied_rows.lock() |= lacks_donor;
-            let lack = if *state.has_stopped_copy.lock() { STOPPED_COPY } else { NO_ROWS };
-            return Err(if lacks_donor { lack } else { "it is recovering itself" }.into());
-        }
-        // A backup replaces nobody's rows, and is a good thing to have before a ruling.
-        if let Some(dispute) = state.find_dispute(|it| !it.is_settled()).filter(|_| !recipient.is_backup()) {
-            return Err(format!("it is not settled who is wrong: {dispute}"));
-        }
+        check_fit_to_give(recipient, state)?;
         self.transfers.lock().remove(&recipient);
         let (dir, engine) = (self.dir(recipient), state.engine());
         let provenance = state.provenance.for_copy(state.lineage());
-        let made = blocking(move || make(&dir, &engine, &provenance)).await;
-        let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
+        let can_stream = engine.streaming().is_some() && !recipient.is_backup();
+        let made = blocking(move || make(&dir, |files| checkpoint(&engine, files), &provenance)).await;
+        let manifest = made.map(Arc::new).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull if can_stream => NO_ROOM.into(),
+            _ => format!("it cannot make a checkpoint: {error}"),
+        })?;
         tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
         state.comparison.check_above_suspicion()?;
         Ok(manifest)
+    }
+
+    /// Sends a stream, waits until the recipient has unpacked it, and opens the transfer of the remaining files.
+    async fn stream<E: Engine>(
+        &self,
+        to: &Sender,
+        from: &mut Receiver,
+        recipient: Taker,
+        state: &State<E>,
+    ) -> Result<Arc<Manifest>, String> {
+        let (engine, id) = (state.engine(), rand::random());
+        let position = engine.position();
+        let bytes = blocking(move || engine.streaming().map(|it| it.stream_bytes())).await;
+        let files = vec![("stream".into(), bytes.ok_or("it cannot stream")?)];
+        let manifest = Arc::new(Manifest { id, position, folders: Vec::new(), files });
+        // This keeps the log, and lets `end_all` end the stream.
+        self.note(recipient, manifest.clone());
+        let unpacked = async {
+            state.comparison.check_above_suspicion()?;
+            check_fit_to_give(recipient, state)?;
+            tracing::info!("streaming the rows to {recipient}, since there is no room for a copy");
+            let sent = self.send_stream(to, recipient, &manifest, state.engine()).await;
+            sent.map_err(|error| format!("it cannot stream its rows: {error}"))?;
+            match timeout(UNPACK_TIMEOUT, from.recv()).await {
+                Ok(Ok(Request::Supplement(position))) => Ok(position),
+                _ => Err(ENDED.to_owned()),
+            }
+        };
+        let keep = async {
+            loop {
+                tokio::time::sleep(KEEP_ALIVE_EVERY).await;
+                self.touch(recipient, id);
+            }
+        };
+        let unpacked = tokio::select! { unpacked = unpacked => unpacked, never = keep => never };
+        self.touch(recipient, id).ok_or(ENDED)?;
+        if unpacked.is_err() {
+            self.end_transfer(recipient).await;
+        }
+        let position = unpacked?;
+        let supplement = move |engine: &E, dir: &Path| {
+            engine.streaming().expect("it has streamed").supplement(dir, position)
+        };
+        self.open_transfer(recipient, None, state, supplement).await
+    }
+
+    async fn send_stream<E: Engine>(
+        &self,
+        to: &Sender,
+        recipient: Taker,
+        manifest: &Manifest,
+        engine: E,
+    ) -> io::Result<()> {
+        to.send(&Answer::Ready(manifest)).await.map_err(io::Error::other)?;
+        let (sink, mut chunks) = mpsc::channel(QUEUED_CHUNKS);
+        let writing =
+            blocking(move || engine.streaming().expect("it has a size").send(&mut StreamWriter(sink)));
+        let sending = async move {
+            let mut hash = Xxh3::new();
+            while let Some(chunk) = chunks.recv().await {
+                self.touch(recipient, manifest.id).ok_or_else(|| io::Error::other(ENDED))?;
+                hash.update(&chunk);
+                let piece = Answer::Ready(Piece::Chunk(chunk));
+                timeout(KEEP_UNUSED, to.send(&piece)).await?.map_err(io::Error::other)?;
+            }
+            io::Result::Ok(hash.digest())
+        };
+        let (written, checksum) = tokio::join!(writing, sending);
+        let end = Answer::Ready(Piece::End(checksum?));
+        written?;
+        to.send(&end).await.map_err(io::Error::other)
     }
 
     async fn send_file(
@@ -238,7 +318,7 @@ impl Donor {
         let path = self.dir(recipient).files().join(name);
         let (mut file, mut hash) = (blocking(move || File::open(path)).await?, Xxh3::new());
         // This check comes after the file was opened, so the file cannot belong to a later checkpoint.
-        let touch = || self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"));
+        let touch = || self.touch(recipient, id).ok_or_else(|| io::Error::other(ENDED));
         let mut unhashed = offset.min(file.metadata()?.len());
         while unhashed > 0 {
             touch()?;
@@ -278,7 +358,7 @@ impl Donor {
         let bytes =
             blocking(move || File::open(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)).await;
         // This check comes after the read, so the bytes cannot belong to a later checkpoint.
-        self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"))?;
+        self.touch(recipient, id).ok_or_else(|| io::Error::other(ENDED))?;
         to.send(&Answer::Ready(Bytes::from(bytes?))).await.map_err(io::Error::other)
     }
 
@@ -308,10 +388,28 @@ impl Donor {
     }
 }
 
-fn make<E: Engine>(dir: &CheckpointDir, engine: &E, provenance: &ProvenanceFile) -> io::Result<Manifest> {
+fn check_fit_to_give<E: Engine>(recipient: Taker, state: &State<E>) -> Result<(), String> {
+    if state.role() == Role::Recovering {
+        let lacks_donor = *state.no_donor_at.lock() == Some(state.engine().position());
+        *state.has_denied_rows.lock() |= lacks_donor;
+        let lack = if *state.has_stopped_copy.lock() { STOPPED_COPY } else { NO_ROWS };
+        return Err(if lacks_donor { lack } else { "it is recovering itself" }.into());
+    }
+    // A backup replaces nobody's rows, and is a good thing to have before a ruling.
+    if let Some(dispute) = state.find_dispute(|it| !it.is_settled()).filter(|_| !recipient.is_backup()) {
+        return Err(format!("it is not settled who is wrong: {dispute}"));
+    }
+    Ok(())
+}
+
+fn make(
+    dir: &CheckpointDir,
+    checkpoint: impl FnOnce(&Path) -> io::Result<Position>,
+    provenance: &ProvenanceFile,
+) -> io::Result<Manifest> {
     dir.clear()?;
     fs::create_dir_all(&dir.0)?;
-    let position = engine.checkpoint(&dir.files())?;
+    let position = checkpoint(&dir.files())?;
     provenance.save_with_copy(&dir.files())?;
     let Listing { folders, files, .. } = Listing::of(&dir.files())?;
     let manifest = Manifest { id: rand::random(), position, folders, files };

@@ -13,6 +13,7 @@ mod download;
 mod listing;
 mod parts;
 mod recipient;
+mod streaming;
 
 use std::io::{self, Read};
 use std::path::{Component, Path, PathBuf};
@@ -30,6 +31,7 @@ pub(crate) use self::donor::{Donor, Taker};
 pub use self::download::Download;
 pub use self::listing::Listing;
 pub(crate) use self::recipient::{Fetched, Recipient};
+pub use self::streaming::Streaming;
 use crate::folder;
 
 /// The version of a stored manifest. One of another version is ignored, which costs a fresh start.
@@ -46,6 +48,12 @@ const NO_ROWS: &str = "it is recovering itself, and has found no donor either";
 
 /// The same from one whose rows are a copy of a stopped store's. A recipient with a worse copy leaves it to that one to go first.
 const STOPPED_COPY: &str = "it has only a copy of a stopped store's files, and has found no donor either";
+
+/// The reason of a donor that can only [stream](Streaming) its rows.
+const NO_ROOM: &str = "it has no room for a copy of its rows";
+
+/// How many chunks may wait between a disk and the link.
+const QUEUED_CHUNKS: usize = 8;
 
 /// What a checkpoint consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +79,11 @@ enum Request {
     Done,
     /// Asks for some [`Bytes`] of the manifest's file number `index`, at most a chunk.
     Range { index: usize, offset: u64, length: u64 },
+    /// In place of `Open`. Asks for a [`Manifest`] that gives the stream's rough size and a position that it is sure to
+    /// reach, and then for its [`Piece`]s.
+    Stream,
+    /// Follows a stream that was unpacked at this position, and asks for the [`Manifest`] of the remaining files.
+    Supplement(Position),
 }
 
 /// What the donor sends.

@@ -12,9 +12,14 @@ use synod_net::{Connection, Credentials, dial};
 use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::parts::{self, CheckError, Part, Unchecked};
-use super::{CheckpointDir, Manifest, NO_ROWS, Piece, Request, STOPPED_COPY, TransferError, receive};
+use super::streaming::StreamReader;
+use super::{
+    CheckpointDir, Manifest, NO_ROOM, NO_ROWS, Piece, QUEUED_CHUNKS, Request, STOPPED_COPY, TransferError,
+    receive,
+};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
@@ -28,9 +33,6 @@ const BYTES_PER_SECOND: u64 = 100_000_000;
 const MIN_WAIT_FOR_DONOR: Duration = Duration::from_secs(5);
 const MAX_WAIT_FOR_DONOR: Duration = Duration::from_secs(10 * 60);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
-
-/// How many chunks may wait for the disk before the link does.
-const QUEUED_CHUNKS: usize = 8;
 
 /// How often a disk that has no room for the checkpoint is measured again.
 const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -167,9 +169,16 @@ impl<E: Engine> Recipient<'_, E> {
 
     async fn fetch_from(&self, donor: MemberId, address: &str) -> Result<(), Failure> {
         let begun = self.begun_with(donor)?;
-        let mut connection = dial(self.credentials, address, Some(donor), &Call::Checkpoint, None).await?;
+        let connect = || dial(self.credentials, address, Some(donor), &Call::Checkpoint, None);
+        let mut connection = connect().await?;
         connection.sender.post(&Request::Open { resume: begun.as_ref().map(|manifest| manifest.id) });
-        let manifest: Manifest = receive(&mut connection).await?;
+        let (manifest, is_streamed): (Manifest, _) = match receive(&mut connection).await {
+            Err(TransferError::Declined(why)) if why == NO_ROOM => {
+                connection = connect().await?;
+                (self.fetch_stream(&mut connection, donor).await?, true)
+            }
+            opened => (opened?, false),
+        };
         if manifest.position < self.oldest || !manifest.has_plain_names() {
             connection.sender.post(&Request::Done);
             return Err(Failure::Declined(format!(
@@ -178,6 +187,9 @@ impl<E: Engine> Recipient<'_, E> {
             )));
         }
         if begun.as_ref() != Some(&manifest) {
+            if !is_streamed {
+                self.clear().await?;
+            }
             self.begin(donor, manifest.clone()).await?;
         }
         let (total, held) = (manifest.bytes(), self.bytes_held(&manifest));
@@ -196,11 +208,58 @@ impl<E: Engine> Recipient<'_, E> {
             connection.sender.post(&Request::Done);
         }
         if let Err(Failure::Damaged(_)) = fetched {
-            let dir = self.dir();
-            blocking(move || dir.clear()).await?;
+            self.clear().await?;
         }
         fetched?;
         Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position, donor)?)
+    }
+
+    /// Unpacks the donor's stream into the folder of files, and returns the manifest of those that are still to be fetched.
+    async fn fetch_stream(&self, from: &mut Connection, donor: MemberId) -> Result<Manifest, Failure> {
+        self.clear().await?;
+        fs::create_dir_all(&self.incoming)?;
+        from.sender.post(&Request::Stream);
+        let outline: Manifest = receive(from).await?;
+        tracing::info!("fetching about {} bytes as a stream from member {donor}", outline.bytes());
+        *self.state.no_donor_at.lock() = None;
+        *self.state.rebuild.lock() = Some(Rebuild::new(outline.position, Meter::of(outline.bytes())));
+        self.wait_for_room().await;
+
+        // Unpacking may outlive this attempt. Under a name of its own, it cannot spoil the next.
+        let draft = self.incoming.join(format!("stream-{:x}", rand::random::<u64>()));
+        let ((to_engine, chunks), engine, dir) =
+            (mpsc::channel(QUEUED_CHUNKS), self.state.engine(), draft.clone());
+        let unpacking = blocking(move || {
+            let streaming = engine.streaming().ok_or(io::ErrorKind::Unsupported)?;
+            streaming.unpack(&mut StreamReader::new(chunks), &dir)
+        });
+        let receiving = async {
+            let (to_engine, mut hash) = (to_engine, Xxh3::new());
+            loop {
+                let chunk = match receive(from).await? {
+                    Piece::Chunk(chunk) => chunk,
+                    Piece::End(checksum) if checksum == hash.digest() => break,
+                    Piece::End(_) => return Err(Failure::Unreachable("its stream arrived damaged".into())),
+                };
+                hash.update(&chunk);
+                self.advance(chunk.len() as u64);
+                if to_engine.send(Some(chunk)).await.is_err() {
+                    return Ok(false);
+                }
+            }
+            Ok(to_engine.send(None).await.is_ok())
+        };
+        let (unpacked, is_whole) = tokio::join!(unpacking, receiving);
+        let position = match (is_whole?, unpacked) {
+            (true, Ok(position)) => position,
+            (false, Ok(_)) => return Err(Failure::Declined("its stream went on after its end".into())),
+            (_, Err(error)) => {
+                return Err(Failure::Declined(format!("its stream cannot be unpacked: {error}")));
+            }
+        };
+        folder::rename(&draft, &self.dir().files())?;
+        from.sender.post(&Request::Supplement(position));
+        Ok(receive(from).await?)
     }
 
     /// Fetches and checks the files that are not here yet, and then checks the whole.
@@ -282,12 +341,18 @@ impl<E: Engine> Recipient<'_, E> {
         Ok(())
     }
 
-    /// Makes room for a new checkpoint.
+    async fn clear(&self) -> io::Result<()> {
+        let dir = self.dir();
+        blocking(move || dir.clear()).await
+    }
+
+    /// Lays out a new checkpoint. Its files replace any of the same names that a stream has brought.
     async fn begin(&self, donor: MemberId, manifest: Manifest) -> io::Result<()> {
         let dir = self.dir();
         blocking(move || {
-            dir.clear()?;
             fs::create_dir_all(dir.files())?;
+            let paths = manifest.files.iter().map(|(name, _)| dir.files().join(name));
+            paths.filter(|path| path.exists()).try_for_each(fs::remove_file)?;
             fs::create_dir(dir.0.join(PARTS))?;
             for name in &manifest.folders {
                 folder::create(&dir.files().join(name))?;
