@@ -113,6 +113,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [sharing-hot-rows](sharing-hot-rows.md): escrow for those who only add, and how long `FOR UPDATE` must hold its lock
 - [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from
 - [beyond-memory](beyond-memory.md): data larger than memory
+- [cold-reads](cold-reads.md): reading the row store's cold rows directly and asynchronously
+- [fast-rebuilds](fast-rebuilds.md): checking files as they arrive, and a donor without room
 - [memory](memory.md): why a MariaDB member grew, and what is left of that
 - [separate-machines](separate-machines.md): the tail at 2 ms a hop, why memory drifted, and too many threads for reads
 - [comparing-members](comparing-members.md): comparing all rows all the time, and who gives way

@@ -1,0 +1,30 @@
+# Rebuilding at the disk's pace, from a donor without room
+
+## Checking files as they arrive
+
+A row store of 5 GB was copied at 447 MB/s for 11 s, and then read through on one thread for 19 s. At 2 TB that second pass would also have come from the disk.
+
+Now each file is checked by itself while the next ones arrive, up to four at once, and gets its real name only then. So a resumed transfer checks nothing twice.
+Writing and syncing have left the task that receives. The two changes were not measured apart.
+
+RocksDB's C interface cannot check one file, so that takes a few lines of C++. Checksums alone would have lost two things that reading every row found:
+a block that does not decompress, and a sound file that belongs to another store. So every block's rows are stepped through too, and at the end each file is opened through the database, which compares its unique ID.
+We had assumed that `VerifyChecksum` covers a whole file. A test that flips a bit in every block showed that some are skipped unless the reader is given a filter policy. The old pass never read the filters at all.
+
+`bench/beyond-memory rebuild --gb 2 --members 2 --memory 256MiB`, old and new in turn on a quiet machine, from the first byte to serving:
+
+| | MB/s | 2 TB would take |
+|---|---|---|
+| before | 308, 339, 326 | 1.7 hours |
+| after | 688, 712, 764 | 47 minutes |
+
+Both members used one disk. A bare writer made 1,345 MB/s on a disk of that kind. Rows of less than these 500 bytes cost more to check.
+
+## MariaDB's donor
+
+It needed [room for a second copy](mariadb-copies.md), so with disks more than half full nobody could be rebuilt. Such a donor now streams `mariadb-backup`'s output, and the recipient prepares it.
+The files that Synod keeps beside the rows depend on the copy's position, which is known only after that. So the recipient names the position, and fetches them as a small ordinary checkpoint.
+
+Streaming always would be less code. But a stream cannot be resumed, and a slow link slows the copying of the redo log. So a donor with room still makes a copy.
+The last step of a backup pauses the donor, and a stalled recipient would prolong that. The stream is given up once that step has waited 2 s for it.
+A backup still needs the room, and a stream's speed has not been measured on a quiet machine.
