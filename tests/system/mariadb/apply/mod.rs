@@ -3,3 +3,4 @@
 mod before_images;
 mod failovers;
 mod fulltext;
+mod regrouping;

@@ -3,7 +3,7 @@
 //! A primary collects the server's binlog events in a [`Draft`], and a replica reads them back as a
 //! [`Record`]. The primary holds them against InnoDB's changes by their [`Digest`]. [`to_json`] reads them for `synod tail`, and
 //! [`statements`], for a look at a schema change. [`events`] takes them apart for binlog readers, and
-//! [`NetChanges`] sums them up for a restore.
+//! [`NetChanges`] sums them up for a restore. [`Regrouped`] lets a replica apply them side by side.
 
 #![forbid(unsafe_code)]
 
@@ -16,5 +16,6 @@ pub use binlog::{
     Digest, Event, NetChanges, Summary, Version, events, sequence_step, spell_out_zone, statements, tables,
     with_clock, with_text, without_foreign_key_checks,
 };
+pub use binlog::{Footprint, KeyColumns, KeyEnd, Regrouped, TableKeys};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

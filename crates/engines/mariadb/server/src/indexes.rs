@@ -19,6 +19,8 @@ const VIRTUAL: usize = 0;
 const SIGNED: usize = 1;
 const NULLABLE: usize = 1 << 15;
 const BINARY_COLLATION: usize = 63;
+/// The server's `Field::NEXT_NUMBER`.
+const AUTO_INCREMENT: usize = 15;
 
 /// A table's columns and indexes.
 #[derive(Debug)]
@@ -39,6 +41,7 @@ struct Column {
     telling_bytes: Range<usize>,
     is_nullable: bool,
     is_virtual: bool,
+    is_auto_increment: bool,
 }
 
 /// A foreign key can join two columns only if they are of one kind.
@@ -158,6 +161,21 @@ impl Indexes {
         self.keys.iter().filter(|key| key.is_ordered).map(|key| key.parts.iter().map(|it| it.0).collect())
     }
 
+    /// The same for each unique key.
+    pub fn unique_keys(&self) -> impl Iterator<Item = Vec<usize>> {
+        self.keys.iter().filter(|key| key.is_unique).map(|key| key.parts.iter().map(|it| it.0).collect())
+    }
+
+    /// Whether no index is hashed, `SPATIAL` or `FULLTEXT`.
+    pub fn are_all_ordered(&self) -> bool {
+        self.keys.iter().all(|key| key.is_ordered)
+    }
+
+    /// The place of the column with `AUTO_INCREMENT`.
+    pub fn auto_increment(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.is_auto_increment)
+    }
+
     /// The place of each column of a `FULLTEXT` index, with the bytes of a record that leave it no words if they are zero.
     pub fn texts(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
         let parts = self.keys.iter().filter(|key| key.is_fulltext).flat_map(|key| &key.parts);
@@ -267,6 +285,7 @@ impl Column {
             telling_bytes: start..start + telling,
             is_nullable: flags & NULLABLE != 0,
             is_virtual: false,
+            is_auto_increment: number(record, 10, 1)? == AUTO_INCREMENT,
         })
     }
 }

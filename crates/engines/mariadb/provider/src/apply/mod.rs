@@ -3,7 +3,9 @@
 pub mod before_images;
 pub mod fulltext;
 pub mod queue;
+mod regrouping;
 pub mod replay;
+mod table_keys;
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
@@ -93,6 +95,7 @@ pub fn enter(parts: &Parts, thread: &Thread, position: Position) {
             if !thread.is_committing() || before_images::difference().is_some() {
                 cannot_apply(parts, *previous, position);
             }
+            assert!(!wsrep::has_missed_pause(), "the server has applied rows before their turn");
             parts.turns.before_commit();
         }
         Turn::Alone(_) => {}
@@ -122,7 +125,7 @@ pub fn run(parts: &Parts, applier: &Applier, apply_schema_job: impl Fn(Job)) {
                 block_on(parts.order.reached(first.tip.position.previous()));
                 skip(parts, applier, first.tip);
             }
-            Record::WriteSet { flags, .. } => apply_write_sets(parts, applier, &job.entries, Flags(flags)),
+            Record::WriteSet { flags, .. } => apply_write_sets(parts, applier, job, Flags(flags)),
             Record::SchemaChange { .. } | Record::SchemaResult { .. } => apply_schema_job(job),
         }
     }
@@ -136,11 +139,20 @@ pub fn skip(parts: &Parts, applier: &Applier, tip: Tip) {
     parts.order.advance(tip.position.previous(), tip);
 }
 
-fn apply_write_sets(parts: &Parts, applier: &Applier, entries: &[Entry], flags: Flags) {
+fn apply_write_sets(parts: &Parts, applier: &Applier, job: Job, flags: Flags) {
+    let entries = &job.entries[..];
     // A transaction names only the last one that it conflicts with. If that is in this job, it may also
     // conflict with any before the job.
     let needed = entries.iter().map(|entry| write_set(entry).0).fold(Position(0), Position::max);
-    block_on(parts.order.reached(needed.min(entries[0].after)));
+    let needed = needed.min(entries[0].after);
+    let write_sets = entries.iter().map(|entry| write_set(entry).1);
+    if let Some([early, late]) =
+        job.place.and_then(|it| it.regroup(parts.order, parts.catalog, write_sets, needed))
+    {
+        let pause = (!late.is_empty()).then_some((early.len(), needed));
+        return apply_as_one(parts, applier, entries, flags, &[early, late].concat(), pause);
+    }
+    block_on(parts.order.reached(needed));
     let mut rest = entries;
     while !rest.is_empty() {
         let first = rest.iter().position(|entry| fulltext::are_changed_by(parts.catalog, write_set(entry).1));
@@ -150,7 +162,11 @@ fn apply_write_sets(parts: &Parts, applier: &Applier, entries: &[Entry], flags: 
             // It must also number documents in the order of their commits. A write set with a cascade has waited like this already.
             block_on(parts.order.reached(merged[0].after));
         }
-        apply_as_one(parts, applier, merged, flags);
+        let mut events = Cow::Borrowed(write_set(&merged[0]).1);
+        for entry in &merged[1..] {
+            events.to_mut().extend_from_slice(write_set(entry).1);
+        }
+        apply_as_one(parts, applier, merged, flags, &events, None);
     }
 }
 
@@ -162,20 +178,30 @@ fn write_set(entry: &Entry) -> (Position, &[u8]) {
     (depends_on, events)
 }
 
-fn apply_as_one(parts: &Parts, applier: &Applier, entries: &[Entry], flags: Flags) {
+/// Commits `events` for all of `entries`. `pause` has an offset in them, and the position that is waited for there.
+fn apply_as_one(
+    parts: &Parts,
+    applier: &Applier,
+    entries: &[Entry],
+    flags: Flags,
+    events: &[u8],
+    pause: Option<(usize, Position)>,
+) {
     let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
-    let mut merged = Cow::Borrowed(write_set(&entries[0]).1);
-    for entry in &entries[1..] {
-        merged.to_mut().extend_from_slice(write_set(entry).1);
-    }
-    children::prepare_to_apply(parts.catalog, &merged);
+    children::prepare_to_apply(parts.catalog, events);
     loop {
         TURN.set(Some(Turn::WriteSets { previous, tip }));
         IS_VICTIM.set(false);
         HAS_MET_DAMAGE.set(false);
         wsrep::take_lack_of_room();
-        let attempt = || applier.apply(gtid(tip), flags, &merged) && !IS_VICTIM.get();
-        let has_worked = before_images::check(parts.catalog, parts.process, &merged, attempt);
+        let apply = || applier.apply(gtid(tip), flags, events) && !IS_VICTIM.get();
+        let attempt = || match pause {
+            Some((offset, needed)) => {
+                wsrep::pausing_at(offset, &|| block_on(parts.order.reached(needed)), apply)
+            }
+            None => apply(),
+        };
+        let has_worked = before_images::check(parts.catalog, parts.process, events, attempt);
         let has_left_order = TURN.take().is_none();
         if has_worked && has_left_order {
             break;

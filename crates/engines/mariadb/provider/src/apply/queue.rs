@@ -10,6 +10,7 @@ use synod_types::{Batch, Position, Tip};
 use tokio::sync::Notify;
 use wsrep::Flags;
 
+use crate::apply::regrouping::{Place, Window};
 use crate::commit::order::Order;
 use crate::park::RECHECK_PERIOD;
 use crate::schema::outcome::Ending;
@@ -112,6 +113,8 @@ pub struct Job {
     pub ends_epoch: bool,
     /// It may begin only when all before it has been committed.
     pub is_apart: bool,
+    /// Is `None` unless its rows may be regrouped.
+    pub place: Option<Place>,
 }
 
 pub struct Queue {
@@ -129,6 +132,7 @@ struct State {
     apart_through: Position,
     /// The schema change that a session of this member runs, or is about to. Appliers stop before it.
     own_change: Option<Position>,
+    window: Window,
     is_closed: bool,
 }
 
@@ -140,6 +144,7 @@ impl Queue {
             tip,
             apart_through: Position(0),
             own_change: None,
+            window: Window::default(),
             is_closed: false,
         };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
@@ -248,7 +253,11 @@ impl Queue {
                 None => drop(self.has_work.wait_for(&mut state, RECHECK_PERIOD)),
                 Some(last) => {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
-                    let job = state.pop(count);
+                    let mut job = state.pop(count);
+                    let first = &job.entries[0];
+                    if first.is_plain() && !job.is_apart && first.payload.len() <= MAX_MERGED_BYTES {
+                        job.place = Some(state.window.add(first.after, last, order.position()));
+                    }
                     if !state.entries.is_empty() {
                         self.has_work.notify_one();
                     }
@@ -304,7 +313,7 @@ impl State {
             Some(Record::SchemaResult { users, .. }) => users.to_vec(),
             _ => Vec::new(),
         };
-        Job { entries, ending, overruled, users, ends_epoch, is_apart }
+        Job { entries, ending, overruled, users, ends_epoch, is_apart, place: None }
     }
 }
 

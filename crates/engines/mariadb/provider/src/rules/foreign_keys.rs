@@ -44,7 +44,7 @@ pub struct Key {
     pub columns: [Vec<String>; 2],
     pub actions: u8,
     /// Whether the list cuts another key's name to the same. `columns` has those of both then.
-    has_namesake: bool,
+    pub has_namesake: bool,
 }
 
 /// Why a key does not fit.

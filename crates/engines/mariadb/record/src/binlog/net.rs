@@ -6,12 +6,8 @@ use super::cursor::{Cursor, bit};
 use super::table::{Kind, Table};
 use super::{
     DELETE_ROWS, ENDS_STATEMENT, Event, REMARKS, TABLE_ID_BYTES, TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, encode,
-    events, value,
+    events, value, whole_rows,
 };
-
-/// A flag of a rows event. Any but this and the end of a statement says that a check was off, and must stay with its
-/// own statement.
-const HAS_WHOLE_ROWS: u64 = 8;
 
 /// The combined effect of write sets, between which no table's definition changes.
 pub struct NetChanges<'a> {
@@ -141,13 +137,7 @@ impl<'a> NetTable<'a> {
         table: usize,
         steps: &mut Vec<Step<'a>>,
     ) -> Option<()> {
-        let (flags, columns) = (body.little(2)?, body.packed()?);
-        if flags & !(ENDS_STATEMENT | HAS_WHOLE_ROWS) != 0 || columns != self.table.columns.len() {
-            return None;
-        }
-        for _ in images_in(kind) {
-            body.take(columns.div_ceil(8)).filter(|present| (0..columns).all(|it| bit(present, it)))?;
-        }
+        whole_rows::skip_head(kind, self.table.columns.len(), &mut body)?;
         while !body.is_empty() {
             for &vanishes in images_in(kind) {
                 let start = body.0;
@@ -177,15 +167,8 @@ impl<'a> NetTable<'a> {
 
     /// The table's map, and one event with `images`.
     fn statement(&self, kind: u8, images: &[u8]) -> Vec<u8> {
-        let columns = self.table.columns.len() as u16;
-        let count = match u8::try_from(columns) {
-            Ok(count @ ..251) => vec![count],
-            _ => [&[252][..], &columns.to_le_bytes()].concat(),
-        };
-        let present: Vec<u8> =
-            (0..columns).step_by(8).map(|done| 0xff >> (done + 8).saturating_sub(columns)).collect();
-        let (id, flags) = (&self.map.body[..TABLE_ID_BYTES], (ENDS_STATEMENT as u16).to_le_bytes());
-        let rows = [id, &flags, &count, &present.repeat(images_in(kind).len()), images].concat();
+        let id = &self.map.body[..TABLE_ID_BYTES];
+        let rows = [&whole_rows::head(id, ENDS_STATEMENT, kind, self.table.columns.len()), images].concat();
         [encode(self.map.time, TABLE_MAP, self.map.body), encode(self.map.time, kind, &rows)].concat()
     }
 }

@@ -64,6 +64,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         programs::install()?;
         parsing::install()?;
         creations::install()?;
+        crate::server::halves::install()?;
 
         // These replace functions of the engines.
         let Engines { innodb, binlog, mut partitions } = engines::take()?;

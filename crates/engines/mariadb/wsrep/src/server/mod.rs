@@ -3,6 +3,7 @@
 pub(crate) mod cache;
 pub(crate) mod command;
 pub(crate) mod fields;
+pub(crate) mod halves;
 pub(crate) mod network;
 pub(crate) mod overrides;
 pub(crate) mod provider;

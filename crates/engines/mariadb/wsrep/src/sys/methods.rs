@@ -2,13 +2,15 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_ulong};
 
-use crate::sys::abi::Opaque;
+use crate::sys::abi::{Buffer, Opaque};
 use crate::sys::vtable::Method;
 
 /// A method that takes no argument.
 pub(crate) type Ask<T> = unsafe extern "C" fn(Opaque) -> T;
 /// One that takes a thread, and gives true for an error.
 pub(crate) type RunStatement = unsafe extern "C" fn(Opaque, Opaque) -> bool;
+/// It takes the place of a write set in the log, its events, and room for an error.
+pub(crate) type ApplyEvents = unsafe extern "C" fn(Opaque, Opaque, *const Buffer, Opaque) -> c_int;
 pub(crate) type CleanUpPrepared = unsafe extern "C" fn(Opaque, bool) -> bool;
 pub(crate) type RunInstruction = unsafe extern "C" fn(Opaque, Opaque, *mut c_uint) -> c_int;
 pub(crate) type HasRanges = unsafe extern "C" fn(Opaque, c_uint, c_uint) -> bool;
@@ -124,6 +126,12 @@ pub(crate) const INTERVAL_OF_CHARS: Method<Interval> = Method::new(
 pub(crate) const INTERVAL_OF_BITS: Method<Interval> = Method::new(
     "Field_bit",
     "_ZN9Field_bit11get_mm_leafEP15RANGE_OPT_PARAMP8KEY_PARTPK14Item_bool_func20scalar_comparison_opP4Item",
+);
+
+// Appliers.
+pub(crate) const APPLY_EVENTS: Method<ApplyEvents> = Method::new(
+    "Wsrep_applier_service",
+    "_ZN21Wsrep_applier_service15apply_write_setERKN5wsrep7ws_metaERKNS0_12const_bufferERNS0_14mutable_bufferE",
 );
 
 // Plans.
