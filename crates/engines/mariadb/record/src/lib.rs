@@ -16,6 +16,6 @@ pub use binlog::{
     Digest, Event, NetChanges, Summary, Version, events, sequence_step, spell_out_zone, statements, tables,
     with_clock, with_text, without_foreign_key_checks,
 };
-pub use binlog::{Footprint, KeyColumns, KeyEnd, Regrouped, TableKeys, is_switched};
+pub use binlog::{Footprint, KeyColumns, KeyEnd, Regrouped, TableKeys};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

@@ -255,11 +255,7 @@ impl Queue {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
                     let mut job = state.pop(count);
                     let first = &job.entries[0];
-                    if !record::is_switched('o')
-                        && first.is_plain()
-                        && !job.is_apart
-                        && first.payload.len() <= MAX_MERGED_BYTES
-                    {
+                    if first.is_plain() && !job.is_apart && first.payload.len() <= MAX_MERGED_BYTES {
                         job.place = Some(state.window.add(first.after, last, order.position()));
                     }
                     if !state.entries.is_empty() {
@@ -302,12 +298,7 @@ impl State {
             bytes += entry.payload.len();
             entry.tip.position > self.apart_through && entry.is_plain() && bytes <= MAX_MERGED_BYTES
         };
-        self.entries
-            .iter()
-            .take(if record::is_switched('m') { 256 } else { MAX_MERGED })
-            .take_while(fits)
-            .count()
-            .max(1)
+        self.entries.iter().take(MAX_MERGED).take_while(fits).count().max(1)
     }
 
     fn pop(&mut self, count: usize) -> Job {

@@ -63,11 +63,7 @@ impl Place {
         needed: Position,
     ) -> Option<[Vec<u8>; 2]> {
         // Every job conflicts with the last schema change, so the catalog is the job's own after this.
-        block_on(order.reached(if synod_mariadb_record::is_switched('w') {
-            needed
-        } else {
-            self.barrier.min(needed)
-        }));
+        block_on(order.reached(self.barrier.min(needed)));
         let regrouped =
             KeyCatalog::current(catalog).and_then(|it| Regrouped::of(write_sets, |names| it.keys_of(names)));
         let (regrouped, footprint) = regrouped.unzip();

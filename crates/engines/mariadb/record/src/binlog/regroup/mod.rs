@@ -28,13 +28,6 @@ use super::{
     whole_rows,
 };
 
-/// An experiment: whether `SYNOD_APPLY` has this letter. `journal/applying-payments.md` has the results.
-pub fn is_switched(letter: char) -> bool {
-    static LETTERS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SYNOD_APPLY").unwrap_or_default());
-    LETTERS.contains(letter)
-}
-
 /// What regrouping needs to know of a table.
 #[derive(Clone, Debug, Default)]
 pub struct TableKeys {
@@ -86,7 +79,6 @@ pub struct Footprint {
 impl Footprint {
     fn holds_back(&self, table: u64, row: &Row) -> bool {
         self.fixed.contains(&table)
-            || (row.before.is_some() && is_switched('u'))
             || (row.before.is_some() && self.locked.contains(&table))
             || self.rows.contains_key(&row.key)
     }
@@ -144,8 +136,7 @@ impl<'a> Regrouped<'a> {
                     Entry::Vacant(place) => {
                         let known = parents.len();
                         parents.extend(statements.values(&row.references));
-                        let is_checked =
-                            parents.len() > known || (is_switched('c') && !row.references.is_empty());
+                        let is_checked = parents.len() > known;
                         if is_checked {
                             footprint.locked.extend(&statements.tables[row.table].keys.parents);
                             ordered.push(Ordered::CheckedInsert(rows.len()));
