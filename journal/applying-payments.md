@@ -1,0 +1,53 @@
+# Applying payments on a MariaDB replica
+
+## The problem
+
+With early commit, a primary could take more double-entry Zipf payments than a replica could apply, so the pacer held it at about 18,800 a second.
+An applier commits a *job* of up to 64 write sets as one transaction, once the last transaction that any of them conflicts with has committed.
+The hottest account is in 18% of payments. So every job waited for the one before it, and four appliers worked as one. The aim is 60,000 a second, also with foreign keys.
+
+A payment has five statements and seven rows: three updates of accounts, and four inserts. Only the updates of hot accounts really depend on anything.
+
+## The design
+
+[`Regrouped`](../crates/engines/mariadb/record/src/binlog/regroup/mod.rs) rewrites a job in two parts, and its comment has the rules. The early part is one statement with all inserts,
+and with the updates of rows that no unfinished job writes. The late part waits as the whole job did. All updates of one row become one, which has the first before image and the last after image.
+The images between them are compared with each other, so the check of before images loses nothing. If they differ, the job is applied as it was logged.
+
+The replica works this out alone, from the images and its own catalog. So the log's format is unchanged, and records of earlier builds gain too.
+
+**Keys need not be exact.** The prototype moved rows only in tables whose keys are equal only if their bytes are. But while nothing is deleted and no key changes,
+two inserts that succeeded on the primary cannot collide, and a row keeps the bytes of its key. So tables with keys of text or `UUID` move too. The primary counts each of those as one row.
+
+**Foreign keys.** The check of a child takes a shared lock on its parent, which is the hot account that another applier holds. The options were:
+
+| Option | |
+|---|---|
+| Leave such tables alone, as the prototype did | They gain nothing. |
+| Only merge each row's updates | All four inserts still wait. |
+| Never check an insert's parent on a replica | It is the simplest. But a replica that lacks a parent would take its children in silence, as it would after an operator has voided the parent's insert. |
+| **Skip the check where the job itself shows that the parent exists** | A payment updates the accounts that it names, and inserts the payment that its entries name. Of the children of any other parent, the first in each job is checked, and is late. |
+
+**Where to wait.** The prototype waited in the first look-up of a row, with its tables open. A table that is flushed cannot be opened until all have closed it,
+so the earlier job could then wait for the later one for ever (reasoned, not provoked). A [hook](../crates/engines/mariadb/wsrep/src/server/halves.rs) now gives the server the two parts in two calls.
+
+## What each part gains
+
+`bench/apply` has one store apply the same log with several builds. These are single runs on four crowded cores, so only the CPU and the large ratios count.
+
+| | before | regrouped |
+|---|--:|--:|
+| no foreign keys: a second, and µs of CPU each | 19,900, 54 | 46,500, 40 |
+| four foreign keys, with three secondary indexes | 13,100, 92 | 41,100, 71 |
+
+## What went wrong
+
+The first version put the rows that an unfinished job holds back at the head of the late part, with their checks on. They are sorted by table, so a child could come before its parent.
+The tests on real servers passed. The property test, which runs four appliers on a model in random order, failed at its 437th seed.
+
+## What it does not help
+
+- A deletion or a change of a key *fixes* its table and that table's neighbours, until its job has committed. Their statements are applied as before, so a table in which every job deletes gains nothing.
+- Tables with history, hashed or spatial keys, keys on virtual columns, or no primary key are always fixed. A job that names a table with a `FULLTEXT` index is not regrouped at all.
+- A child whose parent is neither written nor named by another child in the job is late, and holds back the later jobs' updates of all its parents' tables.
+- If InnoDB's list of foreign keys has cut a name short, at 193 characters, nothing is regrouped.
