@@ -150,7 +150,7 @@ async fn status_says_what_a_replica_waits_for() {
     let mut changer = cluster.connect(primary).await;
     // Each row takes a while to check.
     changer.send(
-        "SET max_statement_time = 600; ALTER TABLE account ADD CHECK (MD5(REPEAT('a', 8000000 + id)) <> '')",
+        "SET max_statement_time = 600; ALTER TABLE account ADD CHECK (MD5(REPEAT('a', 8000000 + id)) <> ''), LOCK = EXCLUSIVE",
     );
     changer.flush().await.unwrap();
     wait_for_words(&cluster, "waiting for the result of a schema change").await;

@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_client::{Client, Confirmation, Credentials, PeerStore};
-use synod_types::{Batch, Epoch, MemberId, Outcome, Position, TxnId};
+use synod_config::Config;
+use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::admin::{self, StoreStatus};
 use crate::state::{Admission, State};
 use crate::{Engine, Error, Role};
 
@@ -122,6 +125,28 @@ impl<E: Engine> Runtime<E> {
             #[cfg(feature = "solo")]
             Log::Solo(_) => Vec::new(),
         }
+    }
+
+    /// What each of the other members' stores says of itself, if it answers within `wait`.
+    pub async fn peer_statuses(&self, config: &Config, wait: Duration) -> Vec<Option<StoreStatus>> {
+        let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
+        let (Some(membership), Some(credentials)) = (membership, self.credentials()) else {
+            return Vec::new();
+        };
+        let mut asking = JoinSet::new();
+        for id in membership.members().iter().map(|it| it.id).filter(|&id| id != self.member) {
+            let address = config.addresses_of(id, &membership).map(|it| it.store.clone());
+            let credentials = credentials.clone();
+            asking.spawn(async move {
+                timeout(wait, admin::status(&credentials, &address?, id)).await.ok()?.ok()
+            });
+        }
+        asking.join_all().await
+    }
+
+    /// The cluster's format level, as the local log node knows it.
+    pub fn level(&self) -> Option<Level> {
+        self.state.view.borrow().as_ref().map(|view| view.membership.level())
     }
 
     /// The epoch of the last primary to be replaced, and for how long it had surely been silent by then, if the local log node

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use synod_types::TxnId;
+use serde::{Deserialize, Serialize};
+use synod_types::{Position, TxnId};
 
 use crate::Holdup;
 
@@ -12,6 +13,8 @@ use crate::Holdup;
 pub struct EngineReport {
     /// Whether it is running a schema change, for which all later transactions wait.
     pub is_changing_schema: bool,
+    /// The schema change that it is building while later transactions go on.
+    pub schema_build: Option<SchemaBuild>,
     /// What keeps a primary's writes from getting as far as their commits, if anything does.
     pub holdup: Option<Holdup>,
     /// The tables on which reads are known to fail, each with the error. Damage that a rebuild would mend is for
@@ -19,4 +22,13 @@ pub struct EngineReport {
     pub unreadable_tables: BTreeMap<String, String>,
     /// The latest schema changes that the log has chosen, and that are void because they lost their primary.
     pub void_changes: Vec<TxnId>,
+}
+
+/// A store's work on a schema change that has yet to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaBuild {
+    /// The record that has announced it.
+    pub change: Position,
+    /// Whether the work is done.
+    pub is_ready: bool,
 }

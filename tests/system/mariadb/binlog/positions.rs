@@ -17,8 +17,9 @@ async fn the_binlogs_end_is_not_beyond_what_the_next_read_sees() {
     let (by_gtid, by_offset) = (connect(&cluster).await, connect(&cluster).await);
     let mut migrator = cluster.connect_primary().await;
     let slow = format!("{}id{}", "SHA2(".repeat(40), ", 512)".repeat(40));
-    let change =
-        format!("SET max_statement_time = 600; ALTER TABLE t ADD CHECK ({slow} <> ''), ALGORITHM = COPY");
+    let change = format!(
+        "SET max_statement_time = 600; ALTER TABLE t ADD CHECK ({slow} <> ''), ALGORITHM = COPY, LOCK = EXCLUSIVE"
+    );
     let changing = tokio::spawn(async move { migrator.query(change).await.map(drop) });
     // An answer may wait for the change, so each question has its own reader.
     let watch = async |mut reader: Connection, question: &str| {

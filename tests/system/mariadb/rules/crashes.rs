@@ -49,7 +49,8 @@ async fn a_schema_change_that_crashes_the_primary_is_not_run_by_the_others() {
     cluster.write(TABLE).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let (mut session, mut watcher) = (cluster.connect(primary).await, cluster.connect(primary).await);
-    let slow = "ALTER TABLE t ADD v INT CHECK (LENGTH(REPEAT(id, 100000)) > 0), ALGORITHM = COPY";
+    let slow =
+        "ALTER TABLE t ADD v INT CHECK (LENGTH(REPEAT(id, 100000)) > 0), ALGORITHM = COPY, LOCK = EXCLUSIVE";
     session.send(format!("SET max_statement_time = 600; {slow}"));
     session.flush().await.unwrap();
     let copying = "FROM information_schema.PROCESSLIST WHERE STATE = 'copy to tmp table'";

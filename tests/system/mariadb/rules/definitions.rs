@@ -198,8 +198,22 @@ async fn a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session
     session.query(format!("CREATE TABLE t (id INT PRIMARY KEY, pad TEXT); {rows}")).await.unwrap();
     // This takes many minutes on any machine.
     let slow = "ALTER TABLE t ADD sum CHAR(32) AS (MD5(REPEAT(pad, 1000000))) STORED";
-    let error = session.query(slow).await.unwrap_err();
-    assert!(error.code() == Some(1969) && error.to_string().contains("pt-online-schema-change"), "{error}");
+    // The first holds up all writes, and the second only those of its table.
+    for change in [&format!("{slow}, LOCK = EXCLUSIVE"), slow] {
+        let writing = async {
+            let mut writer = cluster.connect_primary().await;
+            loop {
+                let _ = writer
+                    .query("UPDATE t SET pad = IF(pad = 'x', 'y', 'x') WHERE id = 1; DO SLEEP(0.05)")
+                    .await;
+            }
+        };
+        let error = tokio::select! { answer = session.query(change) => answer.unwrap_err(), never = writing => never };
+        assert!(
+            error.code() == Some(1969) && error.to_string().contains("pt-online-schema-change"),
+            "{error}"
+        );
+    }
     session.query("ALTER TABLE t ADD instant INT; INSERT INTO t (id) VALUES (0)").await.unwrap();
 
     let began = std::time::Instant::now();

@@ -1,5 +1,6 @@
 //! Schema changes: under load, failing, slow, and cut short by a crash.
 
+mod builds;
 pub mod caches;
 mod last_copy;
 mod migrations;

@@ -30,9 +30,9 @@ const FOREIGN_KEY_WORDS: [&str; 3] = ["constraint", "foreign", "references"];
 /// Comes before their sum in a footprint's text. An earlier build takes that for one more word.
 const FOREIGN_KEYS_LABEL: &str = "foreign-keys=";
 
-/// Gives one number for all foreign keys.
+/// Gives one number for all foreign keys, but for those of a rehearsal or of a copy that is being built.
 pub const SUM_FOREIGN_KEYS: &str = "SELECT COALESCE(SUM(CRC32(CONCAT_WS(' ', id, for_name, ref_name, n_cols, type))), 0) \
-    FROM information_schema.INNODB_SYS_FOREIGN WHERE LOCATE(BINARY '/synod_rehearsal_', for_name) = 0";
+    FROM information_schema.INNODB_SYS_FOREIGN WHERE for_name NOT RLIKE '(?-i)/(synod_rehearsal_|#sql-alter-)'";
 
 /// Gives the ID of the table that InnoDB has made last. Another session's [rehearsal](crate::REHEARSAL) may make some during
 /// any change, so those do not count, and nor do the tables of a full-text index or any that is being dropped.

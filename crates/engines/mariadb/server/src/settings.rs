@@ -207,7 +207,10 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     // real ones. Comparing members is such a scan.
     set("innodb_lru_scan_depth", &100);
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
-    set("wsrep_slave_threads", &store.thread_count().min(4));
+    // A long `ALTER TABLE` occupies one applier.
+    set("wsrep_slave_threads", &store.thread_count().clamp(2, 4));
+    // Such a change fails if more than this is written to its table meanwhile. It is collected on disk.
+    set("innodb_online_alter_log_max_size", &store.memory.max(1 << 30));
     // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
     set("binlog_row_metadata", &"FULL");
     // Nothing needs a statement's text beside its rows, and it may hold a key, as `AES_ENCRYPT` does.

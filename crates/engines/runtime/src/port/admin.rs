@@ -90,6 +90,9 @@ pub struct StoreStatus {
     /// See [`Engine::doubts_its_accounts`](crate::Engine::doubts_its_accounts).
     #[serde(default, with = "Added::<485>")]
     pub doubts_its_accounts: bool,
+    /// See [`EngineReport::schema_build`](crate::EngineReport::schema_build).
+    #[serde(default, with = "Added::<849>")]
+    pub schema_build: Option<crate::SchemaBuild>,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

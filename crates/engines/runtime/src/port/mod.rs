@@ -149,6 +149,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         holdup: flow.holdup,
         is_paced: flow.is_paced,
         is_changing_schema: report.is_changing_schema,
+        schema_build: report.schema_build,
         unreadable: report.unreadable_tables,
         void_changes: report.void_changes,
         doubts_its_accounts: engine.doubts_its_accounts(),

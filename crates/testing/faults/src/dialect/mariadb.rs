@@ -109,7 +109,7 @@ impl Dialect for MariaDb {
                 ]
             },
             fill: |first, last| format!("INSERT INTO big SELECT seq, MD5(seq) FROM seq_{first}_to_{last}"),
-            change: "ALTER TABLE big FORCE, ALGORITHM = COPY",
+            change: "ALTER TABLE big FORCE, ALGORITHM = COPY, LOCK = EXCLUSIVE",
         })
     }
 

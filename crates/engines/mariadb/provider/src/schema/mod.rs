@@ -9,6 +9,8 @@
 //! *provisional*: if the primary is lost before step 3, nobody else runs it. The next primary logs a void result, unless its
 //! own rows hold the change. A member whose rows hold a void change is rebuilt, unless that has changed nothing.
 //!
+//! A long `ALTER TABLE` goes through these steps twice, and is [built](builds) in between.
+//!
 //! A record from below format level 3 is not marked as provisional. If it ends the log, it is treated as one all the same. If
 //! anything but a result follows it, the members of that time have run it, and so does this one.
 //!
@@ -16,6 +18,7 @@
 //! So an attempt that has failed without effect leaves no trace here. It only gives a void result, and the change goes to
 //! this member's applier like any other's.
 
+pub mod builds;
 pub mod checks;
 pub mod collations;
 pub mod entry_gate;
@@ -44,6 +47,7 @@ use wsrep::{Thread, Uncached};
 
 use crate::accounts::roster::Roster;
 use crate::legacy::doubtful::Doubtful;
+use crate::schema::builds::Builds;
 use crate::schema::orphaned::Orphans;
 use crate::schema::outcome::{Observer, Outcome};
 use crate::schema::pacing::Pacing;
@@ -85,6 +89,7 @@ pub struct Schema {
     /// A statement with a lower number began before an applier had finished its last change.
     pub first_statement_after: AtomicU64,
     pacing: Pacing,
+    pub builds: Builds,
     pub orphans: Orphans,
     pub reply_gate: ReplyGate,
     pub roster: Roster,
@@ -113,6 +118,7 @@ impl Schema {
             last_non_atomic: last.as_ref().map_or(0, |(position, _)| position.0).into(),
             last_beside_foreign_keys: 0.into(),
             pacing: Pacing::default(),
+            builds: Builds::default(),
             orphans: Orphans::default(),
             roster: Roster::default(),
             shortage: OnceLock::new(),

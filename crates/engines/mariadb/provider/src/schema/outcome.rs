@@ -19,7 +19,9 @@ const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.
     mysql.plugin, mysql.proc, mysql.procs_priv, mysql.proxies_priv, mysql.roles_mapping, mysql.servers, mysql.tables_priv";
 
 /// Foreign keys are in InnoDB's dictionary, and in no file of the server's. Their columns change only with such a file.
-const FOREIGN_KEYS: &str = "SELECT * FROM information_schema.INNODB_SYS_FOREIGN";
+/// A copy that has been built beside the log has its own already.
+const FOREIGN_KEYS: &str =
+    "SELECT * FROM information_schema.INNODB_SYS_FOREIGN WHERE LOCATE('/#sql-alter-', for_name) = 0";
 
 const RELEASE: u64 = Changes::RELEASE_BITS;
 /// Is flipped in those bits. Earlier builds also summed the files that kept their meaning, so theirs cannot be compared.
@@ -42,6 +44,8 @@ pub struct Ending {
 impl Ending {
     /// That of a change whose primary has crashed in it, or was lost before it had logged a result.
     pub const GIVEN_UP: Self = Self { error: client_error::INTERRUPTED, is_void: true, digest: None };
+    /// That of a change which is now being [built](crate::schema::builds). The server has no error of this number.
+    pub const BUILDING: Self = Self { error: 9001, is_void: true, digest: None };
 }
 
 /// How a schema change ended here.

@@ -33,9 +33,13 @@ const LONGEST_WAIT_WITH_LOCKS: Duration = Duration::from_secs(2);
 const LONGEST_WAIT_OF_VIEW: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(5);
 
-/// Its lock is held until a schema change has begun, so they pass one at a time.
 #[derive(Default)]
-pub struct Pacing(Mutex<Pace>);
+pub struct Pacing {
+    /// Is held until a schema change has begun, so they are judged one at a time.
+    pace: Mutex<Pace>,
+    /// Is held until its statement has ended. The sequencer alone would let another follow the first record of a build.
+    turn: Mutex<()>,
+}
 
 /// A token bucket, which every schema change draws on, whether or not a member lags.
 #[derive(Default)]
@@ -61,42 +65,62 @@ impl Pace {
 }
 
 impl Pacing {
-    /// Waits until the thread's statement may be logged. No other that waits may until the result is dropped.
+    /// Waits until the thread's statement may be logged, and gives it both locks. `is_safe` says whether a crash in it would leave
+    /// this member its rows.
     pub fn wait_for_turn(
         &self,
         provider: &ProviderState,
         thread: &Thread,
-        is_atomic: impl Fn() -> bool,
-        alters_beside_foreign_keys: impl Fn() -> bool,
-    ) -> Result<Option<MutexGuard<'_, Pace>>, ClientError> {
-        // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
+        is_safe: impl Fn() -> bool,
+    ) -> Result<(Option<MutexGuard<'_, Pace>>, MutexGuard<'_, ()>), ClientError> {
         let holds_locks = session::with(thread, |local| local.session.holds_locks());
-        let is_safe = || is_atomic() && !alters_beside_foreign_keys();
-        if holds_locks && is_safe() {
-            return Ok(None);
-        }
         let began = Instant::now();
-        let has_waited_too_long = || holds_locks && began.elapsed() > LONGEST_WAIT_WITH_LOCKS;
-        let timed_out =
-            || ClientError::new(client_error::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
+        // The locks of a statement that waits for a build keep others waiting too.
+        let patience = if holds_locks || thread.subject() == Some(Subject::ViewOrTrigger) {
+            LONGEST_WAIT_OF_VIEW
+        } else {
+            Duration::from_secs(thread.lock_wait_seconds())
+        };
         let give_up = || {
+            let why = "another table is being altered; try again once that has ended";
             (provider.standing.sequencer_for(thread).err())
                 .or_else(|| {
                     session::with(thread, |local| local.session.is_evicted()).then(ClientError::aborted)
                 })
                 .or_else(|| ClientError::of_interruption(thread))
-                .or_else(|| has_waited_too_long().then(timed_out))
+                .or_else(|| {
+                    let is_in_vain = began.elapsed() > patience && provider.schema.builds.is_running();
+                    is_in_vain.then(|| ClientError::new(client_error::TIMED_OUT, why))
+                })
         };
-        let mut pace = loop {
-            match self.0.try_lock_for(RECHECK_PERIOD) {
-                Some(pace) => break pace,
-                None => give_up().map_or(Ok(()), Err)?,
-            }
+        // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
+        let give_up_on_replicas = || {
+            let why = "replicas are behind; UNLOCK TABLES, and try again";
+            let has_waited_too_long = holds_locks && began.elapsed() > LONGEST_WAIT_WITH_LOCKS;
+            give_up().or_else(|| has_waited_too_long.then(|| ClientError::new(client_error::TIMED_OUT, why)))
         };
+        let is_paced = !holds_locks || !is_safe();
+        let pace = is_paced.then(|| self.wait_for_replicas(provider, give_up_on_replicas, is_safe));
+        Ok((pace.transpose()?, lock_unless(&self.turn, give_up)?))
+    }
+
+    fn wait_for_replicas(
+        &self,
+        provider: &ProviderState,
+        give_up: impl Fn() -> Option<ClientError> + Copy,
+        is_safe: impl Fn() -> bool,
+    ) -> Result<MutexGuard<'_, Pace>, ClientError> {
+        let began = Instant::now();
+        let mut pace = lock_unless(&self.pace, give_up)?;
         let (runtime, wait) =
             (provider.standing.runtime().expect("it is the primary").clone(), provider.config.lease);
         let founded_at = provider.config.founded_at;
         loop {
+            // The replicas must be judged by a build's second record.
+            while provider.schema.builds.is_running() {
+                give_up().map_or(Ok(()), Err)?;
+                std::thread::sleep(RECHECK_PERIOD);
+            }
             let runtime = runtime.clone();
             let asking = provider.tasks.spawn(async move {
                 tokio::join!(runtime.peer_stores(wait), runtime.oldest_useful_copy(founded_at, wait))
@@ -109,9 +133,9 @@ impl Pacing {
             let is_early = pace.is_too_fast(Instant::now(), &stores, provider.schema.last_begun());
             let are_behind = are_all_before(&stores, last);
             let is_risky = (are_behind || is_last_copy) && !is_safe();
-            if !is_early && !is_risky {
+            if !is_early && !is_risky && !provider.schema.builds.is_running() {
                 pace.pass(Instant::now());
-                return Ok(Some(pace));
+                return Ok(pace);
             }
             let may_catch_up = are_behind && furthest(&stores) >= oldest;
             if is_risky && !may_catch_up && began.elapsed() > WAIT {
@@ -120,6 +144,18 @@ impl Pacing {
             }
             give_up().map_or(Ok(()), Err)?;
             std::thread::sleep(POLL);
+        }
+    }
+}
+
+fn lock_unless<T>(
+    lock: &Mutex<T>,
+    give_up: impl Fn() -> Option<ClientError>,
+) -> Result<MutexGuard<'_, T>, ClientError> {
+    loop {
+        match lock.try_lock_for(RECHECK_PERIOD) {
+            Some(guard) => return Ok(guard),
+            None => give_up().map_or(Ok(()), Err)?,
         }
     }
 }

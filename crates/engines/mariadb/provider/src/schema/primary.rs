@@ -1,8 +1,10 @@
 //! A schema change in the session that has sent it: [steps 1 to 3](super).
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use parking_lot::MutexGuard;
 use synod_mariadb_record::Draft;
 use synod_mariadb_server::Footprint;
 use synod_runtime::Fault;
@@ -16,7 +18,7 @@ use crate::park::block_on;
 use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
-use crate::schema::{Schema, collations, entry_gate, recovery, rehearsal, statement_of};
+use crate::schema::{Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of};
 use crate::session;
 use crate::state::ProviderState;
 
@@ -24,7 +26,11 @@ use crate::state::ProviderState;
 pub struct Running {
     pub tip: Tip,
     /// The term in which it was logged.
-    sequencer: Arc<Sequencer>,
+    pub sequencer: Arc<Sequencer>,
+    /// As they are in the log.
+    pub events: Vec<u8>,
+    /// Whether its client was told its ID beforehand.
+    pub is_id_known: bool,
     pub connection: u64,
     /// Whether it is about a view or a trigger.
     is_of_view: bool,
@@ -34,14 +40,19 @@ pub struct Running {
     pub has_met_error: bool,
 }
 
+thread_local! {
+    /// Keeps other sessions' changes out of the log until this thread's has ended.
+    static TURN: RefCell<Option<MutexGuard<'static, ()>>> = const { RefCell::new(None) };
+}
+
 /// Reads from the running change. That holds a lock, so `read` must not call the server.
-fn running<T>(schema: &Schema, read: impl FnOnce(&Running) -> T) -> T {
+pub fn running<T>(schema: &Schema, read: impl FnOnce(&Running) -> T) -> T {
     read(schema.running.lock().as_ref().expect("a schema change has begun"))
 }
 
 /// Steps 1 and 2, up to the statement itself.
 pub fn begin(
-    provider: &ProviderState,
+    provider: &'static ProviderState,
     thread: &Thread,
     sequencer: Arc<Sequencer>,
     events: &[u8],
@@ -56,21 +67,16 @@ pub fn begin(
     if replaces {
         rules::check(provider.catalog(), thread, Occasion::Replacing(names))?;
     }
-    let _turn = provider.schema.pacing.wait_for_turn(
-        provider,
-        thread,
-        || is_atomic(provider, events),
-        || alters_beside_foreign_keys(provider, events),
-    )?;
+    let (_pace, turn) =
+        provider.schema.pacing.wait_for_turn(provider, thread, || is_safe(provider, events))?;
     if !thread.reopen_locked_tables() {
         return Err(ClientError::new(thread.error(), "the locked tables could not be opened again"));
     }
     let no_copy = keep_copies_off(provider, thread)?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
-    let mut draft = Draft::default();
-    draft.append(&exact.expect("the server's own events are well formed"));
-    let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
-    block_on(provider.order.reached(tip.position.previous()));
+    let exact = exact.expect("the server's own events are well formed").to_vec();
+    let is_id_known = session::with(thread, |local| local.id.get().is_some());
+    let tip = log(provider, thread, &sequencer, &exact)?;
     // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would
     // delete a part of the trigger and succeed, and replicas would delete all of it or fail.
     let moves_before = session::with(thread, |local| local.trigger_moves);
@@ -100,7 +106,35 @@ pub fn begin(
     }
     provider.order.claim(tip.position);
     drop(no_copy);
-    recovery::start(provider, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
+    start(provider, thread, sequencer, tip, exact, is_id_known);
+    TURN.set(Some(turn));
+    Ok(tip)
+}
+
+/// Step 1. Returns once all before the change has been committed.
+fn log(
+    provider: &ProviderState,
+    thread: &Thread,
+    sequencer: &Sequencer,
+    events: &[u8],
+) -> Result<Tip, ClientError> {
+    let mut draft = Draft::default();
+    draft.append(events);
+    let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
+    block_on(provider.order.reached(tip.position.previous()));
+    Ok(tip)
+}
+
+/// Makes the change at `tip`, which is claimed, the running one.
+fn start(
+    provider: &ProviderState,
+    thread: &Thread,
+    sequencer: Arc<Sequencer>,
+    tip: Tip,
+    events: Vec<u8>,
+    is_id_known: bool,
+) {
+    recovery::start(provider, tip, &events, thread.subject().is_none_or(Subject::may_write_system_tables));
     entry_gate::wait_for_others();
     let is_shown = !matches!(thread.subject(), None | Some(Subject::Accounts | Subject::Extension));
     let running = Running {
@@ -108,7 +142,9 @@ pub fn begin(
         sequencer,
         connection: thread.connection(),
         is_of_view: thread.subject() == Some(Subject::ViewOrTrigger),
-        shows_in_definitions: is_shown && shows_in_definitions(&statement_of(events)),
+        shows_in_definitions: is_shown && shows_in_definitions(&statement_of(&events)),
+        events,
+        is_id_known,
         has_met_error: false,
     };
     *provider.schema.running.lock() = Some(running);
@@ -116,7 +152,43 @@ pub fn begin(
     provider.sql_thread.wake();
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
     thread.ignore_interruptions();
-    Ok(tip)
+}
+
+/// Ends the running change as void, and lets commits follow it, while its statement goes on as a [build](builds).
+pub fn suspend(provider: &ProviderState) {
+    let (position, sequencer) = running(&provider.schema, |it| (it.tip.position, it.sequencer.clone()));
+    provider.schema.reply_gate.forget();
+    recovery::forget(provider, position);
+    *provider.schema.running.lock() = None;
+    provider.queue.end_own_change(position, false);
+    sequencer.finish_schema_change(position, Ending::BUILDING, false);
+}
+
+/// Logs such a statement again, as the change that takes effect.
+pub fn resume(
+    provider: &ProviderState,
+    thread: &Thread,
+    sequencer: Arc<Sequencer>,
+    events: Vec<u8>,
+) -> Result<(), ClientError> {
+    // A copy of the rows waits for none of a build's locks, and so ends by itself.
+    let no_copy = loop {
+        match keep_copies_off(provider, thread) {
+            Ok(no_copy) => break no_copy,
+            Err(_) if sequencer.is_ending() => return Err(provider.standing.not_primary()),
+            Err(_) => {}
+        }
+    };
+    let tip = log(provider, thread, &sequencer, &events)?;
+    provider.order.claim(tip.position);
+    drop(no_copy);
+    start(provider, thread, sequencer, tip, events, false);
+    Ok(())
+}
+
+/// Whether a crash at any moment of the next change leaves a member its rows.
+pub fn is_safe(provider: &ProviderState, events: &[u8]) -> bool {
+    is_atomic(provider, events) && !alters_beside_foreign_keys(provider, events)
 }
 
 /// Whether a crash will leave the next change either whole or undone. One that runs now may be giving its table partitions.
@@ -161,8 +233,17 @@ pub fn forget_kill(provider: &ProviderState, thread: &Thread, code: u32) -> Opti
     })
 }
 
-/// The rest of step 2, and step 3.
+/// The thread's statement is over.
 pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    let _turn = TURN.take();
+    builds::primary::end_statement(provider);
+    // A build that has failed was not logged again.
+    let is_running = provider.schema.connection() == Some(thread.connection());
+    if is_running { finish(provider, thread) } else { Ok(()) }
+}
+
+/// The rest of step 2, and step 3.
+fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let (tip, sequencer, is_of_view) =
         running(&provider.schema, |it| (it.tip, it.sequencer.clone(), it.is_of_view));
     provider.schema.reply_gate.end_statement();
@@ -195,7 +276,7 @@ pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError>
         provider.schema.reply_gate.forget();
         recovery::forget(provider, tip.position);
     } else {
-        recovery::finish(provider, tip.position, outcome);
+        recovery::finish(provider, tip, outcome);
     }
     *provider.schema.running.lock() = None;
     provider.queue.end_own_change(tip.position, !has_left_no_trace);

@@ -70,14 +70,15 @@ fn select(provider: &ProviderState, query: &'static str) -> Option<u64> {
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
-pub fn finish(provider: &ProviderState, position: Position, outcome: Outcome) {
+pub fn finish(provider: &ProviderState, tip: Tip, outcome: Outcome) {
+    let position = tip.position;
     *provider.schema.uncached.lock() = None;
     // This member may have to log the result after a restart. Binlog readers are then sent a failure only if it has a digest.
     let digest = outcome.digest.filter(|_| !outcome.is_without_effect);
     let dropped = if outcome.errors.is_empty() { Vec::new() } else { provider.schema.dropped.lock().clone() };
     mark(provider, &Marker::Finished(position, outcome.errors.clone(), digest, dropped, outcome.idle));
     provider.schema.observer.texts.lock().save(".".as_ref(), position);
-    wsrep::store_deferred_position();
+    wsrep::store_position(crate::apply::gtid(tip));
     flush(provider, position);
     *provider.schema.last.lock() = Some((position, outcome));
     provider.counters.schema_changes.inc();

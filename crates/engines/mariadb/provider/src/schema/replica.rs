@@ -20,7 +20,7 @@ use crate::park::block_on;
 use crate::rules::foreign_keys;
 use crate::schema::outcome::{Ending, is_digest_of_earlier_build};
 use crate::schema::shortage::Shortage;
-use crate::schema::{is_old, recovery, statement_of};
+use crate::schema::{builds, is_old, recovery, statement_of};
 use crate::state::ProviderState;
 
 /// Applies a job that is a schema change or the result of one.
@@ -28,6 +28,12 @@ pub fn apply_job(provider: &ProviderState, applier: &Applier, job: Job) {
     let Job { entries, ending, overruled, users, ends_epoch, .. } = job;
     let tip = entries[0].tip;
     match entries[0].record() {
+        Record::SchemaChange { events, .. } if ending == Some(Ending::BUILDING) => {
+            wait_for_turn(provider, tip);
+            if !builds::replica::run(provider, applier, tip, events) {
+                apply::skip(&provider.apply_parts(), applier, tip);
+            }
+        }
         Record::SchemaChange { is_provisional, .. }
             if ending.is_some_and(|it| it.is_void)
                 || (is_provisional && ending.or(overruled).is_none_or(|it| it.is_void)) =>
@@ -52,6 +58,11 @@ pub fn apply_job(provider: &ProviderState, applier: &Applier, job: Job) {
     }
 }
 
+fn wait_for_turn(provider: &ProviderState, change: Tip) {
+    block_on(provider.order.reached(change.position.previous()));
+    provider.schema.unacknowledged.lock().take_if(|(position, _)| *position == change.position);
+}
+
 /// Step 4.
 fn apply_change(
     provider: &ProviderState,
@@ -61,15 +72,20 @@ fn apply_change(
     ending: Option<Ending>,
     users: &[u8],
 ) {
-    block_on(provider.order.reached(tip.position.previous()));
-    provider.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
+    wait_for_turn(provider, tip);
+    builds::replica::prepare_for(provider, tip, events);
     let is_old = is_old(provider, tip);
     let overlay = UserOverlay::begin(provider, users, Some(statement_of(events)), is_old);
     // Only a member that may have to log the result needs to know whether it is void.
     recovery::start(provider, tip, events, ending.is_none());
     provider.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
     let attempt = |events: &[u8]| {
-        let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default();
+        // A build can fail for reasons of its own, such as a duplicate that has come and gone meanwhile.
+        let is_right =
+            |errors: &Vec<u32>| errors.is_empty() || ending.is_some_and(|it| errors.contains(&it.error));
+        let errors = builds::replica::swap(provider).filter(is_right).unwrap_or_else(|| {
+            apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default()
+        });
         provider.schema.first_statement_after.store(provider.server.next_statement(), SeqCst);
         errors
     };
@@ -131,7 +147,7 @@ fn apply_change(
         let why = format!("this member's disk has failed in the schema change at position {}", tip.position);
         provider.process.fail(Fault::Diverged(why));
     }
-    recovery::finish(provider, tip.position, outcome);
+    recovery::finish(provider, tip, outcome);
     provider.order.advance(tip.position.previous(), tip);
 }
 
@@ -139,8 +155,8 @@ fn apply_change(
 /// member that held the change, or a part of it. Only a copy of those can be the same.
 fn leave_out(provider: &ProviderState, applier: &Applier, tip: Tip, is_overruled: bool, ends_epoch: bool) {
     let position = tip.position;
-    block_on(provider.order.reached(position.previous()));
-    provider.schema.unacknowledged.lock().take_if(|(change, _)| *change == position);
+    wait_for_turn(provider, tip);
+    provider.schema.builds.discard_before(position);
     if is_overruled {
         let why = format!(
             "the schema change at position {position} may not be run, and its void result is overruled"
@@ -164,6 +180,9 @@ fn apply_result(
     users: &[u8],
 ) {
     block_on(provider.order.reached(tip.position.previous()));
+    if ending.is_void && ending != Ending::BUILDING {
+        provider.schema.builds.discard_before(change.next());
+    }
     if let Some(outcome) = provider.schema.outcome_at(change)
         && let Some(difference) = outcome.difference_from(ending)
     {

@@ -14,9 +14,11 @@ use crate::client_error::{self, ClientError};
 use crate::rules::table_rules;
 use crate::state::ProviderState;
 
-const LIMIT: Duration = Duration::from_secs(1);
+pub const LIMIT: Duration = Duration::from_secs(1);
 /// The processor's time for small tables. A replica needs as much, and may have to finish the change before it first.
 const SMALL_WORK: Duration = Duration::from_secs(4);
+/// The time by the clock for small tables, in case the primary gets little of a processor.
+const SMALL_LIMIT: Duration = Duration::from_secs(8);
 /// A table is small if it is so in both ways. Its files lack the rows that InnoDB has yet to write.
 const LARGE_BYTES: u64 = 32 << 20;
 const LARGE_ROWS: u64 = 200_000;
@@ -36,12 +38,21 @@ pub fn start(provider: &ProviderState, thread: &Thread, path: &Path, pass: Pass)
     if !can_be_undone || provider.schema.connection() != Some(thread.connection()) {
         return;
     }
-    let allowance = match thread.time_limit() {
-        Some(limit) => Allowance::Time(limit),
-        None if is_large(provider, thread.statement(), path) => Allowance::Time(LIMIT),
-        None => Allowance::Work(SMALL_WORK),
+    let allowances: &[_] = match thread.time_limit() {
+        Some(limit) => &[Allowance::Time(limit)],
+        None if is_large(provider, thread.statement(), path) => &[Allowance::Time(LIMIT)],
+        None => &[Allowance::Work(SMALL_WORK), Allowance::Time(SMALL_LIMIT)],
     };
-    thread.limit_pass(pass, allowance);
+    thread.limit_pass(pass, allowances);
+}
+
+/// Whether a change of the table at `path` should not hold up all writes: it is large, or its session expects it to be slow.
+pub fn may_take_long(provider: &ProviderState, thread: &Thread, path: &Path) -> bool {
+    match thread.time_limit() {
+        Some(limit) if limit > SMALL_LIMIT => true,
+        Some(limit) if limit <= LIMIT => false,
+        _ => is_large(provider, thread.statement(), path),
+    }
 }
 
 fn is_large(provider: &ProviderState, statement: u64, path: &Path) -> bool {
@@ -64,11 +75,15 @@ fn has_many_rows(provider: &ProviderState, path: &Path) -> bool {
 
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.
 pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
-    let advice = "this held up all writes for too long, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
-                  or allow it longer with SET max_statement_time = SECONDS";
     let is_interruption = [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT].contains(&code);
     let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();
-    (is_interruption && is_ours).then(|| ClientError::new(client_error::STATEMENT_TIMEOUT, advice))
+    (is_interruption && is_ours).then(overrun)
+}
+
+pub fn overrun() -> ClientError {
+    let advice = "this cannot be done online, held up writes for too long, and was undone. Use pt-online-schema-change, \
+                  or allow it longer with SET max_statement_time = SECONDS";
+    ClientError::new(client_error::STATEMENT_TIMEOUT, advice)
 }
 
 /// The size of the files of the table at `path`, which has no extension, and of its partitions.

@@ -47,6 +47,9 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         } else if flags & libc::O_CREAT == 0 && unread::may_exist() {
             unread::note_failure(name.to_bytes());
         }
+        if file >= 0 && flags & libc::O_TMPFILE == libc::O_TMPFILE {
+            crate::schema::row_log::note_temporary_file(file);
+        }
         file
     }
 }

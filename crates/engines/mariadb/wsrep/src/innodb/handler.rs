@@ -14,8 +14,8 @@ use std::sync::OnceLock;
 use crate::innodb::changing::Change;
 use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
 use crate::innodb::{cascades, changes, children, generated, old_rows, transaction};
-use crate::schema::alarm;
 use crate::schema::table_cache::release;
+use crate::schema::{alarm, build};
 use crate::server::thread::Isolation;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::{FAILED, innodb};
@@ -33,7 +33,6 @@ const READ_HIGH_PRIORITY: c_int = 4;
 const READ_NO_INSERT: c_int = 5;
 
 const END_OF_FILE: c_int = 137;
-const PREPARE_FOR_RENAME: c_int = 42;
 
 /// How an open table is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -75,6 +74,7 @@ const OURS: Methods = Methods {
     list_children,
     release,
     plan_alter,
+    build,
 };
 
 struct Subclass {
@@ -216,6 +216,7 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
             // SAFETY: see above.
             unsafe { crate::fulltext::numbering::raise(table) };
         }
+        let must_fail = lock == libc::F_UNLCK && build::fails_unlock(table);
         let error =
             if lock == libc::F_UNLCK { transaction::unlock_table(Thread(thread.0), own) } else { own() };
         snapshot::may_be_dropped();
@@ -236,7 +237,7 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         if lock != libc::F_UNLCK {
             crate::innodb::sight::note(&thread, Table(table).mode() == Mode::Plain);
         }
-        error
+        if must_fail { FAILED } else { error }
     })
 }
 
@@ -297,6 +298,12 @@ unsafe extern "C" fn plan_alter(table: Opaque, new: Opaque, plan: Opaque) -> c_i
     })
 }
 
+/// An `ALTER TABLE` that does without a copy has InnoDB fill the new indexes, or the new table.
+unsafe extern "C" fn build(table: Opaque, new: Opaque, plan: Opaque) -> bool {
+    // SAFETY: see above.
+    guarded(|| build::in_place(|| unsafe { (subclass().own.build)(table, new, plan) }))
+}
+
 /// A statement needs a second cursor on a table.
 unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -> Opaque {
     // SAFETY: see above.
@@ -335,11 +342,11 @@ unsafe extern "C" fn scan_next(table: Opaque, record: Opaque) -> c_int {
 
 /// A statement says what it is about to do with a table.
 unsafe extern "C" fn hint(table: Opaque, what: c_int) -> c_int {
-    if what == PREPARE_FOR_RENAME {
+    if what == build::PREPARE_FOR_RENAME {
         guarded(|| alarm::end_pass(Pass::Rebuild));
     }
     // SAFETY: see above.
-    unsafe { (subclass().own.hint)(table, what) }
+    guarded(|| build::hint(table, what, || unsafe { (subclass().own.hint)(table, what) }))
 }
 
 /// The server asks for the foreign keys that point to a table, so as to open the tables that a change may cascade into.

@@ -2,7 +2,7 @@
 //!
 //! When an applier has rolled back, the server's `log_dummy_write_set` has InnoDB store the position without the rows,
 //! since Galera goes on without them. This module can hold that one call back. The server also stores a schema change's
-//! position however that has ended, so that call is always put off until the provider wants it.
+//! position however that has ended, so that call is always dropped, and the provider stores the position itself.
 //!
 //! InnoDB stores a transaction's position along with its undo log. One that has none, such as a step of a sequence, gets its
 //! position stored here. So whatever has left the commit order is recovered with its position, once InnoDB has flushed.
@@ -10,15 +10,15 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::Thread;
-use crate::sys::abi::{Opaque, StorageEngine};
+use crate::sys::abi::{self, Opaque, StorageEngine};
 use crate::sys::engines::{engine, innodb};
+use crate::sys::layout::XID_GTID;
 use crate::sys::process::guarded;
 use crate::sys::structures::StoredPosition;
 use crate::sys::symbols::symbols;
+use crate::{Gtid, Thread};
 
 thread_local! {
-    static DEFERRED: Cell<Option<StoredPosition>> = const { Cell::new(None) };
     static IS_WITHHELD: Cell<bool> = const { Cell::new(false) };
     static LACKS_UNDO: Cell<bool> = const { Cell::new(false) };
 }
@@ -30,11 +30,21 @@ impl Thread {
     }
 }
 
-/// Has InnoDB store the position of the schema change that this thread is ending.
-pub fn store_deferred_position() {
-    let mut position = DEFERRED.take().expect("the server stores a position before it ends a schema change");
-    // SAFETY: InnoDB gets its own description, and a copy of what the server had passed.
-    unsafe { innodb().store_position.expect("it was checked")(engine(), position.as_mut_ptr().cast()) };
+/// Has InnoDB store the position of a schema change. Nothing else may be committing.
+pub fn store_position(gtid: Gtid) {
+    let mut position = StoredPosition::default();
+    let position: Opaque = position.as_mut_ptr().cast();
+    // SAFETY: InnoDB gets its own description and an `XID`, which it fills with the position that the server has joined at, or a later one.
+    unsafe {
+        innodb().read_position.expect("it was checked")(engine(), position);
+        position.byte_add(XID_GTID).cast::<abi::Gtid>().write(gtid.into());
+        assert_eq!(
+            (symbols().wsrep_xid_seqno)(position),
+            gtid.seqno as i64,
+            "an `XID` has its position there"
+        );
+        innodb().store_position.expect("it was checked")(engine(), position);
+    }
 }
 
 /// The thread has entered the commit order.
@@ -62,18 +72,17 @@ pub(crate) fn assert_nothing_withheld() {
 }
 
 pub(crate) fn install(innodb: &mut StorageEngine) {
-    innodb.store_position = Some(store_position);
+    innodb.store_position = Some(set_checkpoint);
 }
 
 /// Stands in for InnoDB's `set_checkpoint`.
-unsafe extern "C" fn store_position(engine: *mut StorageEngine, position: Opaque) -> c_int {
+unsafe extern "C" fn set_checkpoint(engine: *mut StorageEngine, position: Opaque) -> c_int {
     if IS_WITHHELD.take() {
         return 0;
     }
     // SAFETY: the server passes an `XID`, and its arguments are passed on.
     guarded(|| unsafe {
         if Thread::current_if_any().is_some_and(|thread| thread.is_changing_schema()) {
-            DEFERRED.set(Some(position.cast::<StoredPosition>().read()));
             return 0;
         }
         innodb().store_position.expect("it was checked")(engine, position)

@@ -113,7 +113,26 @@ pub(crate) fn find_timer(thread: &Thread) -> Option<usize> {
     Some(*TIMER.get_or_init(|| place - TIMER_FUNCTION_WORD))
 }
 
+/// Stops a session's statement as `max_statement_time` would, from a thread that the server does not know.
+///
+/// # Safety
+/// The session must outlive the call.
+pub(crate) unsafe fn interrupt(session: Opaque) {
+    // SAFETY: the caller vouches for the session.
+    unsafe {
+        (symbols().my_thread_init)();
+        (symbols().thd_kill_timeout)(session);
+        (symbols().my_thread_end)();
+    }
+}
+
 impl Thread {
+    /// Forgets an interruption that has come, and the note that [`Self::ignore_interruptions`] has left.
+    pub fn forget_interruption(&self) {
+        // SAFETY: a `Thread` is alive for as long as it is lent.
+        unsafe { (symbols().reset_killed)(self.0) };
+    }
+
     /// Stops the session's `max_statement_time`, forgets a timeout or a `KILL` that has come, and ignores any further `KILL`
     /// until the schema change ends. Call it only for one that has been logged.
     ///
@@ -137,9 +156,9 @@ impl Thread {
         }
     }
 
-    /// Stops the session's schema change as `max_statement_time` would, if this pass is still under way when the `allowance`
+    /// Stops the session's schema change as `max_statement_time` would, if this pass is still under way when any of the `allowances`
     /// is spent. This does nothing on an applier, outside a schema change, or within another pass.
-    pub fn limit_pass(&self, pass: Pass, allowance: Allowance) {
+    pub fn limit_pass(&self, pass: Pass, allowances: &[Allowance]) {
         // SAFETY: a `Thread` is alive for as long as it is lent.
         if unsafe { (symbols().wsrep_thd_is_local_toi)(self.0) } == 0 {
             return;
@@ -147,7 +166,7 @@ impl Thread {
         LIMIT.with_borrow_mut(|limit| {
             let limit = limit.get_or_insert_default();
             if limit.alarm.is_none() {
-                limit.deadlines.add(allowance);
+                allowances.iter().for_each(|&it| limit.deadlines.add(it));
                 limit.alarm = self.set_alarm(pass, limit.deadlines, limit.has_rung.clone());
             }
         });
@@ -164,11 +183,7 @@ impl Thread {
                 }
                 has_rung.store(true, SeqCst);
                 // SAFETY: the session outlives its schema change, whose end waits for this thread in `Alarm::stop`.
-                unsafe {
-                    (symbols().my_thread_init)();
-                    (symbols().thd_kill_timeout)(session as Opaque);
-                    (symbols().my_thread_end)();
-                }
+                unsafe { interrupt(session as Opaque) };
                 break;
             }
         };
@@ -198,6 +213,11 @@ pub(crate) fn end_pass(pass: Pass) {
     });
 }
 
+/// The current thread's schema change has no time limit from now on.
+pub(crate) fn lift_limit() {
+    LIMIT.take().and_then(|limit| limit.alarm).into_iter().for_each(Alarm::stop);
+}
+
 /// Runs `end`, which ends the current thread's schema change. That can still ask about the limit, but is not interrupted.
 pub(crate) fn end_schema_change(end: impl FnOnce(&Thread)) {
     if let Some(alarm) = LIMIT.with_borrow_mut(|limit| limit.as_mut()?.alarm.take()) {
@@ -212,7 +232,6 @@ pub(crate) fn end_schema_change(end: impl FnOnce(&Thread)) {
 /// Drops the note that [`Thread::ignore_interruptions`] has left. The server drops it with any real interruption.
 fn allow_interruptions(thread: &Thread) {
     if !thread.is_interrupted() {
-        // SAFETY: a `Thread` is alive for as long as it is lent.
-        unsafe { (symbols().reset_killed)(thread.0) };
+        thread.forget_interruption();
     }
 }

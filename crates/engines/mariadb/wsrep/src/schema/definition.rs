@@ -20,7 +20,7 @@ use crate::sys::layout::{
 };
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
-use crate::{ColumnChange, NewTable, Sql, SqlError, Step, Thread};
+use crate::{ColumnChange, Method, NewTable, Sql, SqlError, Step, Thread};
 
 const NOT_NULL: u32 = 1;
 const AUTO_INCREMENT: u32 = 512;
@@ -31,10 +31,14 @@ const CASCADE: u32 = 3;
 
 /// The operation that `FORCE` asks for.
 const RECREATE: u64 = 1 << 10;
+/// The operations that add an index, unique or not, other than the primary key.
+const ADD_INDEX: u64 = 1 << 35 | 1 << 37;
 // Some of the answers of `check_if_supported_inplace_alter`.
 const ALTER_ERROR: c_int = 0;
+const ALTER_REBUILD: c_int = 1;
 const ALTER_REBUILD_WITH_LOCK: c_int = 2;
 const ALTER_NO_REBUILD_WITH_LOCK: c_int = 3;
+const ALTER_NO_REBUILD: c_int = 4;
 const ALTER_INSTANT: c_int = 5;
 
 /// The server's own function, which InnoDB and the partition engine share.
@@ -151,7 +155,7 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
 /// The arguments must be that method's `TABLE` and `HA_CREATE_INFO`.
 pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -> c_int) -> c_int {
     // SAFETY: the caller vouches for them.
-    if !unsafe { may_define(table, create_info, None) } {
+    if !unsafe { may_define(table, create_info, None, Some(Method::Copy)) } {
         return FAILED;
     }
     own()
@@ -179,7 +183,12 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl F
         }
         let (asked, answer) = (*operations, own());
         WANTS_REBUILD.set(false);
-        if !may_define(table, field(inplace_info, INPLACE_INFO_CREATE_INFO), Some(answer)) {
+        let method = match answer {
+            ALTER_REBUILD | ALTER_REBUILD_WITH_LOCK => Some(Method::Rebuild),
+            ALTER_NO_REBUILD | ALTER_NO_REBUILD_WITH_LOCK if asked & ADD_INDEX != 0 => Some(Method::Index),
+            _ => None,
+        };
+        if !may_define(table, field(inplace_info, INPLACE_INFO_CREATE_INFO), Some(answer), method) {
             return ALTER_ERROR;
         }
         if is_rebuilding || (WANTS_REBUILD.get() && answer == ALTER_NO_REBUILD_WITH_LOCK) {
@@ -236,7 +245,12 @@ pub(crate) unsafe fn before_scan(table: Opaque) {
     }
 }
 
-unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) -> bool {
+unsafe fn may_define(
+    table: Opaque,
+    create_info: Opaque,
+    plan: Option<c_int>,
+    method: Option<Method>,
+) -> bool {
     // SAFETY: the server passes these objects, and they have the fields that `layout` names.
     let (path, alter_info) =
         unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
@@ -276,7 +290,9 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) ->
         REHEARSED.set(Some(Some(NewTable { overrides: Thread::current().overridden_variables(), ..new })));
         return false;
     }
-    allows(Step::Defining(&new))
+    let is_allowed = allows(Step::Defining(&new));
+    crate::schema::build::note_plan(new, method);
+    is_allowed
 }
 
 // Each of the rest is safe for an object of the server's that has the fields which it reads.

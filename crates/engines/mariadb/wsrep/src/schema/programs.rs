@@ -42,7 +42,7 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 fn begin_instruction(thread: &Thread) {
     crate::session::cleared::begin_instruction(thread);
     if thread.is_changing_schema() {
-        thread.limit_pass(Pass::Rebuild, Allowance::Time(LIMIT));
+        thread.limit_pass(Pass::Rebuild, &[Allowance::Time(LIMIT)]);
     }
 }
 

@@ -157,6 +157,11 @@ impl Applier {
         self.show(&view);
     }
 
+    /// Its session.
+    pub fn thread(&self) -> thread::Thread {
+        thread::Thread::current()
+    }
+
     /// Tells the server that it has left its group, which it waits for when it shuts down.
     pub fn leave(&self, seqno: u64) {
         self.show(&self.server.view(seqno, false));

@@ -15,6 +15,21 @@ pub enum Step<'a> {
     Defining(&'a NewTable),
     /// Alter such a table as it is, since InnoDB cannot [make it anew](crate::rebuild_in_place) for this statement.
     SkippingRebuild,
+    /// Fill the new index or table of a logged `ALTER TABLE` or `OPTIMIZE`. This comes again for each partition.
+    BeginningBuild(Build<'a>),
+    /// Apply the last of what was written during a [`Method::Rebuild`]. That can wait, but only until it `is_behind`
+    /// again. This may come any number of times.
+    FinishingRebuild {
+        /// Whether more has been written.
+        is_behind: &'a dyn Fn() -> bool,
+    },
+    /// Go on after such a build, if that was allowed. A refusal undoes the statement.
+    EndingBuild {
+        /// If so, the statement is undone anyway.
+        has_failed: bool,
+    },
+    /// Put a table's new definition in the old one's place, as a part of a schema change.
+    Swapping,
     /// Rename such a table, from the first path to the second.
     Renaming([&'a Path; 2]),
     /// Parse the triggers of a table, of any engine. This cannot be refused.
@@ -48,6 +63,30 @@ pub enum Step<'a> {
         /// Set this if there is any.
         harm: &'a Cell<HarmOfDefaults>,
     },
+}
+
+/// The part of an `ALTER TABLE` that goes through the rows.
+#[derive(Clone, Copy)]
+pub struct Build<'a> {
+    /// The table as the statement will leave it.
+    pub table: &'a NewTable,
+    /// What is filled.
+    pub method: Method,
+    /// Whether other sessions can read the table meanwhile.
+    pub allows_reads: bool,
+    /// Whether they can write it too.
+    pub allows_writes: bool,
+}
+
+/// What a [`Build`] fills.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Method {
+    /// InnoDB adds indexes to the table. Once they are full, writers keep them up to date.
+    Index,
+    /// InnoDB makes the table anew. What is written afterwards is collected, and applied at the swap.
+    Rebuild,
+    /// The server copies the rows into a new table.
+    Copy,
 }
 
 /// What the expressions in a table's defaults have done to it.

@@ -55,6 +55,11 @@ pub(crate) fn find_context(thread: &Thread) {
     unsafe { (symbols().each_metadata_lock)(visit, thread.0) };
 }
 
+/// The thread's `MDL_context`.
+pub(crate) fn context_of(thread: &Thread) -> Opaque {
+    thread.0.wrapping_byte_add(*CONTEXT.get().expect("each start finds it"))
+}
+
 /// Checks that waits can be seen. Call it after [`prove_progress`](crate::prove_progress).
 pub fn prove_waits() -> Result<(), String> {
     CONTEXT.get().map(drop).ok_or_else(|| "a session's metadata locks are not where they are expected".into())

@@ -207,7 +207,7 @@ pub struct StorageEngine {
     binlog: [usize; 2],
     pub abort: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque, c_char)>,
     pub store_position: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
-    read_position: usize,
+    pub read_position: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
 }
 
 /// Makes the handler for a table, from its share and in some memory.
@@ -243,7 +243,7 @@ impl StorageEngine {
             && self.binlog == [0; 2]
             && self.abort.is_some()
             && self.store_position.is_some()
-            && self.read_position != 0
+            && self.read_position.is_some()
     }
 }
 

@@ -72,6 +72,9 @@ pub(crate) const OUTCOME_NUMBER: usize = 8;
 pub(crate) const OUTCOME_MESSAGE: usize = 26;
 pub(crate) const OUTCOME_STATUS: usize = 564;
 
+/// An `XID` of wsrep's has its UUID and its position here. `store_position` checks that at each use.
+pub(crate) const XID_GTID: usize = 32;
+
 /// An `MDL_ticket` points to its owner's `MDL_context` here. `prove_waits` tries it out.
 pub(crate) const TICKET_CONTEXT_WORD: usize = 7;
 /// The flags of a `sys_var`, which `prove_definitions` tries out.

@@ -151,6 +151,11 @@ symbols! {
     each_metadata_lock = "_Z11mdl_iteratePFiP10MDL_ticketPvbES1_":
         unsafe extern "C" fn(unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int, Opaque) -> c_int,
     visit_waits = "_ZN11MDL_context14visit_subgraphEP26MDL_wait_for_graph_visitor": unsafe extern "C" fn(Opaque, Opaque) -> bool,
+    owns_lock = "_ZN11MDL_context13is_lock_ownerEN7MDL_key18enum_mdl_namespaceEPKcS3_13enum_mdl_type":
+        unsafe extern "C" fn(Opaque, c_int, *const c_char, *const c_char, c_int) -> bool,
+    request_lock = "_ZN11MDL_request16init_with_sourceEN7MDL_key18enum_mdl_namespaceEPKcS3_13enum_mdl_type17enum_mdl_durationS3_j":
+        unsafe extern "C" fn(Opaque, c_int, *const c_char, *const c_char, c_int, c_int, *const c_char, c_uint),
+    acquire_lock = "_ZN11MDL_context12acquire_lockEP11MDL_requestd": unsafe extern "C" fn(Opaque, Opaque, f64) -> bool,
     end_wait = "_ZN8MDL_wait10set_statusENS_16enum_wait_statusE": unsafe extern "C" fn(Opaque, c_int) -> bool,
     split_comparison = "_Z11simple_predP9Item_funcPP4ItemPb": unsafe extern "C" fn(Opaque, &mut [Opaque; 3], &mut bool) -> bool,
     store_in_column = "_ZN4Item25save_in_field_no_warningsEP5Fieldb": unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int,

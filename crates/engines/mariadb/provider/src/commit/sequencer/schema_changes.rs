@@ -56,6 +56,21 @@ impl Sequencer {
         is_awaited.then_some(Sent { tip })
     }
 
+    /// Tells the replicas that the build of the change at `first` has failed with `error`. The end of the term does that too.
+    pub fn give_up_build(&self, first: Position, error: u32) {
+        let payload = Bytes::copy_from_slice(Draft::default().schema_result(first, error, true));
+        let state = self.state.lock();
+        if state.last_change(self.parts.schema).is_some() {
+            self.push(state, None, &payload, false, payload.clone());
+        }
+    }
+
+    /// Whether no schema change can be logged in this term any more.
+    pub fn is_ending(&self) -> bool {
+        let state = self.state.lock();
+        state.is_deposed || state.is_winding_down
+    }
+
     /// The last schema change that has begun, unless one is yet to end, or the term is over.
     pub fn last_change(&self) -> Option<Position> {
         self.state.lock().last_change(self.parts.schema)

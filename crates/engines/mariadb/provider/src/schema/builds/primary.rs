@@ -1,0 +1,204 @@
+//! A build in the session that has sent its statement: [steps 1 and 3](super).
+
+use std::cell::{Cell, RefCell};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use synod_types::{Level, Position};
+use wsrep::{Build, Method, NewTable, Pass, Thread, Yielding};
+
+use crate::client_error::{self, ClientError};
+use crate::commit::key_graph::LISTED_LENGTH;
+use crate::commit::sequencer::Sequencer;
+use crate::park::WAIT;
+use crate::rules::table_rules::innodb_name;
+use crate::schema::builds::readiness::Readiness;
+use crate::schema::builds::{Stage, Verdict};
+use crate::schema::{primary, time_limit};
+use crate::state::ProviderState;
+
+/// A member of an earlier release would not build, and so would stand still for the whole statement.
+const LEVEL: Level = Level(4);
+
+const WAITERS: &str = "SELECT 1 FROM information_schema.PROCESSLIST \
+    WHERE STATE = 'Waiting for table metadata lock' AND ID <> 0 LIMIT 1";
+const WAITERS_POLL: Duration = Duration::from_millis(100);
+
+struct Building {
+    first: Position,
+    sequencer: Arc<Sequencer>,
+    readiness: Readiness,
+    yielding: Yielding,
+    /// Why the watcher has interrupted it.
+    reason: Arc<OnceLock<ClientError>>,
+}
+
+thread_local! {
+    static BUILDING: RefCell<Option<Building>> = const { RefCell::new(None) };
+    /// Whether the member's build is that of this thread's statement.
+    static IS_OWNER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Step 1, if the statement can be built beside the log and is worth it. Any other gets its time limit.
+pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) -> Result<(), ClientError> {
+    let path = build.table.original.as_deref().expect("a build alters a table");
+    let is_wanted = is_possible(provider, thread, build) && time_limit::may_take_long(provider, thread, path);
+    if !is_wanted || (build.method == Method::Copy && !lock_parents(provider, thread, build.table)?) {
+        time_limit::start(provider, thread, path, Pass::Rebuild);
+        return Ok(());
+    }
+    let (first, sequencer, events) =
+        primary::running(&provider.schema, |it| (it.tip, it.sequencer.clone(), it.events.clone()));
+    provider.schema.builds.begin(first, &events);
+    IS_OWNER.set(true);
+    let reason = Arc::new(OnceLock::new());
+    let mut watch = Watch {
+        provider,
+        sequencer: sequencer.clone(),
+        deadline: thread.time_limit().map(|limit| Instant::now() + limit),
+        // Tools replace a foreign key after they have swapped its parent. Undoing that would leave it on the old table.
+        yields_to_writers: !build.allows_writes
+            && thread.time_limit().is_none()
+            && build.table.dropped_keys.is_empty(),
+        looked_at: Instant::now(),
+        unwanted_since: None,
+    };
+    let found = reason.clone();
+    let is_over = move || watch.reason_to_stop().is_some_and(|why| found.set(why).is_ok());
+    let yielding = Yielding::begin(thread, is_over).map_err(|error| {
+        ClientError::new(client_error::UNAVAILABLE, format!("cannot start a thread: {error}"))
+    })?;
+    primary::suspend(provider);
+    tracing::info!("the schema change at position {} is being built beside the log", first.position);
+    let readiness = Readiness::new(first.position, !build.allows_writes, primary::is_safe(provider, &events));
+    BUILDING.set(Some(Building { first: first.position, sequencer, readiness, yielding, reason }));
+    Ok(())
+}
+
+fn is_possible(provider: &ProviderState, thread: &Thread, build: Build) -> bool {
+    // Each partition is a build of its own, and the server's recovery from a crash leaves such a change half done.
+    let paths = build.table.original.iter().chain([&build.table.path]);
+    provider.schema.connection() == Some(thread.connection())
+        // `OPTIMIZE` comes here too, once for each of its tables.
+        && (thread.is_altering_table() || thread.is_dropping_index())
+        && build.allows_reads
+        && !thread.has_locked_tables()
+        && !paths.into_iter().any(|path| path.with_extension("par").exists())
+        && provider.schema.builds.has_spare_applier()
+        && provider.standing.runtime().is_some_and(|runtime| runtime.level() >= Some(LEVEL))
+        // A lookup would call the first record committed, whatever became of the build.
+        && !primary::running(&provider.schema, |it| it.is_id_known)
+}
+
+/// A copy checks its rows against their parents, and its foreign keys are in force as soon as it exists. Each member has copied
+/// other rows at any position, so a write to a parent could succeed on one and fail on another.
+///
+/// Returns false if the parents are not known.
+fn lock_parents(provider: &ProviderState, thread: &Thread, table: &NewTable) -> Result<bool, ClientError> {
+    let children = Vec::from_iter(table.original.iter().chain([&table.path]).map(|it| innodb_name(it)));
+    let [database, name] = [1, -1].map(|part| {
+        let spelled = format!("REPLACE(SUBSTRING_INDEX(REF_NAME, '/', {part}), '@@@', '')");
+        format!("CONVERT(CONVERT(BINARY {spelled} USING filename) USING utf8mb4)")
+    });
+    let query = format!(
+        "SELECT REF_NAME, {database}, {name} FROM information_schema.INNODB_SYS_FOREIGN WHERE BINARY FOR_NAME IN ('{}')",
+        children.join("', '")
+    );
+    let cells = provider.catalog().look(move |sql| sql.cells(&query));
+    let Some(cells) = cells.filter(|it| it.iter().chain(&children).all(|name| name.len() < LISTED_LENGTH))
+    else {
+        return Ok(false);
+    };
+    for [_, names @ ..] in cells.as_chunks::<3>().0 {
+        if !wsrep::lock_against_writes(thread, names, WAIT) {
+            return Err(ClientError::new(thread.error(), "a parent table could not be locked"));
+        }
+    }
+    Ok(true)
+}
+
+/// Looks for a reason to stop a build, from another thread.
+struct Watch {
+    provider: &'static ProviderState,
+    sequencer: Arc<Sequencer>,
+    deadline: Option<Instant>,
+    /// Whether it keeps writers from its table, and may not do so for long.
+    yields_to_writers: bool,
+    looked_at: Instant,
+    /// Since when each look has found a session that waits for a table.
+    unwanted_since: Option<Instant>,
+}
+
+impl Watch {
+    fn reason_to_stop(&mut self) -> Option<ClientError> {
+        let is_discarded = self.provider.schema.builds.with(|it| matches!(it.verdict, Verdict::Discard));
+        if is_discarded || self.sequencer.is_ending() {
+            return Some(self.provider.standing.not_primary());
+        }
+        if self.deadline.is_some_and(|it| it <= Instant::now()) {
+            return Some(ClientError::interrupted_with(client_error::STATEMENT_TIMEOUT));
+        }
+        if self.yields_to_writers && self.looked_at.elapsed() >= WAITERS_POLL {
+            let has_waiter = self.provider.catalog().may_find(WAITERS.into());
+            self.unwanted_since = has_waiter.then(|| self.unwanted_since.unwrap_or(self.looked_at));
+            self.looked_at = Instant::now();
+        }
+        let waited = self.unwanted_since.map(|since| self.looked_at - since);
+        (waited >= Some(time_limit::LIMIT)).then(time_limit::overrun)
+    }
+}
+
+/// Keeps a rebuild from its end until the replicas are ready.
+pub fn follow(
+    provider: &'static ProviderState,
+    thread: &Thread,
+    is_behind: &dyn Fn() -> bool,
+) -> Result<(), ClientError> {
+    BUILDING.with_borrow_mut(|building| {
+        building.as_mut().map_or(Ok(()), |it| it.readiness.wait(provider, thread, is_behind))
+    })
+}
+
+/// Step 3, up to the swap.
+pub fn end(provider: &'static ProviderState, thread: &Thread, has_failed: bool) -> Result<(), ClientError> {
+    let Some(Building { first, sequencer, mut readiness, yielding, reason }) = BUILDING.take() else {
+        return Ok(());
+    };
+    let builds = &provider.schema.builds;
+    let events = builds.with(|it| it.events.clone());
+    let mut verdict = Ok(());
+    if !has_failed {
+        builds.with(|it| it.stage = Stage::Ready);
+        verdict = readiness.wait(provider, thread, &|| false);
+    }
+    drop(yielding);
+    if let Some(why) = reason.get() {
+        thread.forget_error();
+        verdict = Err(why.clone());
+    } else if let Some(why) = ClientError::of_interruption(thread) {
+        verdict = Err(why);
+    }
+    if !has_failed {
+        verdict = verdict.and_then(|()| primary::resume(provider, thread, sequencer.clone(), events));
+    }
+    if has_failed || verdict.is_err() {
+        builds.with(|it| it.stage = Stage::Failed);
+        let error = verdict.as_ref().err().map(|it| it.code).or(Some(thread.error()).filter(|&it| it != 0));
+        sequencer.give_up_build(first, error.unwrap_or(client_error::INTERRUPTED));
+    }
+    verdict
+}
+
+/// Nothing takes effect unless it has been logged again, even if the server has passed over an earlier refusal.
+pub fn check_swap(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    let is_unlogged = IS_OWNER.get() && provider.schema.connection() != Some(thread.connection());
+    if is_unlogged { Err(ClientError::interrupted()) } else { Ok(()) }
+}
+
+/// The thread's schema change is over.
+pub fn end_statement(provider: &ProviderState) {
+    assert!(BUILDING.with_borrow(Option::is_none), "a build ends before its statement");
+    if IS_OWNER.take() {
+        *provider.schema.builds.current.lock() = None;
+    }
+}

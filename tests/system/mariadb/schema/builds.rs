@@ -1,0 +1,186 @@
+//! Long changes of a table, which all members build while the log goes on.
+
+use synod_mysql_protocol::client::Connection;
+
+use crate::mariadb::schema::assert_no_rows_were_replaced;
+use crate::mariadb::{as_owner, ask, error_of, mariadb};
+use crate::operations::backup::Place;
+use crate::support::*;
+
+/// With this, even a small table's change is built beside the log.
+const PATIENT: &str = "SET max_statement_time = 3600";
+
+/// Nobody can work out `v` for all rows of `slow` within a test.
+const SLOW_TABLE: &str = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent VALUES (1), (2);
+    CREATE TABLE other (id INT AUTO_INCREMENT PRIMARY KEY);
+    CREATE TABLE slow (id INT AUTO_INCREMENT PRIMARY KEY, parent INT REFERENCES parent (id) ON DELETE CASCADE);
+    INSERT slow SELECT 10000 + seq, 1 FROM seq_1_to_80000;
+    ALTER TABLE slow ADD v CHAR(64) AS (SHA2(REPEAT(parent, 9000000), 256)) VIRTUAL";
+const ENDLESS_INDEX: &str = "ALTER TABLE slow ADD INDEX (v)";
+const ENDLESS_COPY: &str = "ALTER TABLE slow ADD CHECK (v <> '')";
+
+/// How many of a member's threads run an `ALTER TABLE`.
+async fn alterations(cluster: &Cluster, member: u8) -> String {
+    let count = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'ALTER%'";
+    as_owner(cluster, member, count).await.stdout.trim().into()
+}
+
+/// Sends `change`, and returns once all members are building it. Also gives the session's number.
+async fn begin(cluster: &Cluster, change: &str) -> (Connection, String) {
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(primary).await;
+    let number = ask(&mut session, "SELECT CONNECTION_ID()").await;
+    session.query(PATIENT).await.unwrap();
+    session.send(change);
+    session.flush().await.unwrap();
+    wait_for_alterations(cluster, "1").await;
+    (session, number)
+}
+
+async fn wait_for_alterations(cluster: &Cluster, count: &str) {
+    for member in cluster.members() {
+        let what = format!("member {member} to run {count} changes");
+        wait_until(&what, async || alterations(cluster, member).await == count).await;
+    }
+}
+
+async fn answer(mut session: Connection) -> Option<u16> {
+    session.receive().await.unwrap().error.map(|error| error.code)
+}
+
+async fn definition(cluster: &Cluster, member: u8, table: &str) -> String {
+    let shown = cluster.connect(member).await.query(format!("SHOW CREATE TABLE {table}")).await;
+    let text = shown.unwrap().text().remove(0).remove(1);
+    text.split("AUTO_INCREMENT=").next().unwrap().into()
+}
+
+#[tokio::test]
+async fn each_kind_of_build_takes_effect_beside_payments_on_all_members_and_in_a_restore() {
+    let (cluster, place) = (mariadb(3).options(&["--lease", "5s"]).start().await, Place::folder());
+    // The memos fill InnoDB's log of a rebuild quickly.
+    let payments = cluster.pay_with(4, 7000).await;
+    let mut session = cluster.connect_primary().await;
+    let child = "CREATE TABLE entries (id INT PRIMARY KEY, payment BIGINT REFERENCES payments (id))";
+    session.query(format!("{PATIENT}; {child}")).await.unwrap();
+    place.back_up(&cluster).await;
+    let changes = [
+        "CREATE INDEX a ON payments (memo(20))",
+        "ALTER TABLE payments ADD UNIQUE b (memo(9), id), FORCE",
+        "ALTER TABLE entries ADD at DATETIME(6) DEFAULT NOW(6), ALGORITHM = COPY",
+        "ALTER TABLE accounts ADD INDEX c (balance), LOCK = SHARED",
+        "ALTER TABLE accounts MODIFY balance DECIMAL(30) NOT NULL",
+    ];
+    for change in changes {
+        session.query(change).await.unwrap_or_else(|error| panic!("{change}: {error}"));
+        payments.wait_for_more(5).await;
+    }
+    let ledger = payments.finish().await;
+    ledger.check(&cluster).await;
+    let output = String::from_iter(cluster.members().into_iter().map(|it| cluster.output(store(it))));
+    assert_eq!(output.matches("is being built beside the log").count(), changes.len());
+    assert!(!output.contains("has failed here"), "a replica has lost its build");
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+
+    let _archiver = place.follow(&cluster).await;
+    place.catch_up(&cluster).await;
+    let restored = place.restore(1, "").await;
+    ledger.check_member(&restored, 1).await;
+    for table in ["payments", "entries", "accounts"] {
+        assert_eq!(definition(&restored, 1, table).await, definition(&cluster, 1, table).await);
+    }
+}
+
+#[tokio::test]
+async fn the_log_goes_on_during_a_build_until_that_is_cancelled() {
+    let (cluster, place) = (mariadb(3).options(&["--lease", "5s"]).start().await, Place::folder());
+    let mut other = cluster.connect_primary().await;
+    other.query(format!("{SLOW_TABLE}; SET lock_wait_timeout = 1")).await.unwrap();
+    let before = definition(&cluster, 1, "slow").await;
+    for (change, error_of_write) in [(ENDLESS_INDEX, None), (ENDLESS_COPY, Some(1205))] {
+        let (session, number) = begin(&cluster, change).await;
+        other.query("INSERT other VALUES ()").await.unwrap();
+        for write in ["INSERT slow (parent) VALUES (2)", "DELETE FROM parent WHERE id = 2"] {
+            assert_eq!(other.query(write).await.err().and_then(|it| it.code()), error_of_write, "{write}");
+        }
+        assert_eq!(error_of(&mut other, "DROP TABLE other").await, Some(1205));
+        // This compares the members too.
+        place.back_up(&cluster).await;
+        other.query(format!("KILL QUERY {number}")).await.unwrap();
+        assert_eq!(answer(session).await, Some(1317));
+        wait_for_alterations(&cluster, "0").await;
+    }
+    let duplicates = format!("{PATIENT}; ALTER TABLE slow ADD UNIQUE (parent)");
+    assert_eq!(error_of(&mut other, &duplicates).await, Some(1062));
+    let restored = place.restore(1, "").await;
+    for cluster in [&cluster, &restored] {
+        let keys = "SELECT COUNT(*) FROM information_schema.INNODB_SYS_FOREIGN";
+        for member in cluster.members() {
+            assert_eq!(definition(cluster, member, "slow").await, before);
+            assert_eq!(as_owner(cluster, member, keys).await.ok().trim(), "1");
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows() {
+    let cluster = mariadb(3).options(&["--lease", "3s"]).start().await;
+    cluster.connect_primary().await.query(SLOW_TABLE).await.unwrap();
+    let before = definition(&cluster, 1, "slow").await;
+    let write = "INSERT slow (parent) VALUES (2)";
+
+    let (session, _) = begin(&cluster, ENDLESS_INDEX).await;
+    cluster.synod("switchover").await.ok();
+    assert_eq!(answer(session).await, Some(1290));
+    cluster.write(write).await;
+    wait_for_alterations(&cluster, "0").await;
+
+    let _session = begin(&cluster, ENDLESS_COPY).await;
+    let primary = cluster.primary().await;
+    cluster.kill(store(primary));
+    cluster.write(write).await;
+    cluster.spawn(store(primary));
+    wait_for_alterations(&cluster, "0").await;
+
+    let _session = begin(&cluster, ENDLESS_INDEX).await;
+    cluster.write(write).await;
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+    cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
+    cluster.write("DELETE FROM parent WHERE id = 2").await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    for member in cluster.members() {
+        assert_eq!(definition(&cluster, member, "slow").await, before);
+    }
+    cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_its_build_runs_the_whole_statement() {
+    let cluster = mariadb(3).options(&["--lease", "5s"]).start().await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [loser, laggard] = cluster.others(primary)[..] else { unreachable!() };
+    let mut session = cluster.connect(primary).await;
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t SELECT seq, seq FROM seq_1_to_1000";
+    session.query(format!("{PATIENT}; {table}")).await.unwrap();
+    // The owner's lock keeps one replica from its build, and the primary waits for that.
+    let mut watcher = cluster.connect(laggard).await;
+    watcher.query("SELECT id FROM t; SET wsrep_sync_wait = 0; DO GET_LOCK('go', 0)").await.unwrap();
+    let hold = "LOCK TABLES t READ; DO GET_LOCK('held', 0), GET_LOCK('go', 600)";
+    let locking = as_owner(&cluster, laggard, hold);
+    let changing = async {
+        wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0").await;
+        session.send("ALTER TABLE t ADD UNIQUE (v), ADD at DATETIME(6) DEFAULT NOW(6), FORCE");
+        session.flush().await.unwrap();
+        wait_until("the build", async || alterations(&cluster, loser).await == "1").await;
+        let position =
+            cluster.engine(primary).commit(&mut cluster.connect(primary).await, "UPDATE t SET v = -v").await;
+        let flushed = async || cluster.metric(store(loser), "synod_store_flushed_position").await;
+        wait_until("the update to be flushed", async || flushed().await >= position as f64).await;
+        cluster.restart(store(loser)).await;
+        drop(watcher);
+    };
+    tokio::join!(locking, changing);
+    assert_eq!(answer(session).await, None);
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    assert!(definition(&cluster, loser, "t").await.contains("UNIQUE"));
+    cluster.synod("verify").await.ok();
+}
