@@ -76,6 +76,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fulltext-turns](fulltext-turns.md): one transaction at a time adds `FULLTEXT` documents
 - [server-crashes](server-crashes.md): a primary voids the schema change that crashes it
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
+- [online-schema-changes](online-schema-changes.md): all members build a long `ALTER TABLE` at once, and only its swap is in the log
 - [private-state](private-state.md): caches and other state of one server that made a schema change end otherwise there
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [text-results](text-results.md): making loadable functions return text

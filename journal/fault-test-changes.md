@@ -2373,3 +2373,10 @@ InnoDB now has those rows, and the answer is held back. So the test demands that
 **`commits::sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover`** no longer looks for the message that the committer's thread is off, since there is no such thread. Its faults and its check of the ledger are as before.
 
 *Check: pending*
+### Tests that need a change to hold up all writes now say `LOCK = EXCLUSIVE`
+
+A long `ALTER TABLE` is now [built beside the log](online-schema-changes.md). Four tests used one only to keep a change running, so each has got `LOCK = EXCLUSIVE`, which is never built. Nothing else in them has changed:
+`operations/outages.rs`, `a_schema_change_that_crashes_the_primary_is_not_run_by_the_others`, `the_binlogs_end_is_not_beyond_what_the_next_read_sees`, and the harness's trial `held-up-schema`.
+
+`a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session_allows_it` now has a writer, since a copy that nobody waits for is no longer undone. It demands the same error, with `LOCK = EXCLUSIVE` and without.
+The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-up-writes.py` have become `no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows` and `a_small_tables_change_is_undone_by_the_clock_too`. *Check: pending*

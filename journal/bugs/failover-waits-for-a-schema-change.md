@@ -11,9 +11,12 @@ One run each: a change of 14 s was undone after 4.4 s, and a crash then stopped 
 
 The attack had the limit stop `REORGANIZE`, `REBUILD` and `OPTIMIZE PARTITION`, after which all members served and agreed. Rebuilding 170,000 rows, and adding a `FULLTEXT` index to them or a `SPATIAL` one to 150,000, stayed within it.
 
-## Still open: a lifted limit
+## A lifted limit
 
-The [script](../../tests/known-bugs/failover-waits-for-a-schema-change.py) now lifts it. Nothing was built for that, because no fix exists while these hold: no applier runs a change that has no result,
+This is fixed for an `ALTER TABLE` that can be [built beside the log](../online-schema-changes.md). The test is `mariadb::schema::builds::no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows`.
+It stays open for the other changes. The earlier reasoning below missed that replicas can start once the primary has checked the rights, and stop short of the swap.
+
+No fix seemed to exist while these hold: no applier runs a change that has no result,
 and a change whose result is chosen stays. Let the primary be lost for good just as the result is chosen. No other member has begun the change, and the client may have its OK.
 Whether the next write to that table succeeds can depend on all of the work, as with a new unique key. So some replica must do it first, however long the session has allowed.
 

@@ -11,10 +11,10 @@ use crate::support::*;
 const PATIENT: &str = "SET max_statement_time = 3600";
 
 /// Nobody can work out `v` for all rows of `slow` within a test.
-const SLOW_TABLE: &str = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent VALUES (1), (2);
+const SLOW_TABLE: &str = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent VALUES (1), (2), (3);
     CREATE TABLE other (id INT AUTO_INCREMENT PRIMARY KEY);
-    CREATE TABLE slow (id INT AUTO_INCREMENT PRIMARY KEY, parent INT REFERENCES parent (id) ON DELETE CASCADE);
-    INSERT slow SELECT 10000 + seq, 1 FROM seq_1_to_80000;
+    CREATE TABLE slow (id INT AUTO_INCREMENT PRIMARY KEY, parent INT REFERENCES parent (id));
+    INSERT slow SELECT 10000 + seq, 1 FROM seq_1_to_20000;
     ALTER TABLE slow ADD v CHAR(64) AS (SHA2(REPEAT(parent, 9000000), 256)) VIRTUAL";
 const ENDLESS_INDEX: &str = "ALTER TABLE slow ADD INDEX (v)";
 const ENDLESS_COPY: &str = "ALTER TABLE slow ADD CHECK (v <> '')";
@@ -49,6 +49,7 @@ async fn answer(mut session: Connection) -> Option<u16> {
 }
 
 async fn definition(cluster: &Cluster, member: u8, table: &str) -> String {
+    cluster.wait_until_settled().await;
     let shown = cluster.connect(member).await.query(format!("SHOW CREATE TABLE {table}")).await;
     let text = shown.unwrap().text().remove(0).remove(1);
     text.split("AUTO_INCREMENT=").next().unwrap().into()
@@ -67,6 +68,7 @@ async fn each_kind_of_build_takes_effect_beside_payments_on_all_members_and_in_a
         "CREATE INDEX a ON payments (memo(20))",
         "ALTER TABLE payments ADD UNIQUE b (memo(9), id), FORCE",
         "ALTER TABLE entries ADD at DATETIME(6) DEFAULT NOW(6), ALGORITHM = COPY",
+        "ALTER TABLE entries DROP FOREIGN KEY entries_ibfk_1, ADD CONSTRAINT k FOREIGN KEY (payment) REFERENCES payments (id)",
         "ALTER TABLE accounts ADD INDEX c (balance), LOCK = SHARED",
         "ALTER TABLE accounts MODIFY balance DECIMAL(30) NOT NULL",
     ];
@@ -99,7 +101,7 @@ async fn the_log_goes_on_during_a_build_until_that_is_cancelled() {
     for (change, error_of_write) in [(ENDLESS_INDEX, None), (ENDLESS_COPY, Some(1205))] {
         let (session, number) = begin(&cluster, change).await;
         other.query("INSERT other VALUES ()").await.unwrap();
-        for write in ["INSERT slow (parent) VALUES (2)", "DELETE FROM parent WHERE id = 2"] {
+        for write in ["INSERT slow (parent) VALUES (2)", "DELETE FROM parent WHERE id = 3"] {
             assert_eq!(other.query(write).await.err().and_then(|it| it.code()), error_of_write, "{write}");
         }
         assert_eq!(error_of(&mut other, "DROP TABLE other").await, Some(1205));
@@ -145,7 +147,7 @@ async fn no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows() {
     cluster.write(write).await;
     cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
     cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
-    cluster.write("DELETE FROM parent WHERE id = 2").await;
+    cluster.write("DELETE FROM parent WHERE id = 3").await;
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     for member in cluster.members() {
         assert_eq!(definition(&cluster, member, "slow").await, before);
@@ -183,4 +185,37 @@ async fn a_replica_that_has_lost_its_build_runs_the_whole_statement() {
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     assert!(definition(&cluster, loser, "t").await.contains("UNIQUE"));
     cluster.synod("verify").await.ok();
+}
+
+/// `pt-online-schema-change` sends this after it has swapped the parent. If it were undone, the key would stay on the old table.
+#[tokio::test]
+async fn a_large_copy_that_replaces_a_foreign_key_does_not_give_way_to_writers() {
+    let cluster = mariadb(1).options(&["--lease", "5s"]).start().await;
+    let (mut session, mut writer) = (cluster.connect(1).await, cluster.connect(1).await);
+    let more = "INSERT slow SELECT 100000 + seq, 1 FROM seq_1_to_280000; ALTER TABLE";
+    session.query(SLOW_TABLE.replace("ALTER TABLE", more)).await.unwrap();
+    let number = ask(&mut session, "SELECT CONNECTION_ID()").await;
+    let key = "DROP FOREIGN KEY slow_ibfk_1, ADD CONSTRAINT k FOREIGN KEY (parent) REFERENCES parent (id)";
+    session.send(format!("{ENDLESS_COPY}, {key}"));
+    session.flush().await.unwrap();
+    cluster.wait_for_output(store(1), "is being built beside the log").await;
+    let write = "SET lock_wait_timeout = 2; INSERT other VALUES (); INSERT slow (parent) VALUES (2)";
+    assert!(writer.query(write).await.is_err());
+    writer.query(format!("KILL QUERY {number}")).await.unwrap();
+    assert_eq!(answer(session).await, Some(1317));
+}
+
+/// The owner's lock stands for a starved primary: the change takes time, and none of the processor's.
+#[tokio::test]
+async fn a_small_tables_change_is_undone_by_the_clock_too() {
+    let cluster = mariadb(1).options(&["--lease", "5s"]).start().await;
+    let mut session = cluster.connect(1).await;
+    session.query("CREATE TABLE t (id INT PRIMARY KEY)").await.unwrap();
+    let locking = as_owner(&cluster, 1, "LOCK TABLES t READ; DO GET_LOCK('held', 0), SLEEP(60)");
+    let changing = async {
+        wait_until("the lock", async || ask(&mut session, "SELECT IS_FREE_LOCK('held')").await == "0").await;
+        assert_eq!(error_of(&mut session, "ALTER TABLE t FORCE").await, Some(1969));
+        as_owner(&cluster, 1, "KILL IS_USED_LOCK('held')").await.ok();
+    };
+    tokio::join!(locking, changing);
 }

@@ -203,6 +203,11 @@ fn check_versioning(catalog: Catalog, table: &NewTable, definition: &Definition)
     Ok(())
 }
 
+/// Whether [`check`] lets the table pass only because it is empty.
+pub fn must_be_empty(table: &NewTable) -> bool {
+    Definition::parse(&table.definition).is_none_or(|it| unrepeatable_filling(table, &it).is_some())
+}
+
 /// Why members would give the table's present rows different values, if they would.
 fn unrepeatable_filling(table: &NewTable, definition: &Definition) -> Option<&'static str> {
     table.original.as_ref()?;

@@ -18,10 +18,7 @@ pub fn check_table(provider: &ProviderState, thread: &Thread, table: &NewTable) 
     }
     if let Some(path) = table.original.as_deref().filter(|_| !table.is_instant) {
         crate::apply::fulltext::before_change(path, &table.definition);
-        // A copy may sort the rows before its build, or have none. Any other change gets its limit as its build begins.
-        if table.is_made_anew {
-            time_limit::start(provider, thread, path, Pass::Rebuild);
-        }
+        time_limit::start(provider, thread, path, Pass::Rebuild);
     }
     Ok(())
 }

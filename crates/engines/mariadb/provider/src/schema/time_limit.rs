@@ -81,7 +81,7 @@ pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
 }
 
 pub fn overrun() -> ClientError {
-    let advice = "this cannot be done online, held up writes for too long, and was undone. Use pt-online-schema-change, \
+    let advice = "this held up writes for too long, and was undone. Use pt-online-schema-change, \
                   or allow it longer with SET max_statement_time = SECONDS";
     ClientError::new(client_error::STATEMENT_TIMEOUT, advice)
 }

@@ -11,7 +11,7 @@ use crate::client_error::{self, ClientError};
 use crate::commit::key_graph::LISTED_LENGTH;
 use crate::commit::sequencer::Sequencer;
 use crate::park::WAIT;
-use crate::rules::table_rules::innodb_name;
+use crate::rules::table_rules::{innodb_name, must_be_empty};
 use crate::schema::builds::readiness::Readiness;
 use crate::schema::builds::{Stage, Verdict};
 use crate::schema::{primary, time_limit};
@@ -82,6 +82,7 @@ fn is_possible(provider: &ProviderState, thread: &Thread, build: Build) -> bool 
         // `OPTIMIZE` comes here too, once for each of its tables.
         && (thread.is_altering_table() || thread.is_dropping_index())
         && build.allows_reads
+        && !must_be_empty(build.table)
         && !thread.has_locked_tables()
         && !paths.into_iter().any(|path| path.with_extension("par").exists())
         && provider.schema.builds.has_spare_applier()
