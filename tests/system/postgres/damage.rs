@@ -1,9 +1,11 @@
 //! Damage to a member's files.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use super::support::{Failure, Session, data_directory, read_everywhere, sql_address, start};
-use crate::support::store;
+use crate::support::{Cluster, store, wait_until};
 
 #[tokio::test]
 async fn a_page_that_fails_its_checksum_gets_its_member_rebuilt_and_a_faked_error_does_not() {
@@ -28,4 +30,121 @@ async fn a_page_that_fails_its_checksum_gets_its_member_rebuilt_and_a_faked_erro
     assert_eq!(answer, Err(Failure::Silence));
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
     assert_eq!(read_everywhere(&cluster, "SELECT sum(id) FROM t").await, ["500500"]);
+}
+
+const ROWS: &str = "SELECT count(*), sum(id) FROM t";
+const ALL_ROWS: &str = "10000|50005000";
+
+/// Makes a table that no member could restore from its WAL, and returns its file.
+pub async fn table_at_rest(cluster: &Cluster) -> String {
+    let session = Session::on_primary(cluster).await;
+    session
+        .run("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10000) id")
+        .await;
+    // The first read of a page would otherwise put all of it in the WAL.
+    session.run("VACUUM FREEZE t").await;
+    checkpoint_everywhere(cluster).await;
+    session.run("SELECT pg_relation_filepath('t')").await
+}
+
+async fn checkpoint_everywhere(cluster: &Cluster) {
+    let primary = cluster.primary().await;
+    for member in [primary].into_iter().chain(cluster.others(primary)) {
+        read_everywhere(cluster, "SELECT").await;
+        Session::of_admin(cluster, sql_address(cluster, member)).await.run("CHECKPOINT").await;
+    }
+}
+
+pub fn overwrite(file: &Path, at: u64, bytes: &[u8]) {
+    File::options().write(true).open(file).unwrap().write_all_at(bytes, at).unwrap();
+}
+
+fn cut_short(file: &Path) {
+    File::options().write(true).open(file).unwrap().set_len(8192).unwrap();
+}
+
+async fn wait_until_counted(cluster: &Cluster, member: u8, file: &str) {
+    let census = data_directory(cluster, member).with_file_name("synod-census");
+    wait_until("the census", async || {
+        String::from_utf8_lossy(&std::fs::read(&census).unwrap_or_default()).contains(file)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_that_lost_part_of_its_files_while_it_was_down_is_rebuilt_before_it_answers() {
+    let cluster = start().await;
+    let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let data = data_directory(&cluster, member);
+    let harms: [(&dyn Fn(), &str); 3] = [
+        (&|| cut_short(&data.join(&file)), "has 8192 of its"),
+        (&|| std::fs::remove_file(data.join(&file)).unwrap(), "` is missing"),
+        (&|| overwrite(&data.join("pg_xact/0000"), 0, &[0; 8192]), "has other outcomes"),
+    ];
+    for (harm, words) in harms {
+        checkpoint_everywhere(&cluster).await;
+        wait_until_counted(&cluster, member, &file).await;
+        // A member that has just been rebuilt may not have taken in that checkpoint yet, unless it is stopped in good order.
+        if words.contains("outcomes") {
+            cluster.stop(store(member)).await;
+        } else {
+            cluster.kill(store(member));
+        }
+        harm();
+        cluster.restart(store(member)).await;
+        assert_eq!(Session::on(&cluster, member).await.run(ROWS).await, ALL_ROWS);
+        cluster.wait_for_output(store(member), words).await;
+    }
+}
+
+#[tokio::test]
+async fn a_primary_whose_file_is_cut_short_as_it_runs_gives_way() {
+    let cluster = start().await;
+    let (file, primary) = (table_at_rest(&cluster).await, cluster.primary().await);
+    wait_until_counted(&cluster, primary, &file).await;
+    cut_short(&data_directory(&cluster, primary).join(file));
+    cluster.wait_for_output(store(primary), "rebuilt from a checkpoint").await;
+    assert_eq!(read_everywhere(&cluster, ROWS).await, [ALL_ROWS]);
+}
+
+#[tokio::test]
+async fn what_the_server_shrinks_itself_just_before_a_crash_is_no_damage() {
+    let cluster = start().await;
+    let session = Session::on_primary(&cluster).await;
+    session.run("CREATE TABLE dropped AS SELECT 1; CREATE UNLOGGED TABLE unlogged AS SELECT 1").await;
+    session.run("CREATE DATABASE other").await;
+    let file = table_at_rest(&cluster).await;
+    for statements in
+        [&["DELETE FROM t WHERE id > 10", "VACUUM t", "DROP TABLE dropped"][..], &["DROP DATABASE other"]]
+    {
+        for member in cluster.members() {
+            wait_until_counted(&cluster, member, &file).await;
+        }
+        let session = Session::on_primary(&cluster).await;
+        for statement in statements {
+            session.run(statement).await;
+        }
+        cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+        for member in cluster.members() {
+            cluster.restart(store(member)).await;
+        }
+        assert_eq!(read_everywhere(&cluster, ROWS).await, ["10|55"]);
+        checkpoint_everywhere(&cluster).await;
+    }
+    for member in cluster.members() {
+        assert!(!cluster.output(store(member)).contains("damaged"), "{}", cluster.output(store(member)));
+    }
+}
+
+#[tokio::test]
+async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
+    let cluster = start().await;
+    let member = cluster.others(cluster.primary().await)[0];
+    cluster.stop(store(member)).await;
+    // This is `pg_proc` in `template0`, which admits no session.
+    overwrite(&data_directory(&cluster, member).join("base/4/1255"), 8000, b"harm");
+    cluster.restart(store(member)).await;
+    checkpoint_everywhere(&cluster).await;
+    cluster.wait_for_output(store(member), "damaged: checksum verification failed").await;
+    cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
 }

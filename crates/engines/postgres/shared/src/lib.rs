@@ -20,6 +20,7 @@ mod mapping;
 mod memory;
 mod note;
 pub mod probe;
+pub mod shrunk;
 mod slot;
 
 pub use bell::Bell;

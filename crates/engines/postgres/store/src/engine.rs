@@ -11,6 +11,7 @@ use synod_config::Config;
 use synod_runtime::{Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList};
 use synod_types::{Batch, Epoch, Position, Tip};
 
+use crate::damage::scrub;
 use crate::folder::{checkpoint, holds_rows};
 use crate::instance::Instance;
 use crate::primary::WalTerm;
@@ -124,8 +125,8 @@ impl Engine for Postgres {
         ready(Err(not_built("comparing the rows of members")))
     }
 
-    fn scrub(&self, _: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
-        Err(not_built("reading the rows at rest"))
+    fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+        self.instance().map_or(Ok(()), |instance| scrub::run(instance, pace))
     }
 }
 

@@ -15,6 +15,7 @@ use synod_postgres_shared::{Door, Inheritance, Lsn};
 use synod_runtime::Fault;
 use tokio::sync::SetOnce;
 
+use crate::damage::Census;
 use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
@@ -30,6 +31,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 const LAST_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
 /// The tap takes a step ten times a second, even when it is idle.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// The files are checked this often, unless that would take more than a hundredth of the time.
+const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
+const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Instance {
     pub programs: Programs,
@@ -39,6 +43,11 @@ pub struct Instance {
     pub system: u64,
     pub progress: Progress,
     pub feed: Feed,
+    /// It is taken away as the folder is let go of.
+    census: Mutex<Option<Census>>,
+    /// Where the WAL ended at the start, and where a replay would begin now.
+    first_end: Lsn,
+    redo: Mutex<Lsn>,
     fault: Arc<SetOnce<Fault>>,
     /// The tap's last heartbeat, and when it was first seen.
     heartbeat: Mutex<(u64, Instant)>,
@@ -67,7 +76,9 @@ impl Instance {
         programs.account.give_tree(&dir.join(DATA))?;
         let data = OpenFolder::open(&dir.join(DATA))?;
         let control = tools::control_data(&programs, &data)?;
-        let backlog = prepare_wal(&data, &saved, control.checkpoint)?;
+        let mut census = Census::load(dir, programs.account)?;
+        census.renew(None)?;
+        let (backlog, first_end) = prepare_wal(&data, &saved, control.checkpoint)?;
 
         let run = RunFolder::create(&dir.with_extension("run"), &programs)?;
         let (tap, calls) = (run.listen(Inheritance::TAP_SOCKET)?, run.listen(Inheritance::CALL_SOCKET)?);
@@ -83,6 +94,9 @@ impl Instance {
             system: control.system,
             progress: Progress::new(dir.into(), saved),
             feed: Feed::new(backlog),
+            census: Mutex::new(Some(census)),
+            first_end,
+            redo: Mutex::new(Lsn(0)),
             fault,
             heartbeat: Mutex::new((0, Instant::now())),
             is_closed: Mutex::new(false),
@@ -98,7 +112,40 @@ impl Instance {
                 it.save_flushed()?;
             }
         });
+        instance.spawn("census", |it| {
+            loop {
+                let began = Instant::now();
+                match it.check_files() {
+                    Err(damage @ Error::Damaged(_)) => return Err(damage.into()),
+                    Err(_) if it.census.lock().is_none() => return Ok(()),
+                    // On a full disk, say, the last census stays true.
+                    Err(error) => tracing::warn!("cannot count PostgreSQL's files: {error}"),
+                    Ok(()) => {}
+                }
+                thread::sleep((began.elapsed() * 100).clamp(CHECK_FILES_EVERY, CHECK_FILES_AT_LEAST_EVERY));
+            }
+        });
         Ok(instance)
+    }
+
+    /// Renews the census. Fails if a file has lost anything. Blocks.
+    pub fn check_files(&self) -> Result<(), Error> {
+        let mut census = self.census.lock();
+        let census = census.as_mut().ok_or_else(|| Error::Refused("the engine is closed".into()))?;
+        // The server may be writing the control file at this moment.
+        let control = tools::control_data(&self.programs, &self.server.data).ok();
+        control.iter().for_each(|control| *self.redo.lock() = control.redo);
+        census.renew(control.as_ref())
+    }
+
+    /// Whether a checkpoint has replaced every page that the last crash may have torn. Until then, a page on the disk can
+    /// fail its checksum and yet be restored from the WAL.
+    pub fn has_whole_pages(&self) -> bool {
+        *self.redo.lock() >= self.first_end
+    }
+
+    pub fn admits_sessions(&self) -> bool {
+        self.server.memory().door() != Door::Closed
     }
 
     /// Runs `work` on a thread of its own. The instance fails if that does.
@@ -153,6 +200,9 @@ impl Instance {
             thread::sleep(Duration::from_millis(1));
         }
         let (stopped, saved) = (self.server.stop(), self.save_flushed());
+        // This takes in the last checkpoint. The next start meets any failure again.
+        let _ = self.check_files();
+        *self.census.lock() = None;
         self.progress.close();
         for listener in [&self.sockets.tap, &self.sockets.standby] {
             // This wakes a thread that waits for a connection.
@@ -169,19 +219,18 @@ fn major_version(dir: &Path) -> Result<u32, Error> {
     major.map_err(|_| Error::Damaged("`PG_VERSION` is missing or garbled".into()))
 }
 
-/// Leaves nothing in `pg_wal` that the log has not chosen, and reads what the standby will ask for again.
+/// Leaves nothing in `pg_wal` that the log has not chosen, and reads what the standby will ask for again. Also
+/// returns where the WAL ends.
 fn prepare_wal(
     data: &OpenFolder,
     Saved { mark, timelines, .. }: &Saved,
     checkpoint: Lsn,
-) -> Result<Backlog, Error> {
+) -> Result<(Backlog, Lsn), Error> {
     let (files, last) = (PgWal::of(data)?, timelines.last());
     files.remove_timelines_after(last.number)?;
-    files.erase_after(
-        last.number,
-        files.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?,
-    )?;
+    let end = files.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?;
+    files.erase_after(last.number, end)?;
     // If a checkpoint has removed that segment, the server is beyond it and will not ask for it.
     let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
-    Ok(Backlog::new(*mark, earlier.unwrap_or_default()))
+    Ok((Backlog::new(*mark, earlier.unwrap_or_default()), end))
 }

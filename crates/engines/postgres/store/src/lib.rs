@@ -9,6 +9,7 @@
 //! - `progress` relates the server's LSNs to the log's positions.
 //! - `instance` is one run of the server, and `engine` presents it to the runtime.
 //! - `sessions` opens the door to clients and answers their calls.
+//! - `damage` notices files that have lost something.
 //! - `server` starts and stops the programs, and `folder` has what they keep on disk.
 //!
 //! **Every start is a standby's, and every stop is a crash.** A deposed primary has unchosen changes in its memory and none
@@ -18,6 +19,7 @@
 
 #![deny(unsafe_code)]
 
+mod damage;
 mod engine;
 mod error;
 mod folder;

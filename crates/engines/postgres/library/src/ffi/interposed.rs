@@ -31,7 +31,7 @@ pub(super) fn prove() -> Result<(), Refusal> {
 }
 
 /// The function that the server would have called. It may belong to another library in `LD_PRELOAD`.
-fn next(name: &CStr, found: &OnceLock<usize>) -> usize {
+pub(super) fn next(name: &CStr, found: &OnceLock<usize>) -> usize {
     // SAFETY: the name is a C string.
     let address = *found.get_or_init(|| unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize);
     assert!(address != 0, "the C library has this function");

@@ -10,6 +10,7 @@ mod hooks;
 mod interposed;
 pub mod process;
 pub mod server;
+mod shrinking;
 pub mod socket;
 mod sql;
 pub mod wal;

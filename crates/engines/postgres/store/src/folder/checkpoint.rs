@@ -10,6 +10,7 @@ use super::DATA;
 use super::open_folder::OpenFolder;
 use super::saved::Saved;
 use crate::Error;
+use crate::damage::scrub;
 use crate::instance::Instance;
 use crate::server::tools;
 
@@ -23,7 +24,9 @@ pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
     // A standby's backup ends where it has replayed to only if it finds no new checkpoint record to make a restart point
     // of. Otherwise it ends after that record. This uses up the records before the mark.
     tools::run_sql(programs, &instance.server, "CHECKPOINT")?;
-    tools::base_backup(programs, &instance.server, &copy)?;
+    scrub::judged(instance, || tools::base_backup(programs, &instance.server, &copy))?;
+    // The copy has no census, and so could never tell that a file was short.
+    instance.check_files()?;
     let end = end_of(&copy)?;
     if end < mark.lsn {
         return Err(Error::Refused(format!("the base backup ends at {end}, before {}", mark.lsn)));

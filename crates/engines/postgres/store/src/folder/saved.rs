@@ -1,24 +1,16 @@
 //! The store's own record of the rows, which relates the server's files to the log.
-//!
-//! ```text
-//! file = checksum:u64 version:u8 body        the checksum is the XXH3 of the rest, and the body is in Synod's codec
-//! ```
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use synod_types::codec;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::open_folder::unless_missing;
+use super::sealed;
 use crate::Error;
 use crate::progress::Mark;
 use crate::wal::Timelines;
 
 pub const FILE: &str = "synod-state";
-const VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
@@ -32,36 +24,12 @@ pub struct Saved {
 
 impl Saved {
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        let bytes = unless_missing(fs::read(dir.join(FILE)))?;
-        Self::decode(&bytes.unwrap_or_default())
-    }
-
-    fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let intact = bytes
-            .split_first_chunk()
-            .filter(|(checksum, rest)| u64::from_le_bytes(**checksum) == xxh3_64(rest));
-        match intact {
-            Some((_, [VERSION, body @ ..])) => {
-                codec::decode(body).map_err(|why| Error::TooNew(format!("`{FILE}`: {why}")))
-            }
-            Some((_, [version, ..])) => Err(Error::TooNew(format!("`{FILE}` has format version {version}"))),
-            _ => Err(Error::Damaged(format!("`{FILE}` is missing or fails its checksum"))),
-        }
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        let rest = [&[VERSION][..], &codec::encode(self)].concat();
-        [&xxh3_64(&rest).to_le_bytes()[..], &rest].concat()
+        sealed::load(&dir.join(FILE))
     }
 
     /// Replaces the file, atomically and durably.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let draft = dir.join(FILE).with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&self.encode())?;
-        file.sync_all()?;
-        fs::rename(draft, dir.join(FILE))?;
-        File::open(dir)?.sync_all()
+        sealed::save(&dir.join(FILE), self)
     }
 }
 
@@ -69,6 +37,7 @@ impl Saved {
 mod tests {
     use synod_postgres_shared::Lsn;
     use synod_types::{ClusterId, Epoch, Position, Tip};
+    use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
 
@@ -81,9 +50,10 @@ mod tests {
             tried: 7,
         };
         let sealed = |rest: &[u8]| [&xxh3_64(rest).to_le_bytes()[..], rest].concat();
+        let decode = |bytes: &[u8]| sealed::decode::<Saved>(FILE, bytes);
         let stored = sealed(&[1, 2, 1, 2, 0, 9, 40, 1, 1, 1, 1, 0, 7]);
-        assert_eq!((Saved::decode(&stored).unwrap(), saved.encode()), (saved, stored.clone()));
-        assert!(matches!(Saved::decode(&stored[..stored.len() - 1]), Err(Error::Damaged(_))));
-        assert!(matches!(Saved::decode(&sealed(&[2, 0])), Err(Error::TooNew(_))));
+        assert_eq!((decode(&stored).unwrap(), sealed::encode(&saved)), (saved, stored.clone()));
+        assert!(matches!(decode(&stored[..stored.len() - 1]), Err(Error::Damaged(_))));
+        assert!(matches!(decode(&sealed(&[2, 0])), Err(Error::TooNew(_))));
     }
 }

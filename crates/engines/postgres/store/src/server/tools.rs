@@ -22,6 +22,10 @@ pub struct ControlData {
     pub system: u64,
     /// Where the last checkpoint record begins.
     pub checkpoint: Lsn,
+    /// Where the server begins to replay after a crash.
+    pub redo: Lsn,
+    /// All transactions before this one had ended at the checkpoint, if that is known.
+    pub oldest_running: Option<u32>,
 }
 
 /// Runs `command` with `input`, and returns its output.
@@ -84,6 +88,8 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     if !data.join("global/pg_control").metadata().is_ok_and(|file| file.len() >= CONTROL_FILE_BYTES) {
         return Err(damaged());
     }
+    // The control file of a base backup is newer than its other files.
+    let is_base_backup = data.join("backup_label").exists();
     // A wrong checksum gets only a warning, which the versions print in different places.
     let text = run_with_warnings(command, "")?.concat();
     if text.contains("CRC checksum does not match") {
@@ -91,8 +97,13 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     }
     let field = |name: &str| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
     let read = || {
-        let system = field("Database system identifier:")?.parse().ok()?;
-        Some(ControlData { system, checkpoint: field("Latest checkpoint location:")?.parse().ok()? })
+        let oldest_running = field("Latest checkpoint's oldestActiveXID:")?.parse().ok()?;
+        Some(ControlData {
+            system: field("Database system identifier:")?.parse().ok()?,
+            checkpoint: field("Latest checkpoint location:")?.parse().ok()?,
+            redo: field("Latest checkpoint's REDO location:")?.parse().ok()?,
+            oldest_running: Some(oldest_running).filter(|&xid| xid != 0 && !is_base_backup),
+        })
     };
     read().ok_or_else(damaged)
 }
@@ -116,7 +127,8 @@ pub fn base_backup(programs: &Programs, server: &Server, copy: &OpenFolder) -> R
     run(command, "").map(drop)
 }
 
-fn client(programs: &Programs, server: &Server, program: &str) -> Command {
+/// A program that logs in to a running server.
+pub fn client(programs: &Programs, server: &Server, program: &str) -> Command {
     let (mut command, folder) = (programs.command(program), server.run.folder());
     pass_on(&mut command, [folder.descriptor()]);
     command.arg("--host").arg(folder.path()).args([

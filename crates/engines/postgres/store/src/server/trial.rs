@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use synod_postgres_shared::Lsn;
+use synod_postgres_shared::{Lsn, shrunk};
 use synod_types::Epoch;
 
 use super::link::Link;
@@ -38,7 +38,13 @@ fn try_in(programs: &Programs, scratch: &Path) -> Result<(), Error> {
     let (link, _ends) = Link::attach(&mut server, programs, &run, Lock::take(&scratch.join("lock"))?, "")?;
     // There is no log here, so everything counts as chosen.
     link.memory.begin_term(Epoch(1), Lsn(u64::MAX));
-    tools::run_alone(server, "postgres", "CREATE TABLE trial AS SELECT 1;\n")?;
+    data.write(shrunk::LIST, "", programs.account)?;
+    let sql = "CREATE TABLE trial AS SELECT 1;\nDELETE FROM trial;\nVACUUM trial;\nDROP TABLE trial;\n";
+    tools::run_alone(server, "postgres", sql)?;
+    // The vacuum, the drop and the last checkpoint each use another call.
+    if data.read(shrunk::LIST)?.unwrap_or_default().split_whitespace().count() < 3 {
+        return Err(Error::Refused("It has shrunk a table's file without announcing that.".into()));
+    }
     if link.memory.creations.load(SeqCst) == 0 {
         return Err(Error::Refused("It has created a table's file without the barrier.".into()));
     }

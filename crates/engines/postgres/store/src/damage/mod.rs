@@ -1,0 +1,10 @@
+//! Finding damage to the server's files, so that the member is rebuilt.
+//!
+//! The server checks each page that it reads, and `scrub` has it read them all. `census` covers what no checksum does: files
+//! that are missing or short, and the record of which transactions have committed. A page that is blank or out of date
+//! passes both, and only the comparison with other members finds it.
+
+mod census;
+pub mod scrub;
+
+pub use self::census::Census;
