@@ -29,9 +29,10 @@ down: ## Stop that cluster and keep its data
 	$(SYNOD) down --dir $(DIR)
 
 .PHONY: package
-package: build ## Build a Debian package in dist/
+package: ## Build a Debian package in dist/
+	@$(MAKE) --no-print-directory build ENGINE=postgres
 	@scripts/packages package
-	scripts/package $(SYNOD) target/release/libsynod_wsrep.so dist
+	scripts/package $(SYNOD) target/release/libsynod_wsrep.so target/release/libsynod_postgres_library.so dist
 
 .PHONY: demo
 demo: build ## Pay, kill the primary, freeze the next one, and show that nothing was lost

@@ -12,11 +12,11 @@ async fn shell(script: &str) -> String {
 }
 
 #[tokio::test]
-async fn a_cluster_on_either_engine_starts_from_the_packages_files() {
+async fn a_cluster_on_each_engine_starts_from_the_packages_files() {
     let home = Home::new(1);
-    let library = Path::new(BINARY).with_file_name("deps/libsynod_wsrep.so");
+    let libraries = Path::new(BINARY).with_file_name("deps/libsynod_{wsrep,postgres_library}.so");
     // Compressing would take most of the test's time.
-    let build = format!("DPKG_DEB_COMPRESSOR_TYPE=none {SCRIPT} {BINARY} {} {home}", library.display());
+    let build = format!("DPKG_DEB_COMPRESSOR_TYPE=none {SCRIPT} {BINARY} {} {home}", libraries.display());
     let package = shell(&build).await;
     let (package, root) = (package.trim(), format!("{home}/root"));
     shell(&format!("dpkg-deb --extract {package} {root}")).await;
@@ -36,16 +36,19 @@ async fn a_cluster_on_either_engine_starts_from_the_packages_files() {
         "switchover\n"
     );
 
-    for engine in ["rowstore", "mariadb"] {
+    for (engine, client, options, own) in [
+        ("rowstore", "mysql ", "-N -e", "usr/bin/synod"),
+        ("mariadb", "mysql ", "-N -e", "usr/lib/synod/libsynod_wsrep.so"),
+        ("postgres", "psql ", "-XAtq -c", "usr/bin/synod"),
+    ] {
         let dir = format!("{home}/{engine}");
         let said = shell(&format!("{binary} up --dir {dir} --port {} --engine {engine}", home.port())).await;
-        let mysql = said.lines().find(|line| line.trim().starts_with("mysql ")).unwrap();
+        let client = said.lines().find(|line| line.contains(client)).unwrap();
         let sql = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (42); SELECT id FROM t";
-        assert_eq!(shell(&format!("{mysql} -N -e '{sql}'")).await, "42\n");
+        assert_eq!(shell(&format!("{client} {options} '{sql}'")).await, "42\n");
         shell(&format!("{binary} verify --dir {dir}")).await;
 
         let mapped = shell(&format!("cat /proc/$(cat {dir}/m1/store.pid)/maps")).await;
-        let own = if engine == "mariadb" { "usr/lib/synod/libsynod_wsrep.so" } else { "usr/bin/synod" };
         assert!(mapped.contains(&format!("{root}/{own}")), "the {engine} store does not run {own}");
         shell(&format!("{binary} down --dir {dir}")).await;
     }

@@ -3,8 +3,12 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
-use super::support::{Failure, Session, data_directory, read_everywhere, sql_address, start};
+use super::payments::Payments;
+use super::support::{
+    Failure, Session, data_directory, read_everywhere, setup, sql_address, start, start_with,
+};
 use crate::support::{Cluster, store, wait_until};
 
 #[tokio::test]
@@ -36,7 +40,7 @@ const ROWS: &str = "SELECT count(*), sum(id) FROM t";
 const ALL_ROWS: &str = "10000|50005000";
 
 /// Makes a table that no member could restore from its WAL, and returns its file.
-pub async fn table_at_rest(cluster: &Cluster) -> String {
+async fn table_at_rest(cluster: &Cluster) -> String {
     let session = Session::on_primary(cluster).await;
     session
         .run("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10000) id")
@@ -55,7 +59,7 @@ async fn checkpoint_everywhere(cluster: &Cluster) {
     }
 }
 
-pub fn overwrite(file: &Path, at: u64, bytes: &[u8]) {
+fn overwrite(file: &Path, at: u64, bytes: &[u8]) {
     File::options().write(true).open(file).unwrap().write_all_at(bytes, at).unwrap();
 }
 
@@ -145,6 +149,31 @@ async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
     overwrite(&data_directory(&cluster, member).join("base/4/1255"), 8000, b"harm");
     cluster.restart(store(member)).await;
     checkpoint_everywhere(&cluster).await;
-    cluster.wait_for_output(store(member), "damaged: checksum verification failed").await;
+    cluster.wait_for_output(store(member), "damaged (checksum verification failed").await;
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_with_a_blank_page() {
+    let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;
+    let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let payments = Payments::start(&cluster).await;
+    assert!(cluster.synod("verify").await.ok().contains("3 stores hold the same"));
+    payments.check(&cluster).await;
+
+    cluster.stop(store(member)).await;
+    overwrite(&data_directory(&cluster, member).join(file), 3 * 8192, &[0; 8192]);
+    cluster.edit(member, |config| config.store.compare_interval = Duration::from_secs(3600));
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    let verdict = cluster.synod("verify").await;
+    assert!(verdict.code == Some(1) && verdict.stdout.contains("public.t, page 3"), "{}", verdict.stdout);
+
+    // Only this member leads a comparison.
+    wait_until("a switchover", async || {
+        cluster.synod(&format!("switchover --to {member}")).await.code == Some(0)
+    })
+    .await;
+    cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
+    assert_eq!(Session::on(&cluster, member).await.run(ROWS).await, ALL_ROWS);
 }

@@ -1,5 +1,7 @@
 //! The PostgreSQL engine, through a stock driver.
 
+mod adoption;
+mod backups;
 mod damage;
 mod escapes;
 mod failover;

@@ -20,7 +20,10 @@ async fn the_command_that_up_prints_works_with_tls_before_and_after_a_stop() {
     let printed = synod(&up).await.ok();
     let psql = printed.lines().find(|line| line.contains("psql")).unwrap();
     let ask = async |sql: &str| run("sh", &["-c", &format!("{psql} -XAtq -c '{sql}'")]).await.ok();
-    assert_eq!(ask("CREATE TABLE t AS SELECT 7; SELECT bool_and(ssl) FROM pg_stat_ssl").await, "t\n");
+    assert_eq!(
+        ask("CREATE TABLE t AS SELECT 7; SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()").await,
+        "t\n"
+    );
     assert!(
         matches!(Session::open(cluster.ports.router()).await, Err(Failure::Error(code, _)) if code == "28000")
     );
@@ -105,4 +108,25 @@ async fn a_new_member_gets_its_rows_from_a_peer() {
     Session::on_primary(&cluster).await.run("CREATE TABLE t AS SELECT 7").await;
     cluster.synod("member add").await.ok();
     assert_eq!((cluster.members().len(), read_everywhere(&cluster, "TABLE t").await), (4, vec!["7".into()]));
+}
+
+#[tokio::test]
+async fn members_take_over_a_higher_limit_from_their_primary_and_say_why_it_cannot_be_lowered() {
+    let cluster = start().await;
+    let raised = cluster.others(cluster.primary().await)[0];
+    cluster.edit(raised, |config| config.store.max_connections = 90);
+    cluster.stop(store(raised)).await;
+    cluster.restart(store(raised)).await;
+    wait_until("a switchover", async || {
+        cluster.synod(&format!("switchover --to {raised}")).await.code == Some(0)
+    })
+    .await;
+    Session::on_primary(&cluster).await.run("CREATE TABLE t AS SELECT 7").await;
+    for member in cluster.others(raised) {
+        cluster.wait_for_output(store(member), "`max_connections` cannot be lowered to 60").await;
+    }
+    assert_eq!(
+        read_everywhere(&cluster, "SELECT *, current_setting('max_connections') FROM t").await,
+        ["7|90"]
+    );
 }

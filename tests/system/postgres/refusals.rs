@@ -1,4 +1,4 @@
-//! What cannot be made safe, or is not built, gets a clear error and harms nothing.
+//! What cannot be made safe gets a clear error and harms nothing.
 
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
@@ -19,7 +19,7 @@ async fn a_store_refuses_programs_and_settings_that_it_cannot_make_safe_before_i
 
     let programs = cluster.folder.path().join("programs");
     std::fs::create_dir(&programs).unwrap();
-    for tool in ["initdb", "pg_controldata", "psql", "pg_basebackup"] {
+    for tool in ["initdb", "pg_controldata", "pg_checksums", "psql", "pg_basebackup"] {
         symlink("postgres", programs.join(tool)).unwrap();
     }
     cluster.edit(1, |config| config.postgres.programs = Some(programs.clone()));
@@ -42,11 +42,9 @@ async fn a_store_refuses_programs_and_settings_that_it_cannot_make_safe_before_i
     assert!(contents(&data_directory(&cluster, 1)) == before, "the data directory was changed");
 
     cluster.edit(1, |config| config.postgres = original.postgres.clone());
-    for (options, words) in [
-        ("wal_level = minimal\nmax_wal_senders = 0", "`wal_level` must be"),
-        ("max_worker_processes = 0", "room for one worker"),
-        ("colour = red", "colour"),
-    ] {
+    for (options, words) in
+        [("wal_level = minimal\nmax_wal_senders = 0", "wal_level"), ("colour = red", "colour")]
+    {
         std::fs::write(original.postgres.options_file.as_ref().unwrap(), options).unwrap();
         refuses(words).await;
     }
@@ -78,22 +76,4 @@ async fn a_superuser_can_neither_promote_a_replica_nor_make_a_tablespace() {
     cluster.synod(&format!("switchover --to {}", cluster.others(primary)[1])).await.ok();
     assert_eq!(read_everywhere(&cluster, "TABLE t").await, ["7"]);
     assert!(!cluster.output(store(replica)).contains("rebuil"));
-}
-
-#[tokio::test]
-async fn the_commands_that_are_not_built_say_so() {
-    let cluster = start().await;
-    let elsewhere = cluster.folder.path().join("elsewhere").display().to_string();
-    cluster.synod("verify").await.fails(1, "not built yet");
-    cluster.synod(&format!("backup create --to {elsewhere}")).await.fails(1, "not built yet");
-    let rows = cluster.data(store(1)).display().to_string();
-    cluster.stop(store(1)).await;
-    for backup in [&rows, "/nonexistent"] {
-        let port = cluster.ports.0 + 25;
-        crate::support::synod(&format!(
-            "init --dir {elsewhere} --hosts a,b,c --port {port} --engine postgres --adopt {backup}"
-        ))
-        .await
-        .fails(1, "not built yet");
-    }
 }

@@ -64,6 +64,11 @@ impl Moment {
         std::fs::write(self.file(config), [])
     }
 
+    /// Whether the sums of this moment are wanted.
+    pub fn is_asked(self, config: &Config) -> bool {
+        self.file(config).exists()
+    }
+
     /// Sums the rows of `snapshot`, if that was asked for. A failure leaves them without sums. Blocks.
     pub async fn answer<S: Snapshot>(
         self,
@@ -71,7 +76,7 @@ impl Moment {
         snapshot: impl AsyncFnOnce() -> io::Result<Option<S>>,
     ) {
         let file = self.file(config);
-        if !file.exists() {
+        if !self.is_asked(config) {
             return;
         }
         let rows =
@@ -114,7 +119,10 @@ fn sum_tables(snapshot: &impl Snapshot) -> io::Result<TableSums> {
         loop {
             let digest = snapshot.sum(&range)?;
             let Some(last) = digest.last else { break };
-            sum = xxh3_64_with_seed(&[digest.rows, digest.hash].map(u64::to_le_bytes).concat(), sum);
+            // One copy can have more empty pages than another.
+            if digest.rows > 0 {
+                sum = xxh3_64_with_seed(&[digest.rows, digest.hash].map(u64::to_le_bytes).concat(), sum);
+            }
             range.after = Some(last);
         }
         sums.insert(range.table, sum);

@@ -274,8 +274,5 @@ impl Job<'_> {
 }
 
 fn failure(member: MemberId, error: TransferError) -> Error {
-    match error {
-        TransferError::Declined(why) if why == TransferError::NO_BACKUPS => Error::Refused(why),
-        _ => Error::unreachable(format!("no checkpoint from member {member}: {error}")),
-    }
+    Error::unreachable(format!("no checkpoint from member {member}: {error}"))
 }

@@ -1,6 +1,6 @@
 //! The server as the runtime sees it.
 
-use std::future::{pending, ready};
+use std::future::pending;
 use std::io;
 use std::net::TcpListener;
 use std::path::Path;
@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use rustix::net::{Shutdown, shutdown};
 use synod_config::Config;
-use synod_runtime::{Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_runtime::{Closed, Engine, Fault, NoBinlog};
 use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::damage::scrub;
 use crate::folder::{checkpoint, holds_rows};
 use crate::instance::Instance;
+use crate::pages::Pages;
 use crate::primary::WalTerm;
 use crate::{Error, Programs, replica};
 
@@ -30,6 +31,10 @@ enum State {
 }
 
 impl Postgres {
+    pub(crate) fn of(instance: Arc<Instance>) -> Self {
+        Self(State::Running(instance))
+    }
+
     pub(crate) fn instance(&self) -> Option<&Arc<Instance>> {
         match &self.0 {
             State::Empty(_) => None,
@@ -50,16 +55,15 @@ impl Postgres {
 
 impl Engine for Postgres {
     const NAME: &str = "postgres";
-    const CAN_BE_RESTORED: bool = false;
 
     type Term = WalTerm;
     type Writer = ();
-    type Snapshot = NoSnapshot;
+    type Snapshot = Pages;
     type Binlog = NoBinlog;
 
     fn open(dir: &Path, config: &Config) -> Result<Self, Fault> {
         if holds_rows(dir) {
-            Ok(Self(State::Running(Instance::start(dir, config)?)))
+            Ok(Self::of(Instance::start(dir, config, &[])?))
         } else {
             Ok(Self::open_empty(config)?)
         }
@@ -121,33 +125,15 @@ impl Engine for Postgres {
         checkpoint::make(self.instance().ok_or(io::ErrorKind::NotFound)?, dir).map_err(io::Error::other)
     }
 
-    fn snapshot_at(&self, _: Position) -> impl Future<Output = io::Result<Option<NoSnapshot>>> + use<> {
-        ready(Err(not_built("comparing the rows of members")))
+    fn snapshot_at(&self, position: Position) -> impl Future<Output = io::Result<Option<Pages>>> + use<> {
+        let engine = self.clone();
+        async move {
+            engine.wait_applied(position).await.map_err(io::Error::other)?;
+            Ok(engine.instance().cloned().map(Pages::of_member))
+        }
     }
 
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
         self.instance().map_or(Ok(()), |instance| scrub::run(instance, pace))
-    }
-}
-
-fn not_built(what: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::Unsupported, format!("{what} is not built yet for PostgreSQL"))
-}
-
-/// There is no way yet to read the rows as they are at one position.
-#[derive(Clone)]
-pub enum NoSnapshot {}
-
-impl Snapshot for NoSnapshot {
-    fn tables(&self) -> io::Result<TableList> {
-        match *self {}
-    }
-
-    fn digest(&self, _: &RowRange) -> io::Result<RangeDigest> {
-        match *self {}
-    }
-
-    fn first_row(&self, _: &RowRange) -> io::Result<Option<Sample>> {
-        match *self {}
     }
 }

@@ -27,6 +27,12 @@ impl From<rustix::io::Errno> for Error {
     }
 }
 
+impl From<postgres::Error> for Error {
+    fn from(error: postgres::Error) -> Self {
+        Self::Refused(std::error::Error::source(&error).unwrap_or(&error).to_string())
+    }
+}
+
 impl From<Error> for Fault {
     fn from(error: Error) -> Self {
         match error {

@@ -1,6 +1,5 @@
 //! One run of the server, with the threads that serve it.
 
-use std::fs;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,10 +15,11 @@ use synod_runtime::Fault;
 use tokio::sync::SetOnce;
 
 use crate::damage::Census;
-use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
+use crate::folder::{DATA, major_version};
+use crate::offline::adoption;
 use crate::progress::Progress;
 use crate::replica::{self, Backlog, Feed};
 use crate::server::{Lock, RunFolder, Server, tools, trial};
@@ -37,7 +37,7 @@ const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Instance {
     pub programs: Programs,
-    pub server: Server,
+    pub server: Arc<Server>,
     pub sockets: Sockets,
     /// The number that all copies of the database share.
     pub system: u64,
@@ -62,8 +62,8 @@ pub struct Sockets {
 }
 
 impl Instance {
-    /// Starts a server on the rows in `dir`. Blocks.
-    pub fn start(dir: &Path, config: &Config) -> Result<Arc<Self>, Error> {
+    /// Starts a server on the rows in `dir`, with `arguments` beyond a member's. Blocks.
+    pub fn start(dir: &Path, config: &Config, arguments: &[&str]) -> Result<Arc<Self>, Error> {
         let lock = Lock::take(&Server::lock_file(dir))?;
         let mut saved = Saved::load(dir)?;
         let programs = Programs::find(config, Some(major_version(dir)?))?;
@@ -78,18 +78,27 @@ impl Instance {
         let control = tools::control_data(&programs, &data)?;
         let mut census = Census::load(dir, programs.account)?;
         census.renew(None)?;
-        let (backlog, first_end) = prepare_wal(&data, &saved, control.checkpoint)?;
+        let (files, mark) = (PgWal::of(&data)?, saved.mark);
+        let first_end = files.keep_chosen(&saved, control.checkpoint)?;
+        // The standby asks for this again, unless it is so far beyond it that a checkpoint has removed the segment.
+        let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
+        let backlog = Backlog::new(mark, earlier.unwrap_or_default());
 
         let run = RunFolder::create(&dir.with_extension("run"), &programs)?;
         let (tap, calls) = (run.listen(Inheritance::TAP_SOCKET)?, run.listen(Inheritance::CALL_SOCKET)?);
         let sockets = Sockets { tap, calls, standby: run.listen_as_sender()? };
         let fault = Arc::new(SetOnce::new());
         let for_exit = fault.clone();
-        let server =
-            Server::start(&programs, config, (dir, data, run, lock), move |fault| drop(for_exit.set(fault)))?;
+        let server = Server::start(
+            &programs,
+            config,
+            (dir, data, run, lock),
+            &|it| _ = it.args(arguments),
+            move |fault| drop(for_exit.set(fault)),
+        )?;
         let instance = Arc::new(Self {
             programs,
-            server,
+            server: Arc::new(server),
             sockets,
             system: control.system,
             progress: Progress::new(dir.into(), saved),
@@ -111,6 +120,13 @@ impl Instance {
                 thread::sleep(interval);
                 it.save_flushed()?;
             }
+        });
+        instance.spawn("functions", |it| {
+            while let Err(error) = adoption::add_functions(it) {
+                tracing::warn!("cannot give the adopted databases Synod's functions yet: {error}");
+                thread::sleep(CHECK_FILES_EVERY);
+            }
+            Ok(())
         });
         instance.spawn("census", |it| {
             loop {
@@ -134,7 +150,13 @@ impl Instance {
         let census = census.as_mut().ok_or_else(|| Error::Refused("the engine is closed".into()))?;
         // The server may be writing the control file at this moment.
         let control = tools::control_data(&self.programs, &self.server.data).ok();
-        control.iter().for_each(|control| *self.redo.lock() = control.redo);
+        if let Some(control) = &control {
+            *self.redo.lock() = control.redo;
+            // The standby has paused its replay, and would wait for an operator.
+            if control.limits.iter().zip(&self.server.limits).any(|(needed, own)| needed > own) {
+                self.fail(Fault::Restart("the primary has raised `max_connections` or its kin".into()));
+            }
+        }
         census.renew(control.as_ref())
     }
 
@@ -180,7 +202,7 @@ impl Instance {
         last.1.elapsed() < SILENT_AFTER && memory.flushed.get() >= memory.fork.get()
     }
 
-    fn save_flushed(&self) -> Result<(), Fault> {
+    pub fn save_flushed(&self) -> Result<(), Fault> {
         let as_standby = self.feed.backlog.lock().flushed();
         self.progress.save_flushed(as_standby.max(self.server.memory().flushed.get()))
     }
@@ -210,27 +232,4 @@ impl Instance {
         }
         stopped.map_err(Fault::from).and(saved)
     }
-}
-
-fn major_version(dir: &Path) -> Result<u32, Error> {
-    let text = crate::folder::open_folder::unless_missing(fs::read(dir.join(DATA).join("PG_VERSION")))?
-        .unwrap_or_default();
-    let major = String::from_utf8_lossy(&text).trim().parse();
-    major.map_err(|_| Error::Damaged("`PG_VERSION` is missing or garbled".into()))
-}
-
-/// Leaves nothing in `pg_wal` that the log has not chosen, and reads what the standby will ask for again. Also
-/// returns where the WAL ends.
-fn prepare_wal(
-    data: &OpenFolder,
-    Saved { mark, timelines, .. }: &Saved,
-    checkpoint: Lsn,
-) -> Result<(Backlog, Lsn), Error> {
-    let (files, last) = (PgWal::of(data)?, timelines.last());
-    files.remove_timelines_after(last.number)?;
-    let end = files.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?;
-    files.erase_after(last.number, end)?;
-    // If a checkpoint has removed that segment, the server is beyond it and will not ask for it.
-    let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
-    Ok((Backlog::new(*mark, earlier.unwrap_or_default()), end))
 }

@@ -9,7 +9,8 @@
 //! - `progress` relates the server's LSNs to the log's positions.
 //! - `instance` is one run of the server, and `engine` presents it to the runtime.
 //! - `sessions` opens the door to clients and answers their calls.
-//! - `damage` notices files that have lost something.
+//! - `damage` notices files that have lost something, and `pages` hashes the rows for a comparison.
+//! - `offline` restores a backup, and adopts a running server.
 //! - `server` starts and stops the programs, and `folder` has what they keep on disk.
 //!
 //! **Every start is a standby's, and every stop is a crash.** A deposed primary has unchosen changes in its memory and none
@@ -24,6 +25,8 @@ mod engine;
 mod error;
 mod folder;
 mod instance;
+mod offline;
+mod pages;
 mod primary;
 mod progress;
 mod replica;
@@ -35,6 +38,8 @@ pub use engine::Postgres;
 pub use error::Error;
 pub use folder::founding::{Role, found};
 pub use folder::holds_rows;
+pub use offline::adoption::{Origin, follow_origin};
+pub use offline::restore::{replay, settle};
 pub use server::Programs;
 pub use sessions::serve;
 pub use wal::{Ending, Entry};

@@ -30,15 +30,12 @@ const IDLE_WAKE_EVERY: Duration = Duration::from_secs(1);
 
 /// Runs a member's store until `stop` completes, or until it cannot go on.
 pub async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<(), synod_runtime::Error> {
-    let mut config = config.clone();
-    // The engine has no snapshots to compare.
-    config.store.compare_interval = Duration::ZERO;
-    let runtime = Runtime::<Postgres>::start(&config, Metrics::new()).await?;
+    let runtime = Runtime::<Postgres>::start(config, Metrics::new()).await?;
     tokio::select! {
         // Sessions are served until the lease is handed over, so that every commit in flight is answered.
         stopped = async { stop.await; runtime.shut_down().await } => stopped,
         failure = runtime.failed() => Err(failure),
-        Err(error) = follow_roles(&runtime, &config) => Err(error.into()),
+        Err(error) = follow_roles(&runtime, config) => Err(error.into()),
     }
 }
 

@@ -23,7 +23,7 @@ use super::listing::Listing;
 use super::streaming::StreamWriter;
 use super::{
     Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROOM, NO_ROWS, Piece, QUEUED_CHUNKS, Request,
-    STOPPED_COPY, TransferError, hash_next,
+    STOPPED_COPY, hash_next,
 };
 use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
@@ -208,9 +208,6 @@ impl Donor {
         state: &State<E>,
         checkpoint: impl FnOnce(&E, &Path) -> io::Result<Position> + Send + 'static,
     ) -> Result<Arc<Manifest>, String> {
-        if recipient.is_backup() && !E::CAN_BE_RESTORED {
-            return Err(TransferError::NO_BACKUPS.into());
-        }
         state.comparison.check_above_suspicion()?;
         let _changing_dirs = self.changing_dirs.lock().await;
         if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {

@@ -116,11 +116,6 @@ pub enum TransferError {
     Declined(String),
 }
 
-impl TransferError {
-    /// Why every backup is declined by an engine that could not restore it.
-    pub const NO_BACKUPS: &str = "backups are not built yet for this engine";
-}
-
 async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, TransferError> {
     loop {
         match timeout(IDLE_TIMEOUT, from.receiver.recv()).await.unwrap_or(Err(synod_net::Error::TimedOut))? {

@@ -7,6 +7,7 @@
 //! [`verify`] runs one step after another, for an operator. The `compare` module paces the same steps, without end.
 
 mod participants;
+mod parts;
 mod serve;
 mod snapshot;
 mod step;
@@ -20,7 +21,7 @@ use synod_types::{MemberId, Position};
 
 pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
-pub use self::snapshot::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
+pub use self::snapshot::{Definitions, Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
 pub(crate) use self::step::{Budget, Cursor, Found, Outcome};
 pub use self::sweep::Sweep;
 

@@ -81,6 +81,23 @@ pub struct RangeDigest {
     /// About how many bytes they take, by which the comparison is paced. Only a [sum](Snapshot::sum) says.
     #[serde(default, with = "Added::<32>")]
     pub bytes: u64,
+    /// Set by an engine that cannot hold its rows still, and so has read them at or after the snapshot's position. It chooses
+    /// how far to read, and its keys sort as bytes.
+    #[serde(default, with = "Added::<481>")]
+    pub parts: Option<Vec<Part>>,
+}
+
+/// Some rows that lie together on every member, as on a page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Where it lies.
+    pub key: Vec<u8>,
+    /// The same for an operator.
+    pub name: String,
+    /// How many rows it has.
+    pub rows: u64,
+    /// A hash of their values and versions. It must differ once a row has been written, even with the same values.
+    pub hash: u64,
 }
 
 /// One row, to show the operator how the stores differ.

@@ -111,6 +111,12 @@ impl Participants {
         let mut rows = RANGE_ROWS;
         loop {
             let mut digests: Vec<RangeDigest> = self.ask(&Request::Sum(cursor.range(rows))).await?;
+            if digests[0].parts.is_some() {
+                match self.compare_parts(cursor.range(rows), digests).await? {
+                    Ok(agreed) => digests = vec![agreed],
+                    Err(found) => return Ok(Outcome::Differs(found)),
+                }
+            }
             let groups = self.groups(&digests);
             if groups.len() > 1 && rows == 1 {
                 return self.describe(cursor.range(1), groups).await.map(Outcome::Differs);
@@ -137,7 +143,7 @@ impl Participants {
     }
 
     /// Sorts the members by their answers.
-    fn groups<T: PartialEq>(&self, answers: &[T]) -> Vec<Vec<MemberId>> {
+    pub(super) fn groups<T: PartialEq>(&self, answers: &[T]) -> Vec<Vec<MemberId>> {
         let mut groups: Vec<(&T, Vec<MemberId>)> = Vec::new();
         for (answer, member) in answers.iter().zip(self.members()) {
             match groups.iter_mut().find(|(theirs, _)| *theirs == answer) {

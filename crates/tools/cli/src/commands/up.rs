@@ -37,7 +37,8 @@ pub struct Args {
     port: Option<Ports>,
     /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
     ///
-    /// It may also be the folder of a stopped store, of either engine, whose cluster has lost its logs.
+    /// For PostgreSQL, give the URL of the running primary instead.
+    /// It may also be the folder of a stopped store, of any engine, whose cluster has lost its logs.
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
     #[command(flatten)]

@@ -130,7 +130,7 @@ pub trait Driver: Sync {
         _dir: &Path,
         _found_at: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
     ) -> Result<()> {
-        bail!("--adopt needs --engine mariadb")
+        bail!("--adopt needs --engine mariadb or postgres")
     }
 
     /// Prints what would keep the database of an ordinary server from being adopted, and fails if anything would.
@@ -169,7 +169,7 @@ pub trait Driver: Sync {
     fn describer(&self) -> Box<dyn Describer>;
 }
 
-/// Makes a new database in `dir`, at the founding tip of `template`. It gets the administrator's `login`, and the
+/// Makes a new database in `dir` unless one was restored or adopted there, and leaves it at the founding tip of `template`. It gets the administrator's `login`, and the
 /// operator's own `user` with its password, if that is another.
 pub type Founder = fn(dir: &Path, template: &Config, login: &Login, user: Option<(&str, &str)>) -> Result<()>;
 

@@ -5,11 +5,11 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use async_trait::async_trait;
 use serde_json::json;
 use synod_config::{Config, Login, host_of};
-use synod_postgres::{Ending, Entry, Programs, Role};
+use synod_postgres::{Ending, Entry, Origin, Programs, Role};
 use synod_types::{Batch, Epoch, Position, Tip, Txn};
 use tempfile::NamedTempFile;
 use tokio::process::Command;
@@ -47,7 +47,8 @@ impl Driver for PostgresDriver {
         template.users.clear();
     }
 
-    fn serve(&self, Store { config, .. }: &Store, _claim: Option<PidFile>) -> Result<()> {
+    fn serve(&self, store @ Store { config, .. }: &Store, _claim: Option<PidFile>) -> Result<()> {
+        synod_postgres::follow_origin(&store.rows(), config)?;
         system::run(WORKERS, async { Ok(synod_postgres::serve(config, system::termination()?).await?) })
     }
 
@@ -69,25 +70,41 @@ impl Driver for PostgresDriver {
     }
 
     fn create(&self, _: &Store) -> Result<()> {
-        bail!("restoring is not built yet for PostgreSQL")
+        bail!("PostgreSQL's log fits only the database that it was founded with, so a restore needs a backup")
     }
 
-    async fn replay(&self, _: &Store, _: &BTreeSet<Position>, _: mpsc::Receiver<Batch>) -> Result<Tip> {
-        bail!("restoring is not built yet for PostgreSQL")
+    async fn replay(
+        &self,
+        store: &Store,
+        voids: &BTreeSet<Position>,
+        batches: mpsc::Receiver<Batch>,
+    ) -> Result<Tip> {
+        Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
     }
 
-    fn salvage(&self, _: &Store, _: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
-        bail!("adopting a store's folder is not built yet for PostgreSQL")
+    fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
+        found_at(on_own_thread(|| synod_postgres::settle(&store.rows(), &store.config))?).map(drop)
     }
 
     fn adopt(
         &self,
-        _: &Config,
-        _: &Path,
-        _: &Path,
-        _: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
+        config: &Config,
+        origin: &Path,
+        dir: &Path,
+        found_at: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
     ) -> Result<()> {
-        bail!("adopting a database is not built yet for PostgreSQL: load it with pg_dump and psql")
+        let url = origin.to_string_lossy().into_owned();
+        let login = url.strip_prefix("postgresql://").map(|rest| rest.split_once('@').unwrap_or_default().0);
+        ensure!(
+            login.is_some_and(|login| !login.contains(':')) && !url.contains("password="),
+            "--adopt takes a running primary as postgresql://USER@HOST:PORT/postgres, with the password in PGPASSWORD"
+        );
+        let origin = Origin { url, password: std::env::var("PGPASSWORD").unwrap_or_default() };
+        let tip = found_at(Epoch(1), Position(1))?;
+        eprintln!(
+            "note: that server will keep WAL in a slot named synod_N for each member; drop those if you give up"
+        );
+        Ok(on_own_thread(|| origin.copy(dir, config, tip))?)
     }
 
     fn has_tagged(&self, payload: &[u8]) -> bool {
@@ -97,6 +114,11 @@ impl Driver for PostgresDriver {
     fn describer(&self) -> Box<dyn Describer> {
         Box::new(WalDescriber)
     }
+}
+
+/// The engine's sessions block, which they may not do on a thread that runs a command's futures.
+fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(work).join()).expect("it does not panic")
 }
 
 /// Physical WAL names no rows, so this says only where it lies. `pg_waldump` can show the rest from a member's `pg_wal`.

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use synod_config::{Config, Login};
+use synod_config::Config;
 use synod_types::{Epoch, Position, Tip};
 
-use super::{Folder, Plan, Scratch};
+use super::{Folder, Scratch};
 use crate::engines::driver;
 
 /// An engine's folder that is at a new cluster's founding tip, and waits for the members' folders to be written.
@@ -46,23 +46,13 @@ impl Folder {
     }
 
     /// Has `template` found the cluster with a new database, if its engine cannot make one on each member.
-    pub(super) fn first_rows(
-        &self,
-        template: &mut Config,
-        login: &Login,
-        plan: &Plan,
-    ) -> Result<Option<FoundingRows>> {
-        let Some(found) = driver(template.engine).founder() else { return Ok(None) };
+    pub(super) fn first_rows(&self, template: &mut Config) -> Result<Option<FoundingRows>> {
+        if driver(template.engine).founder().is_none() {
+            return Ok(None);
+        }
         let scratch = self.scratch()?;
-        let dir = scratch.path().join("rows");
         template.founded_at = Some(Position(1));
-        found(
-            &dir,
-            template,
-            login,
-            plan.password.as_deref().map(|password| (plan.user.as_str(), password)),
-        )?;
-        Ok(Some(FoundingRows { dir, scratch }))
+        Ok(Some(FoundingRows { dir: scratch.path().join("rows"), scratch }))
     }
 
     /// Puts the rows in every member's store.

@@ -201,7 +201,7 @@ impl Folder {
             (None, Some((epoch, position))) => {
                 Some(self.empty_after(&mut draft.template, epoch, position)?)
             }
-            (None, None) => self.first_rows(&mut draft.template, &draft.login, plan)?,
+            (None, None) => self.first_rows(&mut draft.template)?,
         };
         self.write_cluster(plan, draft, rows)
     }
@@ -218,6 +218,10 @@ impl Folder {
     /// The second half, for a cluster that may be founded with `rows`.
     pub fn write_cluster(&self, plan: &Plan, draft: Draft, rows: Option<FoundingRows>) -> Result<()> {
         let Draft { template, login } = draft;
+        if let Some((found, rows)) = driver(template.engine).founder().zip(rows.as_ref()) {
+            let user = plan.password.as_deref().map(|password| (plan.user.as_str(), password));
+            found(&rows.dir, &template, &login, user)?;
+        }
         let begun = if rows.is_some() { self.begin_layout()? } else { None };
         let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
         for (peer, host) in template.peers.iter().zip(&plan.hosts) {

@@ -1,19 +1,22 @@
-//! A copy of the rows for a member that must be rebuilt. It is the server's own base backup, which checks every page.
+//! A copy of the rows for a rebuild or a backup. It is the server's own base backup, which checks every page.
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use synod_postgres_shared::Lsn;
 use synod_types::Position;
 
 use super::DATA;
 use super::open_folder::OpenFolder;
+use super::pg_wal::PgWal;
 use super::saved::Saved;
 use crate::Error;
 use crate::damage::scrub;
 use crate::instance::Instance;
-use crate::server::tools;
+use crate::server::{ANY_DATABASE, tools};
 
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MANIFEST: &str = "backup_manifest";
 
 /// Makes the new folder `dir`, and returns the position from which the log must go on.
@@ -23,8 +26,10 @@ pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
     let copy = OpenFolder::create(&dir.join(DATA), programs.account)?;
     // A standby's backup ends where it has replayed to only if it finds no new checkpoint record to make a restart point
     // of. Otherwise it ends after that record. This uses up the records before the mark.
-    tools::run_sql(programs, &instance.server, "CHECKPOINT")?;
-    scrub::judged(instance, || tools::base_backup(programs, &instance.server, &copy))?;
+    instance.server.session(ANY_DATABASE)?.batch_execute("CHECKPOINT")?;
+    scrub::judged(instance, || {
+        tools::base_backup(tools::client(programs, &instance.server, "pg_basebackup"), &copy)
+    })?;
     // The copy has no census, and so could never tell that a file was short.
     instance.check_files()?;
     let end = end_of(&copy)?;
@@ -32,9 +37,24 @@ pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
         return Err(Error::Refused(format!("the base backup ends at {end}, before {}", mark.lsn)));
     }
     copy.remove(MANIFEST)?;
-    Saved { mark, ..instance.progress.saved() }.save(dir)?;
+    // A restore of this position must bring back nothing later. Only a saved mark is known to be in `pg_wal`.
+    let saved = saved_beyond(instance, end)?;
+    let last = saved.timelines.last();
+    if last.number != saved.mark.timeline || last.start > end {
+        return Err(Error::Refused("the primary has changed as the base backup ended".into()));
+    }
+    PgWal::of(&copy)?.end_at(end, saved.mark, &PgWal::of(&instance.server.data)?, programs.account)?;
+    saved.save(dir)?;
     synod_runtime::sync_tree(dir)?;
-    Ok(mark.tip.position)
+    Ok(saved.mark.tip.position)
+}
+
+fn saved_beyond(instance: &Instance, lsn: Lsn) -> Result<Saved, Error> {
+    while instance.progress.saved().mark.lsn < lsn {
+        std::thread::sleep(LOOK_EVERY);
+        instance.save_flushed().map_err(|fault| Error::Refused(fault.to_string()))?;
+    }
+    Ok(instance.progress.saved())
 }
 
 /// How far the backup's own WAL goes.

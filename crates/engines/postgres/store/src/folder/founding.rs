@@ -9,14 +9,15 @@ use synod_config::Config;
 use synod_postgres_shared::Inheritance;
 use synod_types::Tip;
 
-use super::DATA;
 use super::open_folder::OpenFolder;
 use super::pg_wal::PgWal;
 use super::saved::Saved;
+use super::{DATA, holds_rows, major_version};
 use crate::progress::Mark;
-use crate::server::{RunFolder, tools, trial};
+use crate::server::tools::{self, ControlData, quote};
+use crate::server::{ANY_DATABASE, trial};
 use crate::wal::Timelines;
-use crate::{Error, Programs};
+use crate::{Error, Origin, Programs};
 
 /// Each is the function of the same name in the library.
 const FUNCTIONS: [&str; 6] = [
@@ -41,55 +42,70 @@ pub struct Role<'a> {
     pub is_superuser: bool,
 }
 
-/// Makes rows at `tip` in the new folder `dir`, with `roles`, of which the first owns the configured database.
+impl Role<'_> {
+    /// One line of SQL that gives the role `name` these `attributes`, whether or not it exists.
+    pub(crate) fn ensure(name: &str, attributes: &str) -> String {
+        let (text, name) = (quote(name, '\''), quote(name, '"'));
+        format!(
+            "DO $$BEGIN IF {text} NOT IN (SELECT rolname FROM pg_roles) THEN CREATE ROLE {name}; END IF; \
+             ALTER ROLE {name} {attributes}; END$$;\n"
+        )
+    }
+
+    fn attributes(&self) -> String {
+        let rights = if self.is_superuser { "SUPERUSER" } else { "CREATEDB" };
+        format!("LOGIN {rights} PASSWORD {}", quote(self.password, '\''))
+    }
+}
+
+/// Leaves rows at `tip` in the folder `dir`, with `roles`. If none were restored or adopted there, it makes new ones, in which
+/// the first role owns the configured database.
 pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Result<(), Error> {
-    let programs = Programs::find(config, None)?;
-    fs::create_dir_all(dir)?;
-    trial::run(&programs, &dir.join("trial"))?;
-    let data = tools::initdb(&programs, &dir.join(DATA))?;
-    let run = RunFolder::create(&dir.join("run"), &programs)?;
+    let programs = Programs::find(config, holds_rows(dir).then(|| major_version(dir)).transpose()?)?;
+    if let Some(origin) = Origin::of(dir)? {
+        // This fails if a role exists, since the origin's clients may depend on its password.
+        let create =
+            |role: &Role<'_>| format!("CREATE ROLE {} {};", quote(role.name, '"'), role.attributes());
+        return origin
+            .ask(&programs, &format!("BEGIN; {} COMMIT", String::from_iter(roles.iter().map(create))))
+            .map(drop);
+    }
+    let mut sql = String::from_iter(roles.iter().map(|role| Role::ensure(role.name, &role.attributes())));
+    let (timelines, tried) = if holds_rows(dir) {
+        Saved::load(dir).map(|saved| (saved.timelines, saved.tried))?
+    } else {
+        fs::create_dir_all(dir)?;
+        trial::run(&programs, &dir.join("trial"))?;
+        tools::initdb(&programs, &dir.join(DATA))?;
+        for database in FIRST_DATABASES {
+            tools::run_alone_in(&programs, dir, database, &functions_sql())?;
+        }
+        sql.extend(
+            config.database.as_ref().zip(roles.first()).map(|(name, owner)| database_sql(name, owner)),
+        );
+        (Timelines::first(tip.id.epoch), programs.fingerprint()?)
+    };
+    tools::run_alone_in(&programs, dir, ANY_DATABASE, &sql)?;
+
+    let data = OpenFolder::open(&dir.join(DATA))?;
+    let ControlData { checkpoint, timeline, .. } = tools::control_data(&programs, &data)?;
+    let lsn = PgWal::of(&data)?.end_of_records(timeline, checkpoint)?;
+    assert!(lsn > checkpoint, "a server that has stopped in good order ends its WAL with a checkpoint");
+    Ok(Saved { mark: Mark { tip, lsn, timeline }, timelines, tried }.save(dir)?)
+}
+
+/// Declares Synod's functions in one database.
+pub fn functions_sql() -> String {
     let functions = FUNCTIONS.map(|function| {
         format!("CREATE FUNCTION pg_catalog.{function} AS '{}' LANGUAGE c STRICT;\n", Inheritance::LIBRARY)
     });
-    for database in FIRST_DATABASES {
-        tools::run_alone(tools::alone(&programs, &data, &run), database, &functions.concat())?;
-    }
-    tools::run_alone(tools::alone(&programs, &data, &run), "postgres", &setup_sql(config, roles))?;
-    fs::remove_dir_all(dir.join("run"))?;
-    // Each start writes its own. Without these, nobody can start the server by hand and so write outside the log.
-    ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"].into_iter().try_for_each(|file| data.remove(file))?;
-
-    let lsn = end_of_wal(&programs, &data)?;
-    let (mark, timelines) = (Mark { tip, lsn, timeline: 1 }, Timelines::first(tip.id.epoch));
-    Ok(Saved { mark, timelines, tried: programs.fingerprint()? }.save(dir)?)
+    functions.concat()
 }
 
-fn end_of_wal(programs: &Programs, data: &OpenFolder) -> Result<synod_postgres_shared::Lsn, Error> {
-    let checkpoint = tools::control_data(programs, data)?.checkpoint;
-    let end = PgWal::of(data)?.end_of_records(1, checkpoint)?;
-    assert!(end > checkpoint, "a server that has stopped in good order ends its WAL with a checkpoint");
-    Ok(end)
-}
-
-fn setup_sql(config: &Config, roles: &[Role<'_>]) -> String {
-    let mut sql = String::new();
-    for Role { name, password, is_superuser } in roles {
-        let rights = if *is_superuser { "SUPERUSER" } else { "CREATEDB" };
-        sql +=
-            &format!("CREATE ROLE {} LOGIN {rights} PASSWORD {};\n", quote(name, '"'), quote(password, '\''));
+fn database_sql(database: &str, owner: &Role<'_>) -> String {
+    let (name, owner) = (quote(database, '"'), quote(owner.name, '"'));
+    match FIRST_DATABASES.contains(&database) {
+        true => format!("ALTER DATABASE {name} OWNER TO {owner};\n"),
+        false => format!("CREATE DATABASE {name} OWNER {owner} STRATEGY file_copy;\n"),
     }
-    if let (Some(database), Some(owner)) = (&config.database, roles.first()) {
-        let (name, owner) = (quote(database, '"'), quote(owner.name, '"'));
-        if !FIRST_DATABASES.contains(&database.as_str()) {
-            sql += &format!("CREATE DATABASE {name} STRATEGY file_copy;\n");
-        }
-        sql += &format!("ALTER DATABASE {name} OWNER TO {owner};\n");
-    }
-    sql
-}
-
-/// Every character is written as its number, so that none can end the quotation or the line.
-fn quote(text: &str, mark: char) -> String {
-    let escaped: String = text.chars().map(|character| format!("\\+{:06X}", u32::from(character))).collect();
-    format!("U&{mark}{escaped}{mark}")
 }

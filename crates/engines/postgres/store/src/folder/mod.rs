@@ -15,7 +15,10 @@ pub mod pg_wal;
 pub mod saved;
 pub mod sealed;
 
+use std::fs;
 use std::path::Path;
+
+use crate::Error;
 
 /// The data directory's name inside the engine's folder.
 pub const DATA: &str = "data";
@@ -23,4 +26,11 @@ pub const DATA: &str = "data";
 /// Whether `dir` is the folder of a PostgreSQL engine that has rows.
 pub fn holds_rows(dir: &Path) -> bool {
     dir.join(saved::FILE).exists() || dir.join(DATA).join("PG_VERSION").exists()
+}
+
+/// That of the rows in `dir`.
+pub fn major_version(dir: &Path) -> Result<u32, Error> {
+    let text = open_folder::unless_missing(fs::read(dir.join(DATA).join("PG_VERSION")))?.unwrap_or_default();
+    let major = String::from_utf8_lossy(&text).trim().parse();
+    major.map_err(|_| Error::Damaged("`PG_VERSION` is missing or garbled".into()))
 }

@@ -7,6 +7,9 @@ use std::os::unix::fs::FileExt;
 use synod_postgres_shared::{Lsn, PAGE_BYTES, SEGMENT_BYTES};
 
 use super::open_folder::OpenFolder;
+use super::saved::Saved;
+use crate::progress::Mark;
+use crate::server::Account;
 use crate::wal::Cutter;
 
 const READ_BYTES: u64 = 1 << 20;
@@ -18,8 +21,34 @@ impl PgWal {
         OpenFolder::open(&data.join("pg_wal")).map(Self)
     }
 
+    /// Leaves nothing that the log has not chosen, and returns where the rest ends.
+    pub fn keep_chosen(&self, Saved { mark, timelines, .. }: &Saved, checkpoint: Lsn) -> io::Result<Lsn> {
+        let last = timelines.last();
+        self.remove_timelines_after(last.number)?;
+        let end = self.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?;
+        self.erase_after(last.number, end).map(|()| end)
+    }
+
+    /// Has these files, which reach `from` at least, end exactly at `to`. What they lack comes from `source`.
+    pub fn end_at(&self, from: Lsn, to: Mark, source: &Self, account: Account) -> io::Result<()> {
+        let mut start = from.segment_start();
+        while start < to.lsn {
+            let mut segment = source
+                .read(to.timeline, start, to.lsn.min(start + SEGMENT_BYTES))?
+                .ok_or(io::ErrorKind::NotFound)?;
+            segment.resize(SEGMENT_BYTES as usize, 0);
+            self.0.write(&segment_name(to.timeline, start), segment, account)?;
+            start = start + SEGMENT_BYTES;
+        }
+        while fs::exists(self.0.join(&segment_name(to.timeline, start)))? {
+            self.0.remove(&segment_name(to.timeline, start))?;
+            start = start + SEGMENT_BYTES;
+        }
+        Ok(())
+    }
+
     /// Removes what a promotion has left that the log never chose. Its number may since have gone to another timeline.
-    pub fn remove_timelines_after(&self, last: u32) -> io::Result<()> {
+    fn remove_timelines_after(&self, last: u32) -> io::Result<()> {
         for file in fs::read_dir(self.0.path())? {
             let name = file?.file_name().to_string_lossy().into_owned();
             if name.get(..8).and_then(|digits| u32::from_str_radix(digits, 16).ok()) > Some(last) {
@@ -45,7 +74,7 @@ impl PgWal {
     ///
     /// A deposed primary may have written the first segments of a record that was never chosen. A standby would read
     /// those, and then wait for the rest at an LSN that the next timeline may never reach.
-    pub fn erase_after(&self, timeline: u32, end: Lsn) -> io::Result<()> {
+    fn erase_after(&self, timeline: u32, end: Lsn) -> io::Result<()> {
         let Some(file) = self.0.file(&segment_name(timeline, end), File::options().write(true))? else {
             return Ok(());
         };
@@ -70,8 +99,17 @@ impl PgWal {
 
     /// Where the server says that `timeline` begins, if it has written that down.
     pub fn start_of(&self, timeline: u32) -> io::Result<Option<Lsn>> {
+        Ok(self.forks_before(timeline)?.pop().map(|(_, lsn)| lsn))
+    }
+
+    /// The timelines that have led to `timeline`, each with its end.
+    pub fn forks_before(&self, timeline: u32) -> io::Result<Vec<(u32, Lsn)>> {
         let history = self.0.read(&format!("{timeline:08X}.history"))?.unwrap_or_default();
-        Ok(history.trim_end().lines().last().and_then(|line| line.split('\t').nth(1)?.parse().ok()))
+        let fork = |line: &str| {
+            let mut fields = line.split('\t');
+            Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
+        };
+        Ok(history.lines().filter_map(fork).collect())
     }
 }
 

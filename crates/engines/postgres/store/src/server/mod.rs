@@ -6,6 +6,7 @@ mod link;
 mod process;
 mod programs;
 mod run_folder;
+mod session;
 pub mod tools;
 pub mod trial;
 
@@ -14,3 +15,4 @@ pub use self::link::Lock;
 pub use self::process::Server;
 pub use self::programs::Programs;
 pub use self::run_folder::RunFolder;
+pub use self::session::ANY_DATABASE;

@@ -26,6 +26,8 @@ pub struct Server {
     pub run: RunFolder,
     pub data: OpenFolder,
     pub port: u16,
+    /// Its values of the [`tools::LIMITS`].
+    pub limits: Vec<u32>,
     link: Arc<Link>,
     lock_file: PathBuf,
     /// It is cleared before the child is reaped, so no signal can go to a stranger that has got the same number.
@@ -43,6 +45,7 @@ impl Server {
         programs: &Programs,
         config: &Config,
         (dir, data, run, lock): (&Path, OpenFolder, RunFolder, Lock),
+        adjust: &dyn Fn(&mut Command),
         on_exit: impl FnOnce(Fault) + Send + 'static,
     ) -> Result<Self, Error> {
         run.write_settings(config)?;
@@ -50,6 +53,7 @@ impl Server {
             let mut command = programs.command("postgres");
             run.point_at(command.args(first_arguments), programs, &data);
             run.configure(&mut command, config);
+            adjust(&mut command);
             command
         };
         // This also refuses a mistake in the settings.
@@ -60,6 +64,17 @@ impl Server {
         data.write("standby.signal", "", programs.account)?;
 
         let mut command = server(&[]);
+        let mut limits = tools::control_data(programs, &data)?.limits;
+        for ((name, _), limit) in tools::LIMITS.iter().zip(&mut limits) {
+            let configured = tools::run(server(&["-C", name]), "")?.trim().parse().unwrap_or(0);
+            if configured < *limit {
+                tracing::warn!(
+                    "`{name}` cannot be lowered to {configured}, and is {limit}: a server needs at least the value with which its WAL was written"
+                );
+                command.arg(format!("--{name}={limit}"));
+            }
+            *limit = configured.max(*limit);
+        }
         let (link, ends) = Link::attach(&mut command, programs, &run, lock, other_libraries.trim())?;
         let (link, pid) = (Arc::new(link), Arc::new(Mutex::new(None)));
         let (started, has_started) = mpsc::channel();
@@ -76,7 +91,15 @@ impl Server {
             .expect("the thread reports")
             .map_err(|error| Error::Refused(format!("cannot start PostgreSQL: {error}")))?;
         drop(ends);
-        Ok(Self { run, data, port: config.store.sql.port(), link, lock_file: Self::lock_file(dir), pid })
+        Ok(Self {
+            run,
+            data,
+            port: config.store.sql.port(),
+            limits,
+            link,
+            lock_file: Self::lock_file(dir),
+            pid,
+        })
     }
 
     pub fn memory(&self) -> &Memory {

@@ -15,7 +15,7 @@ use crate::Error;
 const LIBRARY: &str = "libsynod_postgres_library.so";
 const MAJOR_VERSIONS: RangeInclusive<u32> = 15..=18;
 /// A member without the last would seem healthy until the day that a peer needs its rows.
-const NEEDED: [&str; 5] = ["postgres", "initdb", "pg_controldata", "psql", "pg_basebackup"];
+const NEEDED: [&str; 6] = ["postgres", "initdb", "pg_controldata", "pg_checksums", "psql", "pg_basebackup"];
 
 /// The programs of one PostgreSQL installation, and the library for it.
 pub struct Programs {
@@ -49,7 +49,7 @@ impl Programs {
             )));
         }
         let account = Account::find(config.postgres.account.as_deref())?;
-        Ok(Self { folder, major: installed, library: open_library(config)?, account })
+        Ok(Self { folder, major: installed, library: open_library(config, installed)?, account })
     }
 
     /// A command that runs one of them under the server's account.
@@ -86,10 +86,11 @@ fn major_version(server: &Path) -> Result<u32, Error> {
     })
 }
 
-fn open_library(config: &Config) -> Result<File, Error> {
+fn open_library(config: &Config, major: u32) -> Result<File, Error> {
     let binary = std::env::current_exe()?;
     // In a build folder the newest library is in `deps`: `cargo test` does not copy it up.
-    let beside = ["deps", ".", "../lib/synod"].map(|folder| binary.with_file_name(folder).join(LIBRARY));
+    let beside = ["deps", ".", &format!("../lib/synod/postgresql/{major}"), "../lib/synod"]
+        .map(|folder| binary.with_file_name(folder).join(LIBRARY));
     let path = config
         .postgres
         .library

@@ -87,8 +87,9 @@ impl RunFolder {
             settings += &format!("include '{}'\n", self.copy(file, "options.conf")?);
         }
         let remote = if store.require_tls { "hostssl" } else { "host" };
+        // The method `md5` uses SCRAM too, unless an adopted role has only the older kind of password.
         let logins = ["all", "replication"]
-            .map(|it| format!("local {it} {STORE_ROLE} trust\n{remote} {it} all all scram-sha-256\n"));
+            .map(|it| format!("local {it} {STORE_ROLE} trust\n{remote} {it} all all md5\n"));
         self.folder.write("postgresql.conf", settings, self.account)?;
         self.folder.write(
             "pg_hba.conf",

@@ -1,20 +1,31 @@
 //! PostgreSQL's programs that run to their end.
 
+use std::fs;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use synod_postgres_shared::Lsn;
+use synod_postgres_shared::{Lsn, shrunk};
 
 use super::account::pass_on;
 use super::{Programs, RunFolder, Server};
 use crate::Error;
+use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
 
 /// The superuser as which the store logs in. It has no password, and so works only on the socket in the run folder.
 pub const STORE_ROLE: &str = "synod_store";
 
 const CONTROL_FILE_BYTES: u64 = 8192;
+
+/// The settings that must be as high on a standby as they were on the primary, with their names in the control file.
+pub const LIMITS: [(&str, &str); 5] = [
+    ("max_prepared_transactions", "max_prepared_xacts"),
+    ("max_connections", "max_connections"),
+    ("max_worker_processes", "max_worker_processes"),
+    ("max_wal_senders", "max_wal_senders"),
+    ("max_locks_per_transaction", "max_locks_per_xact"),
+];
 
 /// What the control file says.
 pub struct ControlData {
@@ -24,6 +35,10 @@ pub struct ControlData {
     pub checkpoint: Lsn,
     /// Where the server begins to replay after a crash.
     pub redo: Lsn,
+    /// That of the checkpoint.
+    pub timeline: u32,
+    /// The [`LIMITS`] of the last primary.
+    pub limits: Vec<u32>,
     /// All transactions before this one had ended at the checkpoint, if that is known.
     pub oldest_running: Option<u32>,
 }
@@ -80,6 +95,29 @@ pub fn run_alone(mut server: Command, database: &str, sql: &str) -> Result<(), E
     run(server, sql).map(drop)
 }
 
+/// The same on the rows in the engine's folder `dir`, which this first recovers.
+pub fn run_alone_in(programs: &Programs, dir: &Path, database: &str, sql: &str) -> Result<(), Error> {
+    let (data, run) = (OpenFolder::open(&dir.join(DATA))?, RunFolder::create(&dir.join("run"), programs)?);
+    data.remove("standby.signal")?;
+    data.write("postgresql.conf", "", programs.account)?;
+    // This server does not announce what it shrinks.
+    data.remove(shrunk::LIST)?;
+    let mut server = alone(programs, &data, &run);
+    server.arg(format!("--{}={}", LIMITS[0].0, control_data(programs, &data)?.limits[0]));
+    run_alone(server, database, sql)?;
+    // Each start writes its own. Without these, nobody can start the server by hand and so write outside the log.
+    ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"].into_iter().try_for_each(|file| data.remove(file))?;
+    Ok(fs::remove_dir_all(dir.join("run"))?)
+}
+
+/// Runs `pg_checksums` on files that a server has closed in good order.
+pub fn checksums(programs: &Programs, data: &OpenFolder, action: &str) -> Result<(), Error> {
+    let mut command = programs.command("pg_checksums");
+    pass_on(&mut command, [data.descriptor()]);
+    command.args([action, "--no-sync"]).arg(data.path());
+    run(command, "").map(drop)
+}
+
 pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlData, Error> {
     let mut command = programs.command("pg_controldata");
     pass_on(&mut command, [data.descriptor()]);
@@ -102,24 +140,18 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
             system: field("Database system identifier:")?.parse().ok()?,
             checkpoint: field("Latest checkpoint location:")?.parse().ok()?,
             redo: field("Latest checkpoint's REDO location:")?.parse().ok()?,
+            timeline: field("Latest checkpoint's TimeLineID:")?.parse().ok()?,
+            limits: Option::from_iter(
+                LIMITS.map(|(_, name)| field(&format!("{name} setting:"))?.parse().ok()),
+            )?,
             oldest_running: Some(oldest_running).filter(|&xid| xid != 0 && !is_base_backup),
         })
     };
     read().ok_or_else(damaged)
 }
 
-/// Runs one statement on a running server.
-pub fn run_sql(programs: &Programs, server: &Server, sql: &str) -> Result<(), Error> {
-    let mut command = client(programs, server, "psql");
-    command
-        .args(["--no-psqlrc", "--dbname=template1", "--command", sql])
-        .env("PGOPTIONS", "-c statement_timeout=0");
-    run(command, "").map(drop)
-}
-
-/// Copies a running server into the empty folder `copy`, with the WAL that the copy needs. That is not yet durable.
-pub fn base_backup(programs: &Programs, server: &Server, copy: &OpenFolder) -> Result<(), Error> {
-    let mut command = client(programs, server, "pg_basebackup");
+/// Has a `pg_basebackup` command copy its server into the empty folder `copy`, with the WAL that the copy needs. That is not yet durable.
+pub fn base_backup(mut command: Command, copy: &OpenFolder) -> Result<(), Error> {
     pass_on(&mut command, [copy.descriptor()]);
     command
         .args(["--checkpoint=fast", "--wal-method=stream", "--no-sync", "--manifest-checksums=none", "-D"])
@@ -139,4 +171,10 @@ pub fn client(programs: &Programs, server: &Server, program: &str) -> Command {
         "--no-password",
     ]);
     command
+}
+
+/// Every character is written as its number, so that none can end the quotation or the line.
+pub fn quote(text: &str, mark: char) -> String {
+    let escaped: String = text.chars().map(|character| format!("\\+{:06X}", u32::from(character))).collect();
+    format!("U&{mark}{escaped}{mark}")
 }

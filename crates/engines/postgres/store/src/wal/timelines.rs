@@ -27,6 +27,13 @@ impl Timelines {
         Self(vec![Timeline { number: 1, epoch, start: Lsn(0) }])
     }
 
+    /// Those of an adopted database, whose earlier timelines have ended at these `forks`.
+    pub fn inherited(epoch: Epoch, forks: &[(u32, Lsn)], last: u32) -> Self {
+        let numbers = forks.iter().map(|fork| fork.0).chain([last]);
+        let starts = [Lsn(0)].into_iter().chain(forks.iter().map(|fork| fork.1));
+        Self(numbers.zip(starts).map(|(number, start)| Timeline { number, epoch, start }).collect())
+    }
+
     pub fn last(&self) -> Timeline {
         *self.0.last().expect("there is at least one")
     }

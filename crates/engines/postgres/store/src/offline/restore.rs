@@ -1,0 +1,88 @@
+//! Taking a backup to a later position, and leaving it as a server leaves its files when it stops in good order.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use futures_util::FutureExt;
+use synod_config::Config;
+use synod_runtime::{Fault, Moment};
+use synod_types::{Batch, Position, Tip};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::standby::{LOOK_EVERY, Standby};
+use crate::folder::open_folder::OpenFolder;
+use crate::folder::pg_wal::PgWal;
+use crate::folder::saved::Saved;
+use crate::folder::{DATA, major_version};
+use crate::instance::Instance;
+use crate::pages::Pages;
+use crate::server::tools;
+use crate::{Error, Postgres, Programs};
+
+/// Applies `batches` to the rows in `dir`, checks all their pages, and returns the tip that they have reached. The rows are
+/// then ready for [`found`](crate::found).
+pub async fn replay(
+    dir: PathBuf,
+    config: Config,
+    voids: BTreeSet<Position>,
+    batches: mpsc::Receiver<Batch>,
+) -> Result<Tip, Fault> {
+    let tasks = tokio::runtime::Handle::current();
+    let restore = move || {
+        if Moment::Start.is_asked(&config) {
+            read_out(&dir, &config, Moment::Start)?;
+        }
+        // A standby that admits sessions would stop wherever the WAL raises `max_connections`.
+        let instance = Instance::start(&dir, &config, &["--listen_addresses=", "--hot_standby=off"])?;
+        let reached = tasks.block_on(async {
+            let reached = synod_runtime::replay(&Postgres::of(instance.clone()), &voids, batches).await?;
+            while instance.progress.flushed() < instance.progress.last_whole().tip.position {
+                if let Ok(fault) = tokio::time::timeout(LOOK_EVERY, instance.failed()).await {
+                    return Err(fault);
+                }
+            }
+            Ok(reached)
+        });
+        let reached = instance.close().and(reached)?;
+        settle(&dir, &config)?;
+        Ok(reached)
+    };
+    spawn_blocking(restore).await.expect("a restore does not panic")
+}
+
+/// Recovers the rows in `dir` from their own WAL, and checks all their pages. Returns the last tip that was saved. Blocks.
+pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
+    let (programs, end) = read_out(dir, config, Moment::End)?;
+    tools::run_alone_in(&programs, dir, crate::server::ANY_DATABASE, "")?;
+    let (saved, data) = (Saved::load(dir)?, OpenFolder::open(&dir.join(DATA))?);
+    let control = tools::control_data(&programs, &data)?;
+    if control.checkpoint < end || control.timeline != saved.timelines.last().number {
+        return Err(Error::Damaged(format!(
+            "recovery has ended at {}, and not at {end}",
+            control.checkpoint
+        )));
+    }
+    tools::checksums(&programs, &data, "--check")?;
+    Ok(saved.mark.tip)
+}
+
+/// Has a standby replay all WAL that the rows have, and sums them if that was asked for. Returns where the WAL ends.
+fn read_out(
+    dir: &Path,
+    config: &Config,
+    moment: Moment,
+) -> Result<(Programs, synod_postgres_shared::Lsn), Error> {
+    let programs = Programs::find(config, Some(major_version(dir)?))?;
+    programs.account.give_tree(&dir.join(DATA))?;
+    crate::damage::Census::load(dir, programs.account)?.renew(None)?;
+    let data = OpenFolder::open(&dir.join(DATA))?;
+    let end = PgWal::of(&data)?
+        .keep_chosen(&Saved::load(dir)?, tools::control_data(&programs, &data)?.checkpoint)?;
+    let standby = Standby::start(&programs, dir, config, &|_| {})?;
+    standby.wait_for(end)?;
+    let summing = moment.answer(config, async || Ok(Some(Pages::at_rest(standby.server.clone()))));
+    summing.now_or_never().expect("it waits only for the snapshot");
+    standby.shut_down();
+    Ok((programs, end))
+}

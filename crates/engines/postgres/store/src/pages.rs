@@ -1,0 +1,162 @@
+//! The rows as members compare them: a hash of the visible rows on each page of each table, catalogs included.
+//!
+//! A primary has no snapshot at an exact position, and a standby could keep one only by holding up its replay. So each range
+//! is read as it is at the time, and the runtime looks again at the [`Part`]s that differ. Physical WAL puts a row in the same
+//! place on every member, so no table needs a key.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use postgres::Client;
+use synod_postgres_shared::PAGE_BYTES;
+use synod_runtime::{Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_types::codec;
+use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::instance::Instance;
+use crate::server::{ANY_DATABASE, Server};
+
+const RANGE_PAGES: u32 = 128;
+/// A replica's replay can cancel a query, and a table can be dropped or renamed between two.
+const TRIES: usize = 10;
+
+/// The last keeps a table's owner from swapping in a view, whose functions would run as the store.
+const SETTINGS: &str =
+    "SET enable_seqscan = off; SET enable_bitmapscan = off; SET idle_session_timeout = '2s';
+    SET restrict_nonsystem_relation_kind = 'view, foreign-table'";
+
+const NEXT_DATABASE: &str = "SELECT oid, datname::text FROM pg_database WHERE oid >= $1 AND datallowconn AND datconnlimit <> -2 ORDER BY 1 LIMIT 1";
+
+/// A long value is left to its TOAST table, so that a range is always little work.
+const NEXT_TABLE: &str = r#"SELECT oid, oid::regclass::text, pg_relation_size(oid),
+    (SELECT string_agg(format('CASE WHEN pg_column_size(%1$I) <= 2000 THEN format(''%%L'', %1$I) END COLLATE "C"', attname),
+        ',' ORDER BY attnum)
+     FROM pg_attribute
+     WHERE attrelid = c.oid AND (attnum > 0 OR attname IN ('ctid', 'xmin')) AND NOT attisdropped AND attgenerated <> 'v')
+    FROM pg_class c WHERE oid >= $1 AND relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND pg_relation_size(oid) > 0
+    ORDER BY 1 LIMIT 1"#;
+
+/// To the runtime, all pages are the rows of one table.
+#[derive(Clone)]
+pub struct Pages {
+    server: Arc<Server>,
+    /// A restore has none.
+    member: Option<(Arc<Instance>, Handle)>,
+    kept: Arc<Kept>,
+}
+
+/// The last session, and the OID of its database.
+#[derive(Default)]
+struct Kept(Mutex<Option<(u32, Client)>>);
+
+/// The OIDs of a database and a table, and the number of a page. In this order they count up as one number.
+#[derive(Clone, Copy)]
+struct Place(u32, u32, u32);
+
+impl Place {
+    fn key(self) -> Vec<u8> {
+        [self.0, self.1, self.2].map(u32::to_be_bytes).concat()
+    }
+
+    fn after(key: &[u8]) -> Self {
+        let next = key.iter().fold(0, |number, &byte| number << 8 | u128::from(byte)).wrapping_add(1);
+        Self((next >> 64) as u32, (next >> 32) as u32, next as u32)
+    }
+}
+
+impl Pages {
+    pub(crate) fn of_member(instance: Arc<Instance>) -> Self {
+        Self { member: Some((instance.clone(), Handle::current())), ..Self::at_rest(instance.server.clone()) }
+    }
+
+    pub(crate) fn at_rest(server: Arc<Server>) -> Self {
+        Self { server, member: None, kept: Arc::default() }
+    }
+
+    /// Reads the first range at or after `place`.
+    fn read(&self, mut place: Place) -> Result<RangeDigest, Error> {
+        let mut kept = self.kept.0.lock();
+        let (mut current, mut session) = match kept.take() {
+            Some(kept) => kept,
+            None => (0, self.server.session(ANY_DATABASE)?),
+        };
+        while let Some(database) = session.query_opt(NEXT_DATABASE, &[&place.0])? {
+            let (oid, database): (u32, String) = (database.get(0), database.get(1));
+            if oid != place.0 {
+                place = Place(oid, 0, 0);
+            }
+            if std::mem::replace(&mut current, oid) != oid {
+                session = self.server.session(&database)?;
+                session.batch_execute(SETTINGS)?;
+                // On a primary, a commit can be chosen a moment before it shows.
+                if self.server.memory().epoch().is_some() {
+                    session.batch_execute("SELECT synod_wait(0, 0)")?;
+                }
+            }
+            if let Some(digest) = read_table(&mut session, &database, place)? {
+                *kept = Some((current, session));
+                return Ok(digest);
+            }
+            let Some(next) = oid.checked_add(1) else { break };
+            place = Place(next, 0, 0);
+        }
+        Ok(RangeDigest::default())
+    }
+}
+
+fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Option<RangeDigest>, Error> {
+    let Some(table) = session.query_opt(NEXT_TABLE, &[&from.1])? else { return Ok(None) };
+    let (oid, name, bytes, values): (u32, &str, i64, &str) =
+        (table.get(0), table.get(1), table.try_get(2)?, table.try_get(3)?);
+    let first = if oid == from.1 { from.2 } else { 0 };
+    let (last, left) = (first | (RANGE_PAGES - 1), (bytes as u64 / PAGE_BYTES).saturating_sub(first.into()));
+    let pages = format!(
+        "SELECT (ctid::text::point)[0]::int8, count(*), bit_xor(hash_array_extended(ARRAY[{values}], 0)) FROM ONLY {name}
+         WHERE ctid >= '({first},0)' AND ctid <= '({last},65535)' AND tableoid = {oid} GROUP BY 1 ORDER BY 1"
+    );
+    let parts = Vec::from_iter(session.query(&pages, &[])?.iter().map(|row| {
+        let [page, rows, hash] = [0, 1, 2].map(|column| row.get::<_, i64>(column) as u64);
+        let key = Place(from.0, oid, page as u32).key();
+        Part { key, name: format!("{database}.{name}, page {page}"), rows, hash }
+    }));
+    Ok(Some(RangeDigest {
+        rows: parts.iter().map(|part| part.rows).sum(),
+        hash: xxh3_64(&codec::encode(&parts)),
+        last: Some(Place(from.0, oid, if left > RANGE_PAGES.into() { last } else { u32::MAX }).key()),
+        bytes: left.min(RANGE_PAGES.into()) * PAGE_BYTES,
+        parts: Some(parts),
+    }))
+}
+
+impl Snapshot for Pages {
+    fn tables(&self) -> io::Result<TableList> {
+        Ok(TableList { digest: 0, tables: vec![("*".into(), "*".into())] })
+    }
+
+    fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
+        let place = range.after.as_deref().map_or(Place(0, 0, 0), Place::after);
+        let digest = (1..TRIES).fold(self.read(place), |digest, _| digest.or_else(|_| self.read(place)));
+        // A standby shows WAL a moment before it reports that, and the next position must cover all that was read.
+        if let Some((instance, tasks)) = &self.member {
+            let fed = instance.feed.backlog.lock().received().tip.position;
+            tasks.block_on(instance.progress.wait_applied(fed)).map_err(io::Error::other)?;
+        }
+        digest.map_err(io::Error::other)
+    }
+
+    fn first_row(&self, _: &RowRange) -> io::Result<Option<Sample>> {
+        Err(io::Error::other("PostgreSQL's rows are compared by the page"))
+    }
+}
+
+impl Drop for Kept {
+    /// Closing a session blocks, and the runtime drops a snapshot on a thread that must not.
+    fn drop(&mut self) {
+        if let (Some(session), Ok(tasks)) = (self.0.get_mut().take(), Handle::try_current()) {
+            tasks.spawn_blocking(move || drop(session));
+        }
+    }
+}
