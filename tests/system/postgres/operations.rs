@@ -130,3 +130,25 @@ async fn members_take_over_a_higher_limit_from_their_primary_and_say_why_it_cann
         ["7|90"]
     );
 }
+
+/// A base backup switches to a new segment, which fills the buffers whatever their size.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writers_that_fill_the_wal_buffers_do_not_wait_for_each_other_for_ever() {
+    let cluster = start_with(setup(), "wal_buffers = 32kB\nwal_writer_delay = 1ms").await;
+    Session::on_primary(&cluster).await.run("CREATE TABLE t (a text); CREATE TABLE empty ()").await;
+    let mut writers = tokio::task::JoinSet::new();
+    for _ in 0..24 {
+        let session = Session::on_primary(&cluster).await;
+        writers.spawn(async move {
+            for _ in 0..40 {
+                session.run("INSERT INTO t SELECT repeat('x', 100) FROM generate_series(1, 50)").await;
+                // This flushes a page that is not full.
+                session.run("VACUUM empty").await;
+            }
+        });
+    }
+    tokio::time::timeout(std::time::Duration::from_secs(90), writers.join_all())
+        .await
+        .expect("they are stuck");
+    assert_eq!(read_everywhere(&cluster, "SELECT count(*) FROM t").await, ["48000"]);
+}

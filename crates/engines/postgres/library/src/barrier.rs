@@ -19,7 +19,8 @@ pub fn before_wal_write(start: Lsn, end: Lsn) -> Lsn {
         eprintln!("this server was promoted without the lease, and stops before it writes anything");
         process::vanish();
     }
-    let end = end.min(wal::reserved());
+    // The server needs only what is finished. A later record's process may be waiting for the lock that this write holds.
+    let end = end.min(wal::finished());
     assert!(start <= end, "the server writes no page that it has not begun");
     if planted::is_on("no-barrier") {
         planted::wait_briefly(end);
