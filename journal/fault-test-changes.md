@@ -2380,3 +2380,8 @@ A long `ALTER TABLE` is now [built beside the log](online-schema-changes.md). Fo
 
 `a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session_allows_it` now has a writer, since a copy that nobody waits for is no longer undone. It demands the same error, with `LOCK = EXCLUSIVE` and without.
 The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-up-writes.py` have become `no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows` and `a_small_tables_change_is_undone_by_the_clock_too`. *Check: pending*
+
+## PostgreSQL's refusals, now that backups and limits work
+
+`the_commands_that_are_not_built_say_so` is gone, since those commands are built. In `a_store_refuses_programs_and_settings_…`, the case `max_worker_processes = 0` is gone, because a member now takes the higher
+value from its WAL. For the same reason the server itself refuses `wal_level = minimal`, in other words than the library's. The test of TLS asks about its own session only, since the comparison has sessions too. *Check: pending*

@@ -129,9 +129,9 @@ After a switchover, the members' dumps differed only in sequences: the old prima
 2. **The gate should wait less.** `gate/debt.rs` decides every wait. An answer should wait only for the commits that it can rest on, and a transaction needs at most one
    confirmation. In the prototype, a payment of nine round trips with `FOR UPDATE` ran at under half the rate of quorum commit.
 3. **Admission.** The prototype let about 14 transactions run at once, which more than doubled the rate over 1,000 connections. Nothing here has been tuned or benchmarked.
-4. **Backup and restore.** `checkpoint` already makes a base backup. `Driver::replay` must feed the archive to a standby, and found a cluster at its end. Then drop `CAN_BE_RESTORED`.
-5. **Comparison and scrub.** Hold the replicas' feeds at one position for `snapshot_at`, and check pages by their checksums. Checksums cover neither the length of a file nor `pg_xact`.
-6. **Adoption.** Run the members as standbys of the old primary, stop it cleanly, and found the cluster there. `Timelines` must be seeded from its history file.
+4. **Backup and restore** are [done](postgres-operations.md).
+5. **Comparison and scrub** are done too.
+6. **Adoption** likewise.
 7. **Frozen servers.** The tap's heartbeat ends a term only after five seconds, and says nothing of the postmaster or of a stuck insertion. A copy of a running member's files is not detected either.
 8. **A replica can show a commit a moment before the primary does,** since it can be chosen before its own process has made it visible. Its client has no answer yet then. The tap cannot
    hold such a commit back, because some commits flush before they show. A snapshot on the primary would have to wait for them.

@@ -12,5 +12,4 @@ come from `bufmgr.c`, which checks each page as it is read. The test, `postgres:
 
 **The cost.** One bad page now takes its member out until a peer has sent a copy. If no peer has sound rows, the member stays out, and its rows stay in `retired/`.
 
-**What it does not fix.** A page that nobody reads is not found, and makes its member useless as a donor, since a base backup checks every page. A file that was cut short at
-the end of a page fails no checksum: a table of 10,000 rows, cut on a stopped replica, had 226 after a switchover to that member, with no error. `pg_xact` has no checksums.
+Pages that nobody reads, and damage that fails no checksum, have [an entry of their own](postgres-short-file.md).

@@ -1,0 +1,47 @@
+# Operating PostgreSQL: comparison, backups and adoption
+
+## Comparing members that cannot hold still
+
+The runtime compares snapshots at one position. A PostgreSQL primary is always ahead of the log, and a standby can keep a snapshot only by holding up its replay. The first three options were reasoned about, and not built.
+
+| Option | Verdict |
+|---|---|
+| Hold the replicas' feeds, and leave the primary out | Two members cannot outvote each other, the primary's damage matters most, and a hold delays a failover |
+| Build the primary's snapshot from the commit records | It needs a session in each database before the position, and `TRUNCATE` and rewrites ignore snapshots |
+| Compare raw pages or their LSNs | The newest are in the buffers, a crash leaves different orphan files, and hint bits set LSNs differently |
+| Hash each page's visible rows as they are, and look again at those that differ | Chosen. It is plain SQL, covers `pg_xact` and the catalogs, and holds nothing |
+
+Two looks are not enough: one member can see a queue's page empty before and after a row that another sees twice. With three, each after all have caught up, every member's second look lies between the others' first and third.
+The hash includes `xmin`, so a row that comes back is another row. The price is that a page which keeps changing is passed over, though its first change after each checkpoint copies all of it to every member.
+The reads also go through the server's buffers. Their cost to a large database was not measured.
+
+## Backups
+
+A base backup held an unknown amount of WAL beyond its position. That did no harm to a rebuild, but a restore would have brought back later commits. The copy's WAL now ends exactly at a saved position.
+
+A restore feeds the archive to a standby with `hot_standby` off, which therefore ignores the limits in the WAL. A single-user server then closes the files, so that `pg_checksums` can read them and the new cluster's roles can be set.
+New, restored and salvaged rows are founded by the same function.
+
+## Limits such as `max_connections`
+
+A standby pauses its replay if the primary has a higher limit. Stopping such a member would let one edit take all replicas down, so it restarts with the higher value, and says why. Lowering would need a server that is not a standby first.
+
+## Adoption
+
+Every founder must stop at the same LSN, and the old server must take no write after it. Its clean shutdown was rejected as the signal: a routine restart would found the cluster, while clients went on writing to the old server.
+The signal is its restart *as a standby of nobody*. That fences it, and it can still give the last LSN and the WAL to a founder that comes late. Synod's functions need the library, so the first primary adds them.
+Checksums are turned on in the copy.
+
+In one run of the test, on three cores of a crowded machine, writes stopped for 1.2 s. A large server adds its shutdown checkpoint, and each member's last restart point.
+
+## Clients, tried by hand
+
+Each ran once through the router, on three members of 15.20. The three drivers wrote for 12 s, during which the primary's store was killed.
+
+| Client | Result |
+|---|---|
+| Django 5.2, with its migrations | 396 writes acknowledged, none missing, one error |
+| SQLAlchemy 2.1 on psycopg 3, with `pool_pre_ping` | 395 acknowledged, none missing, no error |
+| JDBC 42.5, in batches | 406 acknowledged, none missing, one error |
+| pgbench, prepared; and through PgBouncer 1.18 in transaction mode, before and after the kill | No transaction failed, and the balances agreed |
+| `pg_dump -j2` and `pg_restore -j2`, after the kill | The copy's dump was the same |
