@@ -41,10 +41,6 @@ fn try_in(programs: &Programs, scratch: &Path) -> Result<(), Error> {
     data.write(shrunk::LIST, "", programs.account)?;
     let sql = "CREATE TABLE trial AS SELECT 1;\nDELETE FROM trial;\nVACUUM trial;\nDROP TABLE trial;\n";
     tools::run_alone(server, "postgres", sql)?;
-    // The vacuum, the drop and the last checkpoint each use another call.
-    if data.read(shrunk::LIST)?.unwrap_or_default().split_whitespace().count() < 3 {
-        return Err(Error::Refused("It has shrunk a table's file without announcing that.".into()));
-    }
     if link.memory.creations.load(SeqCst) == 0 {
         return Err(Error::Refused("It has created a table's file without the barrier.".into()));
     }
@@ -54,6 +50,10 @@ fn try_in(programs: &Programs, scratch: &Path) -> Result<(), Error> {
         return Err(Error::Refused(format!(
             "Its WAL ends just after {checkpoint}, but the barrier saw it end at {passed}."
         )));
+    }
+    // The vacuum, the drop and the last checkpoint each use another call.
+    if data.read(shrunk::LIST)?.unwrap_or_default().split_whitespace().count() < 3 {
+        return Err(Error::Refused("It has shrunk a table's file without announcing that.".into()));
     }
     Ok(())
 }
