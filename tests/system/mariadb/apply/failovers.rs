@@ -88,6 +88,44 @@ async fn rows_with_many_indexes_are_refused_only_if_they_have_taken_long() {
     }
 }
 
+/// Each insert has 63 entries for each of its rows, and all but the last are slowed by a wait for a lock.
+#[tokio::test]
+async fn few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long() {
+    let cluster = mariadb(1).options(&["--lease", "5s"]).not_comparing().start().await;
+    let mut holder = cluster.connect_primary().await;
+    // The length of the keys, that of the values, the rows, and the error.
+    let cases = [
+        (3000, 3000, 280, Some(1041)),
+        (3000, 3000, 250, None),
+        (10, 3000, 280, None),
+        (3000, 10, 280, None),
+    ];
+    let insert = |table, length, rows| {
+        format!("INSERT t{table} SELECT seq, LPAD(seq, {length}, 0) FROM seq_1_to_{rows}")
+    };
+    for (table, (key, ..)) in cases.iter().enumerate() {
+        let keys = format!(", KEY (v({key}))").repeat(63);
+        cluster.write(&format!("CREATE TABLE t{table} (id INT PRIMARY KEY, v VARBINARY(3000){keys})")).await;
+    }
+    holder.query("BEGIN").await.unwrap();
+    let mut inserts = Vec::new();
+    for (table, (_, length, rows, _)) in cases.into_iter().enumerate() {
+        holder.query(format!("INSERT t{table} VALUES (1, '')")).await.unwrap();
+        let (mut session, insert) = (cluster.connect_primary().await, insert(table, length, rows));
+        inserts.push(tokio::spawn(async move { session.query(insert).await.err().map(|it| it.code()) }));
+    }
+    let waits = "SHOW GLOBAL STATUS WHERE Variable_name = 'Innodb_row_lock_current_waits' AND Value = 4";
+    wait_until("the inserts to wait", async || !holder.query(waits).await.unwrap().rows.is_empty()).await;
+    holder.query("DO SLEEP(6.1); ROLLBACK").await.unwrap();
+    for (insert, case) in inserts.into_iter().zip(cases) {
+        assert_eq!(insert.await.unwrap(), case.3.map(Some), "{case:?}");
+    }
+    let began = Instant::now();
+    if let Err(error) = holder.query(insert(0, 3000, 280)).await {
+        assert!(error.code() == Some(1041) && began.elapsed().as_secs() >= 6, "{error}");
+    }
+}
+
 #[tokio::test]
 async fn a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it() {
     let cluster = mariadb(3).start().await;

@@ -137,11 +137,16 @@ impl ClientError {
         )
     }
 
-    pub fn too_much_effort(wsrep::Effort { rows, entries, .. }: wsrep::Effort, quick: wsrep::Effort) -> Self {
+    pub fn too_much_effort(
+        wsrep::Effort { rows, entries, entry_bytes, .. }: wsrep::Effort,
+        quick: wsrep::Effort,
+    ) -> Self {
         let limit = format!(
             "a transaction may change at most {rows} rows, cascades included, with {entries} entries in indexes \
-             (or more, for up to {} rows that InnoDB changes within {:?})",
-            quick.rows, quick.time
+             (or more, for up to {} rows that InnoDB changes within {:?}), and with {} MiB of keys if it takes longer",
+            quick.rows,
+            quick.time,
+            entry_bytes >> 20
         );
         Self::new(
             TOO_LARGE,

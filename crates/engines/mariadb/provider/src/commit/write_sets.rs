@@ -11,10 +11,13 @@ use wsrep::{Effort, Thread};
 use crate::client_error::{self, ClientError};
 
 /// A failover waits until a replica has applied the last transaction. That takes time for each row, and for each index.
-const MAX_EFFORT: Effort = Effort { rows: 500_000, entries: 1_000_000, time: Duration::MAX };
+const MAX_EFFORT: Effort =
+    Effort { rows: 500_000, entries: 1_000_000, entry_bytes: 48 << 20, time: Duration::MAX };
 /// The documents promise a failover in 10 s after this many rows. Beyond those entries only the primary's own time tells
 /// whether a replica can do that.
-const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, time: Duration::from_secs(6) };
+const PROMISED_EFFORT: Effort = Effort { rows: 100_000, entries: u64::MAX, ..QUICK_EFFORT };
+/// The bytes are an estimate that can be far too high, so they refuse nothing that the primary has done quickly.
+const QUICK_EFFORT: Effort = Effort { entry_bytes: u64::MAX, time: Duration::from_secs(6), ..MAX_EFFORT };
 
 /// Holds the thread's write set against its changes in InnoDB.
 pub fn check(refused: &Counter, thread: &Thread, draft: &mut Draft) -> Result<Summary, ClientError> {
@@ -26,9 +29,12 @@ pub fn check(refused: &Counter, thread: &Thread, draft: &mut Draft) -> Result<Su
     };
     let effort = thread.effort();
     let is_within = |limit: Effort| {
-        effort.rows <= limit.rows && effort.entries <= limit.entries && effort.time <= limit.time
+        effort.rows <= limit.rows
+            && effort.entries <= limit.entries
+            && effort.entry_bytes <= limit.entry_bytes
+            && effort.time <= limit.time
     };
-    if !is_within(MAX_EFFORT) && !is_within(PROMISED_EFFORT) {
+    if ![MAX_EFFORT, QUICK_EFFORT, PROMISED_EFFORT].into_iter().any(is_within) {
         return Err(ClientError::too_much_effort(MAX_EFFORT, PROMISED_EFFORT));
     }
     let Some(summary) = draft.summarize() else {

@@ -240,10 +240,20 @@ impl Row<'_> {
         let version = |record| unsafe { self.version(record) };
         // SAFETY: the table is open.
         let indexes = unsafe { self.session.fields.indexes(self.table) };
+        // A column may be declared far longer than its values are, and no key is longer than its row.
+        // SAFETY: the table is open, and the caller vouches for the records.
+        let key_in = |record| unsafe {
+            self.session.fields.longest_key(self.table).min(self.with_image(record, <[u8]>::len))
+        };
+        let key_bytes = match change {
+            _ if indexes <= 1 => 0,
+            Change::Insert(record) | Change::Delete(record) => key_in(record),
+            Change::Update { old, new } => key_in(old).max(key_in(new)),
+        };
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
             it.last_insert = None;
-            it.tally.effort.add(undo.saturating_sub(undo_before), indexes, time);
+            it.tally.effort.add(undo.saturating_sub(undo_before), indexes, key_bytes, time);
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);

@@ -17,16 +17,20 @@ pub struct Effort {
     pub rows: u64,
     /// The same, with each counted once for every index of its table.
     pub entries: u64,
+    /// An estimate of the bytes in those entries, without the primary keys' own and those of cascades.
+    pub entry_bytes: u64,
     /// How long InnoDB has taken to make them, with its waits for the disk and for locks, but not to find the rows.
     pub time: Duration,
 }
 
 impl Effort {
-    /// Adds a change in a table with so many `indexes`. All but the first of its undo `records` count as cascades.
-    pub(crate) fn add(&mut self, records: u64, indexes: u32, time: Duration) {
+    /// Adds a change in a table with so many `indexes`, of up to `key_bytes` each.
+    /// All but the first of its undo `records` count as cascades.
+    pub(crate) fn add(&mut self, records: u64, indexes: u32, key_bytes: usize, time: Duration) {
         if let Some(cascades) = records.checked_sub(1) {
             self.rows += records;
             self.time += time;
+            self.entry_bytes += u64::from(indexes.saturating_sub(1)) * key_bytes as u64;
             self.entries += u64::from(indexes) + cascades * INDEXES_OF_A_CHILD;
         }
     }

@@ -9,7 +9,9 @@ use crate::Thread;
 use crate::server::thread::{Isolation, SELECT};
 use crate::sys::abi::Opaque;
 use crate::sys::fulltext::Pending;
-use crate::sys::layout::{ARENA_STATE_WORD, BITMAP_WORDS, OWN_ARENA_BYTES, share_of};
+use crate::sys::layout::{
+    ARENA_STATE_WORD, BITMAP_WORDS, LONGEST_KEY_AFTER_INDEXES, OWN_ARENA_BYTES, share_of,
+};
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::class_of;
 
@@ -283,6 +285,15 @@ impl Fields {
     pub unsafe fn indexes(&self, table: Opaque) -> u32 {
         // SAFETY: a `TABLE` begins with its share, and the search has shown where that has this number.
         unsafe { *share_of(table).cast::<u32>().add(self.indexes) }
+    }
+
+    /// The most bytes that a key of any of the table's indexes can have.
+    ///
+    /// # Safety
+    /// `table` must be an open `TABLE`.
+    pub unsafe fn longest_key(&self, table: Opaque) -> usize {
+        // SAFETY: as for `indexes`. This is another number of the same share.
+        unsafe { *share_of(table).cast::<u32>().add(self.indexes + LONGEST_KEY_AFTER_INDEXES) as usize }
     }
 
     /// Packs a row into `buffer` as a rows event would have it, with all of its columns.
