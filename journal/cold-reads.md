@@ -51,5 +51,15 @@ These are prototypes, in closed loops of a few seconds on a shared machine: 8 co
 
 The benchmark empties the page cache twice a second instead of limiting it. That favors the old build, which got some 200 MB of page cache on top of the same `store.memory`.
 
+These are single runs on three cores of a very crowded machine, with `zipf random-keys --members 1 --gb 0.6 --memory 64MiB`:
+
+| | Zipf, payments a second | the store's µs | inserts with random keys, rows a second |
+|---|--:|--:|--:|
+| before | 3,956 | 302 | 14,280 |
+| direct, asynchronous reads | 7,257 | 208 | 23,081 |
+| and warming | 9,762 | 199 | 33,995 |
+
+Warming does not touch those inserts, which have no `BEGIN`. So the last two figures for them show how large the noise was.
+
 **This is twice the floor's CPU, and misses the aim of 40,000.** The runs began with empty caches, two seconds before they were measured, and the bytes include compaction's.
 Next to try are skipping the last filter only for a row that is expected to exist, and keeping blocks of rows out of the primary's block cache, where they answer under 3% of misses.

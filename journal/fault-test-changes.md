@@ -2385,3 +2385,10 @@ The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-u
 
 `the_commands_that_are_not_built_say_so` is gone, since those commands are built. In `a_store_refuses_programs_and_settings_…`, the case `max_worker_processes = 0` is gone, because a member now takes the higher
 value from its WAL. For the same reason the server itself refuses `wal_level = minimal`, in other words than the library's. The test of TLS asks about its own session only, since the comparison has sessions too. *Check: pending*
+
+## Long keys count against a transaction
+
+**`failover-waits-for-many-indexes.py`** is removed, since [its transaction](bugs/failover-waits-for-many-indexes.md) is now refused when it is slow. Played once each way, it showed a gap of over 12 s without the limit, and 1041 with it.
+`mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long` tries both sides of that limit. It times no failover, and nothing plays the case of cold pages, which is still open.
+
+*Check: pending*

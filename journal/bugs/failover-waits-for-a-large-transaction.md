@@ -15,4 +15,4 @@ A dump of 400,000 rows with six indexes was loaded as `mariadb-dump` had written
 
 **Cost.** Larger transactions must be split, and so must the tables of a dump that was made with `--no-autocommit`. An update counts also for the indexes that it does not change.
 
-**Still open.** Within those entries, waits for the disk are not counted, so with [indexes beyond memory](../../tests/known-bugs/failover-waits-for-many-indexes.py) a replica can still take longer.
+**Still open.** Within those entries, waits for the disk are not counted, so with [indexes beyond memory](failover-waits-for-many-indexes.md) a replica can still take longer.

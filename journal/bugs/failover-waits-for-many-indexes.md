@@ -23,5 +23,15 @@ Each row reads the clock twice, which was not measured.
 
 The attack read the test for races and found none. The script took 216 s on a busy machine, so its keys are now half as long, and it gives up if its transaction takes over 75 s.
 
-**Still open.** Fewer entries can take over 10 s too, if they are long or cold, and the [script](../../tests/known-bugs/failover-waits-for-many-indexes.py) now has 10 long indexes.
+## Fewer entries, but long ones
+
+With 10 indexes of about 125 bytes, 100,000 rows stayed within the count, and a failover still took over 12 s. So the bytes of secondary keys now count too, up to 48 MiB.
+That figure comes from the table above, where a replica with enough memory took 10 s, and is less than half of this case's 115 MB. It was not calibrated on a quiet machine.
+
+Exact sizes would need the layout of every key. The estimate takes the table's longest key for each index, or the whole row if that is shorter. It can be far too high for wide rows with one long index
+among many short ones, so it refuses only a transaction that has also taken over 6 s. Each change in a table with a secondary index packs its row once more, which was not measured.
+
+On crowded cores the case above now gets 1041, and the failover after it is immediate. The test is `mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long`.
+
+**Still open.** Short entries can take over 10 s too, if their pages are cold. Counting the pages that the session reads was not built.
 A limit on time for all transactions [was tried and undone](failover-waits-for-a-large-transaction.md), since it refuses ordinary ones on a busy machine. A replica may also be slower than its primary.
