@@ -14,15 +14,15 @@ use crate::support::{BINARY, Cluster, PASSWORD, Process, USER, files_in, log, ru
 const RESTART: &str = "restarting the server";
 const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT, n INT DEFAULT 0); \
     CREATE TABLE child (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE); \
-    INSERT INTO t (id, v) SELECT seq, 'old' FROM seq_1_to_9; INSERT INTO child VALUES (1, 9)";
-const DOOMED: &str =
-    "BEGIN; UPDATE t SET v = 'UNCHOSEN'; DELETE FROM t WHERE id = 9; INSERT INTO t (id) VALUES (10)";
+    INSERT INTO t (id, v) SELECT seq, 'old' FROM seq_1_to_9; INSERT INTO child VALUES (1, 9); \
+    CREATE TABLE notes (id INT PRIMARY KEY, words TEXT, FULLTEXT (words)); INSERT INTO notes VALUES (1, 'ancient')";
+const DOOMED: &str = "BEGIN; UPDATE t SET v = 'UNCHOSEN'; DELETE FROM t WHERE id = 9; DELETE FROM notes; INSERT INTO t (id) VALUES (10)";
 const ALL_ROWS: &str =
     "SELECT CONCAT_WS(' ', SUM(id), MIN(v), MAX(v), SUM(n), (SELECT COUNT(*) FROM child)) FROM t";
 
 const LOCAL: &str = "SET wsrep_sync_wait = 0";
 /// Each has a name, what its session does before the primary is cut off, and what it asks after the doomed commit.
-const ATTEMPTS: [[&str; 3]; 17] = [
+const ATTEMPTS: [[&str; 3]; 20] = [
     ["local read", LOCAL, "SELECT v FROM t"],
     ["cascade", LOCAL, "SELECT COUNT(*) FROM child"],
     ["long result", LOCAL, "SELECT REPEAT(v, 10000) FROM t"],
@@ -43,6 +43,17 @@ const ATTEMPTS: [[&str; 3]; 17] = [
     ["returning", "BEGIN", "DELETE FROM t WHERE id = 7 RETURNING v"],
     ["block", "BEGIN", "BEGIN NOT ATOMIC SELECT v FROM t; END"],
     ["prepared", "PREPARE s FROM 'SELECT v FROM t'; BEGIN", "EXECUTE s"],
+    [
+        "search",
+        "BEGIN; SELECT v FROM t",
+        "SELECT COUNT(*) FROM notes WHERE MATCH (words) AGAINST ('ancient')",
+    ],
+    [
+        "signal",
+        "BEGIN",
+        "BEGIN NOT ATOMIC SELECT MAX(v) INTO @v FROM t; SIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1180, MESSAGE_TEXT = @v; END",
+    ],
+    ["autocommit", "DO 0", "INSERT INTO t (id) VALUES (11)"],
     ["next commit", "DO 0", "BEGIN; UPDATE t SET n = 1 WHERE id = 8; COMMIT"],
 ];
 
@@ -179,11 +190,13 @@ async fn hear(name: &'static str, mut session: Connection) -> (&'static str, Hea
     let heard = match name {
         // Its connection may be closed after some of the rows.
         "long result" | "block" => session.read_packet().await.map(|_| Heard::Something),
-        _ => session.receive().await.map(|response| match response.error.map(|error| error.code) {
-            Some(code @ (1180 | 1290)) if response.replies.iter().all(|it| it.rows.is_empty()) => {
-                Heard::Error(code)
+        _ => session.receive().await.map(|response| {
+            match response.error.filter(|it| !it.message.contains("UNCHOSEN")).map(|it| it.code) {
+                Some(code @ (1180 | 1290)) if response.replies.iter().all(|it| it.rows.is_empty()) => {
+                    Heard::Error(code)
+                }
+                _ => Heard::Something,
             }
-            _ => Heard::Something,
         }),
     };
     (name, heard.unwrap_or(Heard::Nothing))
@@ -235,7 +248,7 @@ impl Siege {
 async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_comes_back_warm() {
     let siege = besiege("innodb_max_dirty_pages_pct = 0", None, true).await;
     siege.check().await;
-    for name in ["commit", "next commit", "local read", "locked read", "no rows", "duplicate"] {
+    for name in ["commit", "autocommit", "next commit", "local read", "locked read", "no rows", "duplicate"] {
         assert_eq!(siege.errors.get(name), Some(&1290), "{name}");
     }
     let space = "SELECT SPACE FROM information_schema.INNODB_SYS_TABLES WHERE NAME = 'synod/t'";
@@ -247,7 +260,7 @@ async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_co
 
 /// With this method InnoDB never syncs its redo log, and writes a page as soon as the write of its redo has returned.
 #[tokio::test]
-async fn a_primary_that_never_learns_the_outcome_says_so_and_leaks_nothing_with_o_dsync() {
+async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing_with_o_dsync() {
     let siege = besiege("innodb_max_dirty_pages_pct = 0\ninnodb_flush_method = O_DSYNC", None, false).await;
     siege.check().await;
     assert_eq!([siege.errors.get("commit"), siege.errors.get("next commit")], [Some(&1180); 2]);
@@ -257,7 +270,7 @@ async fn a_primary_that_never_learns_the_outcome_says_so_and_leaks_nothing_with_
 async fn without_the_gate_clients_see_rows_that_are_never_chosen() {
     let siege = besiege("", Some("no-gate"), false).await;
     let names = ATTEMPTS.iter().chain(&STOCK_ATTEMPTS).map(|[name, ..]| *name);
-    let readers = names.filter(|name| !["next commit", "outfile", "dumpfile"].contains(name));
+    let readers = names.filter(|name| !["autocommit", "next commit", "outfile", "dumpfile"].contains(name));
     assert_eq!((&siege.answered, siege.exported()), (&readers.collect(), 0));
 }
 
@@ -269,8 +282,7 @@ async fn without_the_fence_rows_that_are_never_chosen_reach_the_disk() {
 }
 
 /// Of two members, each has all that the other can choose. So the epoch closes with the commit in flight.
-#[tokio::test]
-async fn a_deposed_primary_whose_last_commit_was_chosen_acknowledges_it_and_does_not_restart() {
+async fn depose_with_a_commit_that_is_chosen(is_heard_in_time: bool) {
     let cluster = mariadb(2).options(&["--lease", "2s"]).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let old = cluster.primary().await;
@@ -282,11 +294,24 @@ async fn a_deposed_primary_whose_last_commit_was_chosen_acknowledges_it_and_does
     session.send("COMMIT");
     session.flush().await.unwrap();
     wait_until("the term to end", async || endings() > before).await;
+    if is_heard_in_time {
+        cluster.wake(follower);
+    }
+    assert_eq!(session.receive().await.unwrap().error.map(|it| it.code), (!is_heard_in_time).then_some(1180));
     cluster.wake(follower);
-    assert_eq!(session.receive().await.unwrap().error.map(|it| it.code), None);
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect(old).await, "SELECT COUNT(*) FROM t").await, "1");
     assert!(!cluster.output(store(old)).contains(RESTART));
+}
+
+#[tokio::test]
+async fn a_deposed_primary_whose_last_commit_was_chosen_acknowledges_it_and_does_not_restart() {
+    depose_with_a_commit_that_is_chosen(true).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_restart_if_it_learns_that_too_late_for_its_client() {
+    depose_with_a_commit_that_is_chosen(false).await;
 }
 
 #[tokio::test]

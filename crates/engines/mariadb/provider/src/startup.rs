@@ -26,7 +26,7 @@ use crate::commit::victims::Victims;
 use crate::engine::MariaDb;
 use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::{SqlThread, flush_redo};
-use crate::park::{self, POLL, WAIT, Wakers, block_on, wait_up_to};
+use crate::park::{POLL, WAIT, Wakers, block_on, wait_up_to};
 use crate::process::{Process, exit, exit_on_panic, stop_at_once};
 use crate::reads::snapshots::Snapshots;
 use crate::reads::{self, Reads};
@@ -115,7 +115,7 @@ fn fence() -> Fence {
             if !order.is_chosen(Position(mark)) {
                 // The session whose turn it is may be waiting for this write, and has yet to tell of its batch.
                 HAS_BATCH.notify_one();
-                order.wait_until_chosen(Position(mark)).unwrap_or_else(|_| park::forever());
+                block_on(order.until_chosen(Position(mark)));
             }
         },
     }

@@ -24,6 +24,8 @@ pub struct Order {
     chosen: Watermark,
     /// The last position that was claimed early.
     exposed: AtomicU64,
+    /// Whether a deposed term has stopped keeping its clients waiting for the verdict on its early commits.
+    is_in_doubt: AtomicBool,
     is_abandoned: AtomicBool,
     state: Mutex<State>,
     released: Condvar,
@@ -53,6 +55,7 @@ impl Order {
             committed: Watermark::new(position),
             chosen: Watermark::new(position),
             exposed: 0.into(),
+            is_in_doubt: false.into(),
             is_abandoned: false.into(),
             state: Mutex::new(state),
             released: Condvar::new(),
@@ -112,16 +115,27 @@ impl Order {
         position <= self.chosen.get()
     }
 
-    pub fn wait_until_chosen(&self, position: Position) -> Result<(), Abandoned> {
-        block_on_unless(self.chosen.reached(position), || {
-            (self.is_abandoned() && !self.is_chosen(position)).then_some(Abandoned)
-        })
+    /// Resolves once `position` is chosen, and never if it is [`Abandoned`].
+    pub fn until_chosen(&self, position: Position) -> Reached<'_> {
+        self.chosen.reached(position)
+    }
+
+    /// Waits for that for as long as a commit would, and says whether it is chosen.
+    pub fn wait_until_chosen(&self, position: Position) -> bool {
+        let _ = block_on_unless(self.until_chosen(position), || self.is_in_doubt.load(SeqCst).then_some(()));
+        self.is_chosen(position)
+    }
+
+    /// Ends those waits, and any that begin before the term has ended well.
+    pub fn doubt(&self) {
+        self.is_in_doubt.store(true, SeqCst);
     }
 
     /// A term will hear of no more that is chosen, and makes no more claims. If it fails, nothing more ever counts as chosen.
     pub fn end_term(&self) -> Result<(), Abandoned> {
         let _state = self.state.lock();
         self.is_abandoned.fetch_or(!self.is_chosen(self.exposed()), SeqCst);
+        self.is_in_doubt.store(self.is_abandoned(), SeqCst);
         if self.is_abandoned() { Err(Abandoned) } else { Ok(()) }
     }
 
@@ -299,7 +313,7 @@ mod tests {
         assert_eq!(order.end_term(), Err(Abandoned));
         order.advance(Position(0), tip(1));
         order.note_chosen(Position(9));
-        assert_eq!((order.tip(), order.wait_until_chosen(Position(1))), (tip(0), Err(Abandoned)));
+        assert_eq!((order.tip(), order.wait_until_chosen(Position(1))), (tip(0), false));
     }
 
     #[test]

@@ -108,8 +108,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
         }
         local.session.is_busy.store(true, SeqCst);
         local.request.is_one_shot = is_one_shot;
-        let has_many_answers = || thread.with_query(|query| query.contains(&b';'));
-        if is_one_shot && thread.is_before_first_statement() && has_many_answers() {
+        if is_one_shot && thread.is_before_first_statement() && local.request.may_have_many {
             thread.collect_answers();
         }
     });

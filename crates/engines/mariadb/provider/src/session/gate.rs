@@ -63,7 +63,7 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     // A session that waits for the log should keep no other out.
     let session = with(thread, |local| (local.permit = None, local.session.clone()).1);
     session.is_at_gate.store(true, SeqCst);
-    if order.wait_until_chosen(rests_on).is_ok() {
+    if order.wait_until_chosen(rests_on) {
         session.is_at_gate.store(false, SeqCst);
         return true;
     }
@@ -73,7 +73,11 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
 }
 
 fn is_exempt(thread: &Thread, sight: Sight, ends_statement: bool) -> bool {
-    if [NOT_PRIMARY, UNKNOWN_OUTCOME].contains(&thread.error()) {
+    // `SIGNAL` can give any text these numbers.
+    let is_ours = || {
+        with(thread, |local| local.request.refusal.as_ref().is_some_and(|it| it.message == thread.message()))
+    };
+    if [NOT_PRIMARY, UNKNOWN_OUTCOME].contains(&thread.error()) && is_ours() {
         // The rows that a statement has found before its error leave together with that.
         return sight == Sight::Nothing || !thread.with_query(may_return_rows);
     }

@@ -363,6 +363,8 @@ unsafe extern "C" fn list_children(table: Opaque, thread: Opaque, keys: Opaque) 
 unsafe extern "C" fn search(table: Opaque, flags: c_uint, key: c_uint, words: Opaque) -> Opaque {
     // SAFETY: see above.
     guarded(|| unsafe {
+        // The index is outside the snapshot.
+        crate::innodb::sight::note(&Thread::current(), false);
         crate::fulltext::searches::run(table, || (subclass().own.search)(table, flags, key, words))
     })
 }

@@ -89,7 +89,8 @@ pub struct Sequencer {
     /// The verdict on all beyond that, once the term has ended.
     ending: OnceLock<Verdict>,
     /// Held while verdicts are passed on, so that they arrive in order. It comes before the commit lock.
-    telling: Mutex<()>,
+    /// It says whether the runtime is done with the term.
+    telling: Mutex<bool>,
 }
 
 struct State {
@@ -149,7 +150,7 @@ impl Sequencer {
             gate: Condvar::new(),
             chosen: tip.position.0.into(),
             ending: OnceLock::new(),
-            telling: Mutex::new(()),
+            telling: Mutex::new(false),
         })
     }
 
@@ -389,7 +390,7 @@ impl Sequencer {
     /// Waits for it. The current thread must have sequenced that position.
     fn verdict(&self, position: Position) -> Verdict {
         loop {
-            // No more is chosen once the term has ended, so that is read first.
+            // The ending applies only to what was not chosen before it, so it is read first.
             let ending = self.ending.get();
             match ending {
                 _ if position.0 <= self.chosen.load(SeqCst) => return Verdict::Chosen,

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::task::Waker;
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use synod_runtime::{Fault, Term};
 use synod_types::{Batch, CommitClock, Position, TxnId};
 
@@ -79,7 +81,9 @@ impl Term for MariaDbTerm {
         let sequencer = Arc::downgrade(&self.0);
         self.0.parts.tasks.spawn(async move {
             tokio::time::sleep(WAIT).await;
-            sequencer.upgrade().map(|sequencer| sequencer.end(Verdict::Unknown))
+            sequencer
+                .upgrade()
+                .map(|sequencer| sequencer.dismiss(&sequencer.telling.lock(), Verdict::Unknown))
         });
     }
 
@@ -127,29 +131,38 @@ impl Sequencer {
         sequenced
     }
 
-    /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
-    /// subscription, like another primary's. If InnoDB has committed one, the server must start over before that.
-    fn end(&self, verdict: Verdict) -> u64 {
-        self.depose();
-        let _telling = self.telling.lock();
-        // The order may belong to a later term by now.
+    /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the subscription,
+    /// like another primary's, unless InnoDB has committed it. Those stay pending, since the term may yet hear that they are chosen.
+    fn dismiss(&self, _telling: &MutexGuard<bool>, verdict: Verdict) -> u64 {
         if self.ending.get().is_some() {
             return 0;
         }
         let mut state = self.state.lock();
-        let pending = std::mem::take(&mut state.pending);
-        if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
+        let (count, wakers) =
+            (state.pending.len(), Vec::from_iter(state.pending.iter_mut().filter_map(|it| it.waker.take())));
+        let early =
+            state.pending.partition_point(|pending| pending.tip.position <= self.parts.order.exposed());
+        let dropped = state.pending.split_off(early);
+        if state.schema_change.take_if(|change| dropped.iter().any(|it| it.tip.position == *change)).is_some()
         {
             self.parts.schema.set_unacknowledged(None);
             self.parts.server.set_read_only(true);
         }
         drop(state);
-        let is_abandoned = self.parts.order.end_term().is_err();
+        self.parts.order.doubt();
         self.ending.get_or_init(|| verdict);
-        pending.iter().filter_map(|it| it.waker.as_ref()).for_each(|waker| waker.wake_by_ref());
-        if is_abandoned {
+        wakers.into_iter().for_each(Waker::wake);
+        count as u64
+    }
+
+    /// The same, once the term will hear nothing more. If InnoDB has committed one of those, the server must start over.
+    fn end(&self, verdict: Verdict) -> u64 {
+        self.depose();
+        let mut has_ended = self.telling.lock();
+        let count = self.dismiss(&has_ended, verdict);
+        if !std::mem::replace(&mut *has_ended, true) && self.parts.order.end_term().is_err() {
             (self.parts.start_over)();
         }
-        pending.len() as u64
+        count
     }
 }
