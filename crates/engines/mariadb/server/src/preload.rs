@@ -12,16 +12,16 @@ const VARIABLE: &str = "LD_PRELOAD";
 /// The path is relative, since the variable cannot hold one with a space or a colon. It also holds in the data
 /// directory, where the server runs `addr2line` after a crash.
 fn entry() -> String {
-    format!(":../plugins/{LIBRARY}")
+    format!("../plugins/{LIBRARY}:")
 }
 
 fn other_entries() -> String {
     env::var(VARIABLE).unwrap_or_default().replace(&entry(), "")
 }
 
-/// Adds the library for a server whose store's folder is `dir`.
+/// Adds the library for a server whose store's folder is `dir`. It comes first, so that no other can lead the redo log around its fence.
 pub(crate) fn preload(server: &mut Command, dir: &Path) {
-    server.current_dir(dir.join("plugins")).env(VARIABLE, other_entries() + &entry());
+    server.current_dir(dir.join("plugins")).env(VARIABLE, entry() + &other_entries());
 }
 
 /// Leaves the library out for a program that would otherwise inherit it from the server.

@@ -16,7 +16,7 @@ use std::ptr::null;
 
 use libc::AT_FDCWD;
 
-use crate::files::unread;
+use crate::files::{next, unread};
 use crate::sys::abi::Opaque;
 use crate::sys::process::exit;
 use crate::sys::symbols::{PREPARE_SHUTDOWN, address};
@@ -74,7 +74,7 @@ unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     // SAFETY: the arguments are those of the original, and it succeeds only if they are C strings.
     unsafe {
-        let result = libc::renameat(AT_FDCWD, from, AT_FDCWD, to);
+        let result = next::RENAME(from, to);
         if result == 0 {
             let [source, target] = [from, to].map(|path| folder_of(CStr::from_ptr(path)));
             sync(target);

@@ -10,12 +10,13 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ffi::{CStr, c_int, c_void};
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
-use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::files::next;
 use crate::sys::process::{exit, guarded};
 use crate::{Sql, Thread};
 
@@ -167,7 +168,7 @@ impl Write {
             // SAFETY: that many bytes were copied there. The file stays open until the queue is drained.
             let count = unsafe {
                 let rest = self.blocks.as_ptr().byte_add(done).cast();
-                OWN_PWRITE(self.file, rest, self.length - done, self.offset + done as i64)
+                libc::pwrite(self.file, rest, self.length - done, self.offset + done as i64)
             };
             done += usize::try_from(count).ok().filter(|&it| it > 0).ok_or_else(io::Error::last_os_error)?;
         }
@@ -177,36 +178,11 @@ impl Write {
 
 // The rest takes the place of functions of the C library, and passes its arguments on to those.
 
-unsafe extern "C" {
-    fn __close(file: c_int) -> c_int;
-    fn __write(file: c_int, bytes: *const c_void, length: usize) -> isize;
-}
-
-// SAFETY: the C library has these two, with these types.
-static OWN_PWRITE: LazyLock<unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize> =
-    LazyLock::new(|| unsafe { std::mem::transmute_copy(&libc::dlsym(libc::RTLD_NEXT, c"pwrite".as_ptr())) });
-// SAFETY: as above.
-static OWN_FDATASYNC: LazyLock<extern "C" fn(c_int) -> c_int> = LazyLock::new(|| unsafe {
-    std::mem::transmute_copy(&libc::dlsym(libc::RTLD_NEXT, c"fdatasync".as_ptr()))
-});
-
-/// A library that was preloaded ahead of this one may pass the server's call on under this second name.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pwrite(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
-    // SAFETY: see above.
-    unsafe { write_at(file, bytes, length, offset) }
-}
-
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
-    // SAFETY: see above.
-    unsafe { write_at(file, bytes, length, offset) }
-}
-
-unsafe fn write_at(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let Some(fence) = FENCE.get().filter(|_| is_redo(file)) else {
         // SAFETY: see above.
-        return unsafe { OWN_PWRITE(file, bytes, length, offset) };
+        return unsafe { libc::pwrite(file, bytes, length, offset) };
     };
     guarded(|| {
         queue(fence, file, bytes.cast(), length, offset);
@@ -223,7 +199,7 @@ extern "C" fn fdatasync(file: c_int) -> c_int {
         drain();
         SYNCS.fetch_add(1, SeqCst);
     }
-    OWN_FDATASYNC(file)
+    next::FDATASYNC(file)
 }
 
 /// InnoDB maps its redo log on persistent memory and on `/dev/shm`, whatever its settings are. If it cannot, it writes.
@@ -252,7 +228,7 @@ unsafe extern "C" fn write(file: c_int, bytes: *const c_void, length: usize) -> 
         guarded(|| (fence.wait)((fence.mark)()));
     }
     // SAFETY: see above.
-    unsafe { __write(file, bytes, length) }
+    unsafe { next::WRITE(file, bytes, length) }
 }
 
 #[unsafe(no_mangle)]
@@ -264,5 +240,5 @@ unsafe extern "C" fn close(file: c_int) -> c_int {
         EXPORT.set(-1);
     }
     // SAFETY: see above.
-    unsafe { __close(file) }
+    unsafe { next::CLOSE(file) }
 }

@@ -2,5 +2,6 @@
 
 pub(crate) mod durable;
 pub(crate) mod fence;
+mod next;
 pub(crate) mod room;
 pub(crate) mod unread;
