@@ -110,6 +110,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
 fn fence() -> Fence {
     Fence {
         mark: || if crate::planted::is_on("no-fence") { 0 } else { ProviderState::get().order.exposed().0 },
+        wait_as_client: |mark| ProviderState::get().order.wait_until_chosen(Position(mark)),
         wait: |mark| {
             let order = &ProviderState::get().order;
             if !order.is_chosen(Position(mark)) {

@@ -4,7 +4,7 @@
 //! in which no such commit has happened. Whichever thread finds InnoDB's log buffer full writes it, even a session that holds
 //! a hot row. So a write is only copied and queued, and it is a sync of the file that waits.
 //!
-//! The one other file that gets rows is that of a `SELECT ... INTO OUTFILE` or `DUMPFILE`. Its writes wait in place.
+//! The one other file that gets rows is that of a `SELECT ... INTO OUTFILE` or `DUMPFILE`. Its writes wait in place, or fail.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -33,6 +33,8 @@ pub struct Fence {
     pub mark: fn() -> u64,
     /// Returns once those are chosen, and never if they are not.
     pub wait: fn(u64),
+    /// Waits only for as long as a commit would, and says whether they are chosen.
+    pub wait_as_client: fn(u64) -> bool,
 }
 
 /// The file may be open for direct I/O.
@@ -224,11 +226,15 @@ unsafe extern "C" fn mmap64(
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(file: c_int, bytes: *const c_void, length: usize) -> isize {
-    if let Some(fence) = FENCE.get().filter(|_| file >= 0 && EXPORT.get() == file) {
-        guarded(|| (fence.wait)((fence.mark)()));
+    let fence = FENCE.get().filter(|_| file >= 0 && EXPORT.get() == file);
+    // SAFETY: see above. Each thread has its own `errno`.
+    unsafe {
+        if fence.is_some_and(|fence| !guarded(|| (fence.wait_as_client)((fence.mark)()))) {
+            *libc::__errno_location() = libc::ECANCELED;
+            return -1;
+        }
+        next::WRITE(file, bytes, length)
     }
-    // SAFETY: see above.
-    unsafe { next::WRITE(file, bytes, length) }
 }
 
 #[unsafe(no_mangle)]
