@@ -208,7 +208,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("innodb_lru_scan_depth", &100);
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     // A long `ALTER TABLE` occupies one applier.
-    set("wsrep_slave_threads", &store.thread_count().clamp(2, 4));
+    // A payment with foreign keys takes an applier about 70 µs, so four could not apply 60,000 a second.
+    set("wsrep_slave_threads", &store.thread_count().clamp(2, 8));
     // Such a change fails if more than this is written to its table meanwhile. It is collected on disk.
     set("innodb_online_alter_log_max_size", &store.memory.max(1 << 30));
     // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
