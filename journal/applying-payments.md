@@ -40,10 +40,18 @@ so the earlier job could then wait for the later one for ever (reasoned, not pro
 | no foreign keys: a second, and µs of CPU each | 19,900, 54 | 46,500, 40 |
 | four foreign keys, with three secondary indexes | 13,100, 92 | 41,100, 71 |
 
+At 71 µs four appliers cannot reach 60,000, so the default is now up to eight.
+
+The prototype's steps, each on top of the last and without foreign keys, took 20,400 a second to 30,300 with one statement for each job, to 32,200 with its rows sorted by table, and to 66,500 with early inserts.
+Commit 8b86a3d5 can switch each part of the finished code, by a letter in `SYNOD_APPLY`: `o` for no regrouping, `w` for nothing early, `u` for no early updates, `c` to check every child, `m` for jobs of 256, and `8` for eight appliers.
+
 ## What went wrong
 
 The first version put the rows that an unfinished job holds back at the head of the late part, with their checks on. They are sorted by table, so a child could come before its parent.
 The tests on real servers passed. The property test, which runs four appliers on a model in random order, failed at its 437th seed.
+
+Six rules were then taken out in turn, and that test failed for five. It passes if a fixed table does not fix its parents. That rule is for a child without a parent, whose deletion
+looks for the row that a later job inserts, and the model has no orphans.
 
 ## What it does not help
 
