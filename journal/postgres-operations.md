@@ -45,3 +45,7 @@ Each ran once through the router, on three members of 15.20. The three drivers w
 | JDBC 42.5, in batches | 406 acknowledged, none missing, one error |
 | pgbench, prepared; and through PgBouncer 1.18 in transaction mode, before and after the kill | No transaction failed, and the balances agreed |
 | `pg_dump -j2` and `pg_restore -j2`, after the kill | The copy's dump was the same |
+
+## Versions
+
+The library builds for 15, 16, 17 and 18. On 18, the 30 system tests that need no planted library passed in one run. No test has run on 16 or 17.
