@@ -18,6 +18,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [old-disks](old-disks.md): members that come back with an empty or restored disk, and when a restart must wait
 - [rollbacks-across-changes](rollbacks-across-changes.md): four ways in which the survey failed when the voters changed, vouching, and logs that differ
 - [copies](copies.md): a vote is not a copy, and what a change of voters waits for
+- [log-only-members](log-only-members.md): voters without a store, and what may be trimmed and changed beside them
+- [standbys](standbys.md): a copy in another region, promoting it, and listing what was stranded
 - [force](force.md): going on without a majority, and generations that never talk
 - [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
 - [rounds](rounds.md): a round for each transaction, batches, or pipelined batches

@@ -46,7 +46,7 @@ groups:
           summary: "The log of {{ $labels.instance }} contradicts a peer's, so commits may have been lost. Run `synod status`."
 
       - alert: SynodNoVoteToSpare
-        expr: sum by (cluster) (synod_log_voter) - 1 <= count by (cluster) (up{job="synod", process="log"}) / 2
+        expr: sum by (cluster) (synod_log_voter) - 1 <= count by (cluster) (up{job="synod", process="log"} unless on (cluster, instance) last_over_time(synod_log_standby[1d]) == 1) / 2
         for: 10m
         labels: {severity: page}
         annotations:

@@ -9,6 +9,7 @@ mod dashboard;
 mod fleet;
 mod force;
 mod load_shapes;
+mod member_kinds;
 mod membership;
 mod monitoring;
 mod outages;

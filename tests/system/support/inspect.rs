@@ -58,7 +58,9 @@ impl Cluster {
         let is_healthy = |report: &ClusterReport| report.health == Health::Healthy;
         let first = self.wait_for("every member to be healthy", is_healthy).await;
         let head: Option<Position> = first.members.iter().filter_map(|member| member.chosen).max();
-        let has_applied = |report: &ClusterReport| report.members.iter().all(|member| member.applied >= head);
+        let has_applied = |report: &ClusterReport| {
+            report.members.iter().all(|member| member.applied >= head || !member.kind.has_store())
+        };
         self.wait_for("every member to catch up", |report| is_healthy(report) && has_applied(report)).await
     }
 

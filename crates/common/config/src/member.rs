@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, ClusterId, Epoch, MemberId, Membership, Position, Tip};
+use synod_types::{Addresses, ClusterId, Epoch, MemberId, MemberKind, Membership, Position, Tip};
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
@@ -81,6 +81,9 @@ pub struct Peer {
     pub store: String,
     /// Its store's MySQL port.
     pub sql: String,
+    /// What it is for. Only a founder's entry, and a member's own, have any effect.
+    #[serde(default, skip_serializing_if = "MemberKind::is_full")]
+    pub kind: MemberKind,
 }
 
 /// The `[log]` section.
@@ -279,7 +282,14 @@ impl Config {
     /// The membership that the cluster is created with, if this member is one of its founders.
     pub fn founding_membership(&self) -> Option<Membership> {
         let founders = self.founders.iter().map(|peer| (peer.id, peer.addresses()));
-        Some(Membership::founding(founders)).filter(|membership| membership.get(self.member).is_some())
+        let with_kind = |membership: Membership, peer: &Peer| membership.with_kind(peer.id, peer.kind);
+        let membership = self.founders.iter().fold(Membership::founding(founders), with_kind);
+        Some(membership).filter(|membership| membership.get(self.member).is_some())
+    }
+
+    /// Whether this member has a store, as its own entry among the peers says.
+    pub fn has_store(&self) -> bool {
+        self.peer(self.member).is_none_or(|own| own.kind.has_store())
     }
 
     /// The tip that the cluster is created with, which its founders' stores must start from.
@@ -322,6 +332,12 @@ impl ConfigFile for Config {
         check_lease(self.lease)?;
         check_peers("peers", &self.peers)?;
         check_peers("founders", &self.founders)?;
+        if self.founding_membership().is_some_and(|founders| !founders.has_enough_stores()) {
+            return Err(
+                "full members must outnumber log-only ones, or a majority could be left without any rows"
+                    .into(),
+            );
+        }
         self.check_users()?;
         if self.founding_epoch.is_some_and(|epoch| !epoch.can_be_inherited()) {
             return Err("`founding_epoch` is not one that `synod restore` writes: put it back".into());
@@ -363,13 +379,13 @@ pub fn host_of(address: &str) -> &str {
 impl Peer {
     /// A member at the given addresses.
     pub fn new(id: MemberId, Addresses { log, store, sql }: Addresses) -> Self {
-        Self { id, log, store, sql }
+        Self { id, log, store, sql, kind: MemberKind::Full }
     }
 
     /// A member on loopback.
     pub fn local(id: MemberId, ports: Ports) -> Self {
         let [log, store, sql] = [ports.log(id), ports.store(id), ports.sql(id)].map(|at| at.to_string());
-        Self { id, log, store, sql }
+        Self::new(id, Addresses { log, store, sql })
     }
 
     /// Its addresses, as a membership record holds them.

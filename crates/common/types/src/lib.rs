@@ -44,7 +44,7 @@ pub use hearsay::Hearsay;
 pub use holdings::{HistoryStatus, Holdings};
 pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, Position, Slot, TxnId};
 pub use level::{Build, Level};
-pub use membership::{Addresses, Candidacy, Member, Membership, Preference};
+pub use membership::{Addresses, Candidacy, Member, MemberKind, Membership, Preference};
 pub use numbering::Numbering;
 pub use outcome::{Outcome, TurnedAway};
 pub use readiness::{Pace, Readiness};

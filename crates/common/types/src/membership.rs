@@ -32,6 +32,39 @@ pub struct Member {
     pub addresses: Addresses,
 }
 
+/// What a member is for. That changes only in a forced recovery, which makes a full member of each standby that it keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MemberKind {
+    /// It votes and has a store, and so may be the primary.
+    #[default]
+    Full,
+    /// It votes and holds the log, but has no store.
+    LogOnly,
+    /// It follows the log and serves reads, but never votes.
+    Standby,
+}
+
+impl MemberKind {
+    /// The level that brings any kind but the first.
+    pub const LEVEL: Level = Level(4);
+
+    /// Whether it is the ordinary kind.
+    pub fn is_full(&self) -> bool {
+        *self == Self::Full
+    }
+
+    /// Whether such a member has a store.
+    pub fn has_store(self) -> bool {
+        self != Self::LogOnly
+    }
+
+    /// Whether such a member gets a vote once it has caught up.
+    pub fn may_vote(self) -> bool {
+        self != Self::Standby
+    }
+}
+
 /// How much an operator wants a member as the primary, from least to most.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -81,6 +114,9 @@ pub struct Membership {
     rulings: Rulings,
     #[serde(default, with = "Added::<650, 4>")]
     generation: Generation,
+    /// Only of those that are not full members.
+    #[serde(default, with = "Added::<813, 4>")]
+    kinds: BTreeMap<MemberId, MemberKind>,
 }
 
 impl Membership {
@@ -99,6 +135,43 @@ impl Membership {
     /// The member with that number.
     pub fn get(&self, id: MemberId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    /// What that member is for.
+    pub fn kind(&self, id: MemberId) -> MemberKind {
+        self.kinds.get(&id).copied().unwrap_or_default()
+    }
+
+    /// The members of one kind.
+    pub fn of_kind(&self, kind: MemberKind) -> impl Iterator<Item = MemberId> + '_ {
+        self.members.iter().map(|member| member.id).filter(move |&id| self.kind(id) == kind)
+    }
+
+    /// This membership with that member of another kind. A standby loses its vote.
+    pub fn with_kind(&self, id: MemberId, kind: MemberKind) -> Self {
+        let mut changed = self.clone();
+        changed.kinds.insert(id, kind);
+        changed.kinds.retain(|_, kind| !kind.is_full());
+        if let Some(member) = changed.members.iter_mut().find(|member| member.id == id && !kind.may_vote()) {
+            member.vote = None;
+        }
+        changed
+    }
+
+    /// Whether any member is log-only.
+    pub fn has_log_only(&self) -> bool {
+        self.kinds.values().any(|kind| !kind.has_store())
+    }
+
+    /// Whether full members outnumber log-only ones. Only then does every majority have a store, and can a majority flush
+    /// what the log is to trim.
+    pub fn has_enough_stores(&self) -> bool {
+        self.of_kind(MemberKind::Full).count() > self.of_kind(MemberKind::LogOnly).count()
+    }
+
+    /// The voters that have a store. Only they have a say in whose rows are right.
+    pub fn voting_stores(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.voters().map(|voter| voter.member).filter(|&id| self.kind(id).has_store())
     }
 
     /// The identities that vote.
@@ -132,6 +205,7 @@ impl Membership {
         if self.get(id).is_some() {
             changed.revoked.revoke_generation(id);
             changed.candidacies.remove(&id);
+            changed.kinds.remove(&id);
         }
         changed
     }
@@ -148,9 +222,10 @@ impl Membership {
         Self { revoked: self.revoked.union(revoked), ..self.clone() }
     }
 
-    /// The membership with which a forced recovery founds `generation`. Only `kept` vote, and all others are removed.
+    /// The membership with which a forced recovery founds `generation`. All of `kept` vote, standbys too, and all others are removed.
     pub fn forced(&self, generation: Generation, kept: &[NodeId]) -> Self {
-        let start = Self { generation, ..self.raised_to(Generation::LEVEL) };
+        let mut start = Self { generation, ..self.raised_to(Generation::LEVEL) };
+        start.kinds.retain(|_, kind| kind.may_vote());
         self.members.iter().fold(start, |forced, member| {
             match kept.iter().find(|node| node.member == member.id) {
                 Some(node) => forced.with(Member { vote: Some(node.incarnation), ..member.clone() }),

@@ -41,6 +41,8 @@ pub enum Bug {
     SurveyOnlyVoters,
     /// End the survey of a sole voter, which has nobody to ask.
     SoleVoterTrustsItself,
+    /// Trim as if a log-only voter had a store that has flushed everything.
+    LogOnlyHasFlushed,
 }
 
 #[cfg(feature = "planted")]

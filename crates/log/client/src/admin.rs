@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use synod_types::{
-    Addresses, ArchiveState, Generation, Identity, Level, MemberId, Position, Preference, Ruling, Serial,
-    Survivor,
+    Addresses, ArchiveState, Generation, Identity, Level, MemberId, MemberKind, Position, Preference, Ruling,
+    Serial, Survivor,
 };
 
 use crate::protocol::{Answer, Order, Question};
@@ -37,6 +37,19 @@ impl Client {
     /// change is chosen. Harmless to repeat.
     pub async fn add_member(&self, id: MemberId, addresses: Addresses) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Add(id, addresses))).await
+    }
+
+    /// As [`add_member`](Self::add_member), for any kind of member.
+    pub async fn add_member_as(
+        &self,
+        id: MemberId,
+        addresses: Addresses,
+        kind: MemberKind,
+    ) -> Result<View, Error> {
+        match kind {
+            MemberKind::Full => self.add_member(id, addresses).await,
+            _ => self.carry_out(Question::Order(Order::AddAs(id, addresses, kind))).await,
+        }
     }
 
     /// Removes a member other than the primary. Returns once the change is chosen, or with

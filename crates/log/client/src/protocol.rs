@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::codec::Added;
 use synod_types::{
-    Addresses, ArchiveState, Batch, Epoch, Generation, Headroom, Level, MemberId, Outcome, Pace, Position,
-    Preference, Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
+    Addresses, ArchiveState, Batch, Epoch, Generation, Headroom, Level, MemberId, MemberKind, Outcome, Pace,
+    Position, Preference, Revocations, Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId,
+    Voids,
 };
 
 use crate::{Confirmation, Outline, ProcessId, Report, Status, View};
@@ -233,6 +234,8 @@ pub enum Order {
     Raise(Level),
     /// Rule on a record that some stores could not apply.
     Rule(Ruling),
+    /// Add a log-only member or a standby.
+    AddAs(MemberId, Addresses, MemberKind),
 }
 
 /// The answer to a [`Question`].

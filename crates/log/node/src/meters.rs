@@ -16,6 +16,7 @@ pub struct Meters {
     pub epoch: Gauge,
     pub leader: Gauge,
     pub voter: Gauge,
+    pub standby: Gauge,
     pub surveying: Gauge,
     pub contradicted: Gauge,
     pub has_primary: Gauge,
@@ -66,6 +67,7 @@ impl Meters {
             chosen: metrics.gauge("synod_log_chosen_position", "The last position known to be chosen"),
             epoch: metrics.gauge("synod_log_epoch", "The newest epoch known to be chosen"),
             leader: metrics.gauge("synod_log_leader", "1 if this node leads"),
+            standby: metrics.gauge("synod_log_standby", "1 if this member is a standby, which never votes"),
             voter: metrics.gauge("synod_log_voter", "1 if this node's disk holds a vote, and may cast it"),
             contradicted: metrics.gauge(
                 "synod_log_contradicted",
@@ -137,8 +139,9 @@ impl Meters {
         match (self.voter.get(), self.leader.get()) {
             _ if self.contradicted.get() == 1 => Err("stopped: a peer's log contradicts this one".into()),
             (0, _) if self.surveying.get() == 1 => Err("no vote: waiting for peers to check its disk".into()),
-            (0, _) => Err("no vote: still catching up, or not a member".into()),
+            (0, _) if self.standby.get() == 0 => Err("no vote: still catching up, or not a member".into()),
             _ if self.has_primary.get() == 0 => Err("it hears from no primary".into()),
+            (0, _) => Ok("standby".into()),
             (_, 0) => Ok("voter".into()),
             _ => Ok("leader".into()),
         }

@@ -24,7 +24,7 @@ pub struct Route {
     pub primary: Option<(MemberId, String)>,
     /// The address of the log node of each member in that epoch, but for any that may have been removed.
     pub logs: Vec<(MemberId, String)>,
-    /// The SQL address of each of those members.
+    /// The SQL address of each full member among those.
     pub stores: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
@@ -132,7 +132,11 @@ impl Directory {
                 && best.membership.revoked().oldest_valid(Identity::Member(member.id)).generation > 0
         };
         let logs = best.membership.members().iter().filter(|member| !may_be_removed(member));
-        let stores = logs.clone().map(|member| (member.id, self.dialled[&member.id].sql.clone())).collect();
+        let stores = logs
+            .clone()
+            .filter(|member| best.membership.kind(member.id).is_full())
+            .map(|member| (member.id, self.dialled[&member.id].sql.clone()))
+            .collect();
         let logs = logs.map(|member| (member.id, self.dialled[&member.id].log.clone()));
         Route { epoch: best.epoch, primary, logs: logs.collect(), stores, ..Route::default() }
     }

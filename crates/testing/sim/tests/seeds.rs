@@ -2,8 +2,8 @@
 
 use synod_sim::model::{self, Bounds};
 use synod_sim::simulation::{
-    self, ARCHIVING_SEEDS, Counts, FETCHING_SEEDS, INHERITING_SEEDS, LASTING_SEEDS, REGROUPING_SEEDS,
-    SICK_SEEDS, TURBULENT_SEEDS,
+    self, ARCHIVING_SEEDS, Counts, FETCHING_SEEDS, INHERITING_SEEDS, LASTING_SEEDS, MIXED_SEEDS,
+    REGROUPING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS,
 };
 
 fn threads() -> usize {
@@ -87,6 +87,14 @@ fn five_hundred_seeds_with_a_rollback_under_a_fetch_are_safe_and_make_progress()
     let counts = simulation::run_many(FETCHING_SEEDS.start..FETCHING_SEEDS.start + 500, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.rollbacks >= 30, "disks hardly go back any more: {counts:?}");
+}
+
+#[test]
+fn five_hundred_seeds_with_log_only_members_and_standbys_are_safe_and_make_progress() {
+    let counts = simulation::run_many(MIXED_SEEDS.start..MIXED_SEEDS.start + 500, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    let reached = [counts.disks_lost, counts.trims, counts.rebuilds, counts.votes_given, counts.forces];
+    assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use synod_sim::Verdict;
 use synod_sim::simulation::DiskFault::{Copied, Empty, Overwritten, RolledBack};
 use synod_sim::simulation::{Fault, LEASE, Plan, World};
-use synod_types::{MemberId, Outcome, TxnId};
+use synod_types::{MemberId, MemberKind, Outcome, TxnId};
 
 const FOR_GOOD: Duration = Duration::from_secs(1000);
 const AT_ONCE: Duration = Duration::ZERO;
@@ -308,4 +308,31 @@ fn a_cluster_that_is_founded_with_rows_settles_ids_though_a_founder_never_starts
     world.run_for(3 * LEASE)?;
     assert_eq!(world.look_up(primary, never_used)?, Outcome::Aborted);
     Ok(())
+}
+
+/// Only one store is left, so no change of voters has the usual number of copies.
+#[test]
+fn three_stores_and_two_log_only_members_mend_the_loss_of_two_stores_and_their_logs() -> Verdict {
+    use MemberKind::{Full, LogOnly};
+    let mut world = World::new(Plan::calm(5).laid_out(&[Full, Full, Full, LogOnly, LogOnly]));
+    world.run_for(2 * LEASE)?;
+    for member in [1, 2].map(MemberId::new) {
+        world.inject(member, Fault::LoseStore(LEASE))?;
+        world.inject(member, Fault::LoseDisk(Empty, LEASE))?;
+    }
+    world.run_until("both to vote again", 20 * LEASE, |world| world.counts.votes_given == 2)?;
+    commits_within(&mut world, LEASE)
+}
+
+#[test]
+fn standbys_make_no_majority_and_are_not_missed() -> Verdict {
+    use MemberKind::{Full, Standby};
+    let mut world = World::new(Plan::calm(4).laid_out(&[Full, Full, Standby, Standby]));
+    world.run_for(2 * LEASE)?;
+    world.inject(MemberId::new(1), Fault::PowerCut(12 * LEASE))?;
+    world.run_for(LEASE)?;
+    stays_stopped(&mut world)?;
+    // The survey of an even number of voters waits for learners, but not for standbys.
+    [3, 4].into_iter().try_for_each(|id| world.inject(MemberId::new(id), Fault::PowerCut(FOR_GOOD)))?;
+    commits_within(&mut world, 5 * LEASE)
 }

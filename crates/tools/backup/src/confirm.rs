@@ -40,8 +40,7 @@ pub(crate) async fn confirm(remote: &Remote, archive: &Archive, backup: &Backup)
 
 async fn attempt(remote: &Remote, archive: &Archive, backup: &Backup, sweep: &mut Sweep) -> Result<()> {
     let Some(poll) = poll_unless_confirmed(remote, archive, backup).await? else { return Ok(()) };
-    let voters =
-        Vec::from_iter(cluster::best_log_node(&poll)?.1.view.membership.voters().map(|it| it.member));
+    let voters = Vec::from_iter(cluster::best_log_node(&poll)?.1.view.membership.voting_stores());
     let mut from = None;
     // A sole voter's rows are what clients read, so there is nothing that could be more right.
     if voters != [backup.member] {

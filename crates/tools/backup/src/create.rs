@@ -204,13 +204,14 @@ impl Job<'_> {
         Ok((backup, download))
     }
 
-    /// A replica that has caught up. The primary is spared, unless it is the only member.
+    /// A replica that has caught up. The primary is spared, unless it is the only full member. No comparison vouches for a standby.
     fn choose_member<'p>(&mut self, poll: &'p ClusterPoll) -> Result<(MemberId, &'p PolledMember)> {
-        let wanted = if poll.members().count() == 1 { Role::Primary } else { Role::Replica };
+        let full = || poll.members().filter(|&(id, _)| poll.kind(id).is_full());
+        let wanted = if full().count() == 1 { Role::Primary } else { Role::Replica };
         let is_fit = |(_, seen): &(MemberId, &PolledMember)| {
             seen.store.as_ref().is_ok_and(|store| store.role == wanted && Some(store.applied) >= self.due)
         };
-        let fit: Vec<_> = poll.members().filter(is_fit).collect();
+        let fit: Vec<_> = full().filter(is_fit).collect();
         self.attempts += 1;
         let chosen = fit.get((self.attempts - 1) % fit.len().max(1)).copied();
         chosen.ok_or_else(|| Error::unreachable("no replica is up to date; `synod status` says why"))

@@ -72,7 +72,7 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
                 .into(),
         ),
         None => Some("No writes: no store is ready to be the primary yet.".into()),
-        Some(_) if heard <= majority && heard < members.len() => {
+        Some(_) if heard <= majority && heard < members.iter().filter(|it| it.kind.may_vote()).count() => {
             Some("No vote to spare: one more failure stops writes.".into())
         }
         Some(_) => None,
@@ -136,11 +136,11 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
             format!("Member {id}'s log node does not answer ({error}). Start it again.")
         }
         (None, Some(error), _) => format!("Member {id}'s store does not answer ({error}). Start it again."),
-        _ if !member.voter && !has_leader => {
+        _ if member.lacks_vote() && !has_leader => {
             format!("Member {id} has no vote, and there is no leader to give it one.")
         }
         (None, None, Some(progress)) => on_progress(member, progress, has_leader && !member.disks.is_full()),
-        _ if !member.voter => {
+        _ if member.lacks_vote() => {
             format!("Member {id} has no vote yet. The leader gives it one once it has caught up.")
         }
         _ if member.role == Role::Recovering => {
@@ -178,6 +178,7 @@ mod tests {
             store_build: None,
             id: MemberId::new(id),
             role: if is_up { Role::Replica } else { Role::Down },
+            kind: Default::default(),
             voter: true,
             copy: None,
             awaited: None,

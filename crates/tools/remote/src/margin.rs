@@ -25,7 +25,11 @@ impl Margin {
             member.voter && member.log_error.is_none() && member.obstacle != Some(Obstacle::CutOff)
         };
         let majority = voters / 2 + 1;
-        let held: Vec<_> = members.iter().filter_map(|member| holdings(poll, member)).collect();
+        // A standby may lack the latest commits, so it counts only once it is all that there is.
+        let counts =
+            |member: &&MemberReport| member.kind.may_vote() || !members.iter().any(|it| is_heard(&it));
+        let held: Vec<_> =
+            members.iter().filter(counts).filter_map(|member| holdings(poll, member)).collect();
         // However many copies there are, the very latest commit may be on only a majority.
         let data = Holdings::failures_survived(&held, poll.head()).map(|data| data.min(majority - 1));
         Self { votes: members.iter().filter(is_heard).count().checked_sub(majority), data }
@@ -82,6 +86,20 @@ impl std::fmt::Display for Margin {
             None => f.write_str("The members that answer do not hold all its data."),
         }
     }
+}
+
+/// Beside log-only members, one store too few keeps every log from being trimmed.
+pub(super) fn on_log_only(poll: &ClusterPoll, members: &[MemberReport]) -> Option<String> {
+    let membership = poll.membership().filter(|membership| membership.has_log_only())?;
+    let is_up = |member: &&MemberReport| member.log_error.is_none() && member.store_error.is_none();
+    let stores = members.iter().filter(|member| member.kind.is_full() && member.voter).filter(is_up).count();
+    let majority = membership.voters().count() / 2 + 1;
+    (stores < majority).then(|| {
+        format!(
+            "No log is trimmed, since that takes {majority} voters with a running store. Start, replace or add a full \
+             member before the logs' disks fill."
+        )
+    })
 }
 
 /// Whether that member alone could rebuild every commit. `None` if its log node does not answer.

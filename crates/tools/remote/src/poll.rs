@@ -1,12 +1,12 @@
 //! Polls a cluster: it asks every process for its status at once, within one time limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{StatusConnection, StoreStatus};
-use synod_types::{Addresses, Epoch, Member, MemberId, Membership, Position, Revocations};
+use synod_types::{Addresses, Epoch, Member, MemberId, MemberKind, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -59,12 +59,21 @@ impl Remote {
         for Member { id, addresses, .. } in known.iter().filter(|it| !self.peers.contains_key(&it.id)) {
             asked.push((*id, self.ask(*id, addresses, asked.len(), connections, &mut asking)));
         }
-        while let Ok(Some(Ok((index, answer)))) = timeout_at(deadline, asking.join_next()).await {
+        // A log-only member's machine may drop calls to a store, which must not hold up the poll.
+        let (mut awaited_stores, mut log_only) = (BTreeSet::from_iter(0..asked.len()), BTreeSet::new());
+        while asking.len()
+            > awaited_stores.iter().filter(|&&index| log_only.contains(&asked[index].0)).count()
+            && let Ok(Some(Ok((index, answer)))) = timeout_at(deadline, asking.join_next()).await
+        {
             // A newcomer is asked at every address that is given for it, since the first may be a removed member's lie.
             if let PollAnswer::Log(Ok(status)) = &answer {
+                log_only.extend(
+                    status.view.membership.of_kind(MemberKind::LogOnly).filter(|&id| id == asked[index].0),
+                );
                 for Member { id, addresses, .. } in status.view.membership.members() {
                     let is_asked = asked.iter().any(|(other, it)| other == id && it.addresses == *addresses);
                     if !is_asked && !self.peers.contains_key(id) {
+                        awaited_stores.insert(asked.len());
                         asked.push((*id, self.ask(*id, addresses, asked.len(), connections, &mut asking)));
                     }
                 }
@@ -77,7 +86,10 @@ impl Remote {
                     polled.is_contradicted = true;
                 }
                 PollAnswer::Log(answer) => polled.log = answer,
-                PollAnswer::Store(answer) => polled.store = answer,
+                PollAnswer::Store(answer) => {
+                    polled.store = answer;
+                    awaited_stores.remove(&index);
+                }
             }
         }
         self.memory.lock().weigh(&self.credentials, self.peers.keys().copied().collect(), &mut asked);
@@ -167,6 +179,16 @@ impl ClusterPoll {
         let membership = self.membership();
         let belongs = move |id| membership.is_none_or(|membership| membership.get(id).is_some());
         self.0.iter().map(|(&id, polled)| (id, polled)).filter(move |(id, _)| belongs(*id))
+    }
+
+    /// Those of them that have a store.
+    pub fn stores(&self) -> impl Iterator<Item = (MemberId, &PolledMember)> {
+        self.members().filter(|&(id, _)| self.kind(id).has_store())
+    }
+
+    /// What a member is for, according to the membership.
+    pub fn kind(&self, id: MemberId) -> MemberKind {
+        self.membership().map(|membership| membership.kind(id)).unwrap_or_default()
     }
 
     /// One member's answers, or an error that names the members there are.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use synod_client::Status;
 use synod_runtime::admin;
-use synod_types::Member;
+use synod_types::{Member, MemberKind};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -24,6 +24,11 @@ impl Remote {
             let leader = self.ask_leader().await?;
             // It may have been removed itself, and have removed the others since. Only they can tell.
             if self.peers.keys().any(|&id| leader.view.membership.get(id).is_none()) {
+                return None;
+            }
+            // A leader vouches only for members that could take over.
+            let membership = &leader.view.membership;
+            if membership.of_kind(MemberKind::Full).count() < membership.members().len() {
                 return None;
             }
             let mut stores = JoinSet::new();
@@ -69,6 +74,7 @@ impl Remote {
             Some(MemberReport {
                 id: *id,
                 role: if is_primary { Role::Primary } else { Role::Replica },
+                kind: MemberKind::Full,
                 voter: true,
                 copy: None,
                 sql: self.peers.get(id).unwrap_or(addresses).sql.clone(),

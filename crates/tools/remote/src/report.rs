@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use synod_runtime::admin::StoreStatus;
 use synod_runtime::{Dispute, Holdup, Throttling, Verdict};
-use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Readiness, Symptom};
+use synod_types::{Build, Candidacy, Epoch, Level, MemberId, MemberKind, Position, Readiness, Symptom};
 
 use super::{
     ANSWER_WITHIN, ArchiveReport, ClusterPoll, Difference, Disks, Margin, Obstacle, PolledMember, Remote,
@@ -74,6 +74,9 @@ pub enum Health {
 pub struct MemberReport {
     /// Its number.
     pub id: MemberId,
+    /// What it is for.
+    #[serde(default)]
+    pub kind: MemberKind,
     /// What it does now.
     pub role: Role,
     /// Whether it has a vote, and is not waiting to cast it.
@@ -144,6 +147,9 @@ pub enum Role {
     Primary,
     /// It serves reads.
     Replica,
+    /// It has no store, and its log node runs.
+    #[serde(rename = "log-only")]
+    LogOnly,
     /// It runs, but serves nothing yet.
     Recovering,
     /// Its log node, its store or both gave no answer.
@@ -240,6 +246,7 @@ impl ClusterReport {
                 writes::advice(votes, &members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
+                Vec::from_iter(margin::on_log_only(poll, &members)),
                 archives.iter().filter_map(ArchiveReport::advice).collect(),
                 differences::on_kept_rows(poll),
                 Vec::from_iter(expiry::warning(poll)),
@@ -300,7 +307,7 @@ impl ClusterReport {
 impl MemberReport {
     fn of(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Self {
         let (log, store) = (seen.log.as_ref().ok(), seen.store.as_ref().ok());
-        let head = poll.head();
+        let (head, kind) = (poll.head(), poll.kind(id));
         let voter = match (poll.membership(), log) {
             (Some(membership), Some(log)) => log.voter && membership.is_voter(log.node),
             (Some(membership), None) => membership.get(id).is_some_and(|member| member.vote.is_some()),
@@ -316,6 +323,7 @@ impl MemberReport {
         let primary = store.filter(|_| role == Role::Primary);
         let report = Self {
             id,
+            kind,
             role,
             voter: voter && awaited.is_none(),
             copy: None,
@@ -334,14 +342,15 @@ impl MemberReport {
             is_paced: primary.is_some_and(|store| store.is_paced),
             is_changing_schema: store.is_some_and(|store| store.is_changing_schema),
             unreadable: store.map(|store| store.unreadable.clone()).unwrap_or_default(),
-            in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some())
+            in_touch: log
+                .is_some_and(|log| log.leader.is_some() && (log.store.is_some() || !kind.has_store()))
                 && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
             log_bytes: log.map(|log| log.history.bytes),
             disks: Disks::of(seen),
             log_build: log.map(|log| log.build.clone()),
             store_build: store.map(|store| store.build.clone()),
             log_error: seen.log.clone().err(),
-            store_error: seen.store.clone().err(),
+            store_error: seen.store.clone().err().filter(|_| kind.has_store()),
             progress: CatchUpProgress::of(seen, poll, is_behind),
             obstacle,
         };
@@ -358,7 +367,7 @@ impl MemberReport {
             _ if !self.unreadable.is_empty() => "unable to read a table".into(),
             (_, Some(progress)) => self.describe_lag(progress),
             (Role::Recovering, _) => "recovering".into(),
-            _ if !self.voter => "without a vote".into(),
+            _ if self.lacks_vote() => "without a vote".into(),
             _ if !self.in_touch => "out of touch".into(),
             _ if self.disks.is_full() => "out of disk".into(),
             (Role::Primary, _) => "holding writes back".into(),
@@ -376,12 +385,22 @@ impl MemberReport {
         }
     }
 
-    /// Whether it votes, serves and is up to date.
+    /// Whether it is meant to vote, and does not.
+    pub fn lacks_vote(&self) -> bool {
+        self.kind.may_vote() && !self.voter
+    }
+
+    /// Whether it does all that its kind is for, and is up to date.
     pub fn is_healthy(&self) -> bool {
-        (self.role == Role::Primary || self.ready)
+        let serves = match self.kind {
+            MemberKind::Full => self.role == Role::Primary || self.ready,
+            MemberKind::LogOnly => self.role == Role::LogOnly,
+            MemberKind::Standby => self.role == Role::Replica,
+        };
+        serves
             && self.holdup.is_none()
             && self.unreadable.is_empty()
-            && self.voter
+            && !self.lacks_vote()
             && self.in_touch
             && self.progress.is_none()
             && !self.disks.is_full()
@@ -397,6 +416,9 @@ fn readiness(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Option<Re
 
 /// A deposed primary may not know it yet, so its word counts only in the highest epoch seen.
 fn role(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Role {
+    if seen.log.is_ok() && !poll.kind(id).has_store() {
+        return Role::LogOnly;
+    }
     let (Ok(log), Ok(store), Ok((_, best))) = (&seen.log, &seen.store, poll.best_log_node()) else {
         return Role::Down;
     };
@@ -455,7 +477,13 @@ impl CatchUpProgress {
             return Some(store.catch_up.map_or_else(from_outside, |job| reported("catching up", job)));
         }
         // Old entries that its own store has no need of are fetched only for members that lag.
-        if log.holdings.flushed >= log.history.whole_after {
+        let flushed = match poll.kind(log.node.member).has_store() {
+            true => log.holdings.flushed,
+            false => {
+                poll.0.values().filter_map(|seen| Some(seen.log.as_ref().ok()?.history.trimmed)).max()?
+            }
+        };
+        if flushed >= log.history.whole_after {
             return None;
         }
         let kept = log.chosen.since(log.history.trimmed).max(log.history.missing);

@@ -13,9 +13,10 @@ impl MemberReport {
         (!versions.is_empty()).then(|| versions.join("/"))
     }
 
-    /// The highest format level that both its processes read, if both answered.
+    /// The highest format level that its processes read, if they answered.
     pub fn readable_level(&self) -> Option<Level> {
-        Some(self.log_build.as_ref()?.level.min(self.store_build.as_ref()?.level))
+        let of_log = self.log_build.as_ref()?.level;
+        Some(if self.kind.has_store() { of_log.min(self.store_build.as_ref()?.level) } else { of_log })
     }
 }
 

@@ -15,7 +15,7 @@ pub(super) fn advice(votes: usize, members: &[MemberReport]) -> Vec<String> {
     let mut lines = Vec::from_iter(members.iter().filter_map(on_holdup));
     lines.extend(on_unreadable_tables(members));
     if lacks_successor(votes, members) {
-        let others = members.iter().filter(|member| member.role != Role::Primary);
+        let others = members.iter().filter(|member| member.role != Role::Primary && member.kind.is_full());
         let reasons: Vec<String> = others.map(why_not_ready).collect();
         lines.push(format!(
             "No member could take over: {}. If the primary fails now, writes stop until one is ready.",

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use synod_types::{MemberId, Position};
+use synod_types::{MemberId, MemberKind, Position};
 use tokio::time::sleep;
 
 use super::notes::now;
@@ -287,8 +287,8 @@ impl<E: Engine> Lead<'_, E> {
     async fn walk(&mut self, pass: &mut Pass, step: &mut Step<'_>) -> Result<bool, VerifyError> {
         let present = step.participants.members();
         let is_whole_cluster = self.comparer.state.view.borrow().as_ref().is_some_and(|view| {
-            let members = view.membership.members();
-            !members.is_empty() && members.iter().all(|member| present.contains(&member.id))
+            let members = Vec::from_iter(view.membership.of_kind(MemberKind::Full));
+            !members.is_empty() && members.iter().all(|member| present.contains(member))
         });
         pass.test(step.participants.lineages.testable_copies(is_whole_cluster));
         let mut has_ended = false;

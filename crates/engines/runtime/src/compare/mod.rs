@@ -20,7 +20,7 @@ use std::time::Duration;
 use synod_config::Config;
 use synod_net::Credentials;
 use synod_telemetry::Counter;
-use synod_types::{MemberId, Position};
+use synod_types::{MemberId, MemberKind, Position};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -95,18 +95,19 @@ impl<E: Engine> Comparer<E> {
         }
     }
 
-    /// The members that have a vote, as this member's own log node knows them.
+    /// The members that have a vote and a store, as this member's own log node knows them.
     fn voters(&self) -> Vec<MemberId> {
         let view = self.state.view.borrow();
-        view.iter().flat_map(|view| view.membership.voters()).map(|voter| voter.member).collect()
+        view.iter().flat_map(|view| view.membership.voting_stores()).collect()
     }
 
-    /// Calls all stores, and exchanges notes with them. One that is down or recovering is left out.
+    /// Calls the full members' stores, and exchanges notes with them. One that is down or recovering is left out. So is a
+    /// standby, since the others would have to wait for it at each step.
     async fn gather(&self, except: Option<MemberId>) -> Participants {
         let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
         let membership = membership.unwrap_or_default();
         let mut calls = JoinSet::new();
-        for member in membership.members().iter().map(|member| member.id).filter(|&id| Some(id) != except) {
+        for member in membership.of_kind(MemberKind::Full).filter(|&id| Some(id) != except) {
             let Some(addresses) = self.config.addresses_of(member, &membership) else { continue };
             let (credentials, notes) = (self.credentials.clone(), self.state.comparison.notes());
             calls.spawn(timeout(JOIN_WITHIN, async move {

@@ -69,7 +69,8 @@ impl<E: Engine> Watcher<'_, E> {
         self.publish().await;
         let call = if self.state.mismatch().is_some() { Call::Objection } else { Call::Status };
         let mut asking = JoinSet::new();
-        for id in self.membership.members().iter().map(|it| it.id).filter(|&id| id != self.config.member) {
+        let members = self.membership.members().iter().map(|it| it.id);
+        for id in members.filter(|&id| id != self.config.member && self.membership.kind(id).has_store()) {
             let Some(addresses) = self.config.addresses_of(id, &self.membership) else { continue };
             let credentials = credentials.clone();
             let ask = async move {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use synod_types::MemberKind;
 use tokio::time::{sleep, timeout};
 
 use super::Supervisor;
@@ -28,7 +29,7 @@ impl<E: Engine> Supervisor<E> {
     async fn do_all_others_doubt(&self) -> bool {
         let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
         let Some(membership) = membership else { return false };
-        for id in membership.members().iter().map(|it| it.id).filter(|&id| id != self.config.member) {
+        for id in membership.of_kind(MemberKind::Full).filter(|&id| id != self.config.member) {
             let Some(addresses) = self.config.addresses_of(id, &membership) else { return false };
             let status =
                 timeout(self.config.lease, admin::status(&self.credentials, &addresses.store, id)).await;

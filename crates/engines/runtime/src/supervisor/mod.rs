@@ -309,7 +309,8 @@ impl<E: Engine> Supervisor<E> {
             measure_disk: &|| self.measure_disk().map(|disk| DiskSpace { pending: 0, ..disk }),
             oldest,
         };
-        let donors = donors.into_iter().map(|(id, at)| (id, at.store)).collect();
+        let with_stores = donors.into_iter().filter(|(id, _)| carryover.membership.kind(*id).has_store());
+        let donors = with_stores.map(|(id, at)| (id, at.store)).collect();
         let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
             if matches!(fetched, Fetched::NobodyHasRows) && self.files.folder().is_doubted() {

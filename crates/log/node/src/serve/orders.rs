@@ -79,6 +79,7 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
     match order {
         Order::Switchover(to) => Ok(if switch_over(node, to).await? { done(node) } else { Answer::NotYet }),
         Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await,
+        Order::AddAs(id, addresses, kind) => change(node, Change::AddAs(id, addresses, kind)).await,
         Order::Revoke(holder, keep) => change(node, Change::Revoke(holder, keep)).await,
         Order::Remove(id) => change(node, Change::Remove(id)).await,
         Order::Prefer(id, preference) => change(node, Change::Prefer(id, preference)).await,
@@ -177,7 +178,7 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         return Ok(Answer::NotYet);
     }
     match change {
-        Change::Add(id, _) => info!("member {id} is in the cluster"),
+        Change::Add(id, _) | Change::AddAs(id, ..) => info!("member {id} is in the cluster"),
         Change::Revoke(holder, keep) => {
             info!("the certificates of {holder} before {keep} are revoked")
         }

@@ -39,7 +39,8 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
             Err(format!("member {} reads only up to format level {}", node.config.member, Level::NEWEST))
         }
         Order::Raise(_) => Ok(()),
-        Order::Add(_, Addresses { ref log, ref store, ref sql }) => {
+        Order::Add(_, Addresses { ref log, ref store, ref sql })
+        | Order::AddAs(_, Addresses { ref log, ref store, ref sql }, _) => {
             let is_address = |address: &&String| {
                 let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
                 has_port && address.len() <= MAX_ADDRESS_BYTES

@@ -164,7 +164,7 @@ impl Count {
             return self.best.membership.voters().map(|voter| voter.member).collect();
         }
         let members = self.best.membership.members().iter().map(|member| member.id);
-        members.chain(self.best.leaving).collect()
+        members.filter(|&id| self.best.membership.kind(id).may_vote()).chain(self.best.leaving).collect()
     }
 
     fn has_answered(&self, member: MemberId) -> bool {

@@ -147,7 +147,7 @@ impl Core {
             )
         };
         let own @ (is_passed_over, is_sick, Reverse(wish), ..) = order(self.local.member());
-        let ahead = log.membership().voters().filter(|voter| order(voter.member) < own).count() as u32;
+        let ahead = log.membership().voting_stores().filter(|&id| order(id) < own).count() as u32;
         // A last resort waits for one failed election too, so that it does not win by a mere race.
         let is_last_resort = is_passed_over && (is_sick || wish == Preference::Barred);
         config.stagger() * ahead + if is_last_resort { config.election_timeout(0) } else { Duration::ZERO }

@@ -7,6 +7,9 @@
 //! it on disk, and is trimmed only when a majority's stores have flushed it. A follower that skips
 //! ahead gives up nothing that it had.
 //!
+//! A log-only voter has flushed nothing and is no copy. So beside such voters a majority may take every store, and
+//! nothing is trimmed while one of those is down.
+//!
 //! A change of voters can break it, because a voter need not hold the past: it may have skipped, or
 //! its store may be hours from being rebuilt. So each change waits until enough of the *new* voters
 //! each hold a *copy*: a flushed store, and a log without holes from there through the chosen point.
@@ -101,7 +104,10 @@ impl Leader {
         if planted::is_on(Bug::VoteIsACopy) {
             return Copies::Enough;
         }
-        let holders = voters.voters().filter_map(|voter| self.holder(local, now, voter));
+        let holders = voters
+            .voters()
+            .filter(|voter| voters.kind(voter.member).has_store())
+            .filter_map(|voter| self.holder(local, now, voter));
         let mut near: Vec<_> = holders.filter(Holder::is_nearly_a_copy).collect();
         near.sort_by_key(|holder| std::cmp::Reverse(holder.flushed));
         let Some(flushed) = near.get(wanted - 1).map(|holder| holder.flushed) else { return Copies::Lacking };
@@ -121,7 +127,12 @@ impl Leader {
         }
         // While a change is not chosen, either set of voters may turn out to be the next.
         let by_majority = [&local.log.base().membership, local.log.membership()].map(|voters| {
-            let flushed = |voter| Some(self.store_of(local, now, voter).flushed());
+            let flushed = |voter: NodeId| match planted::is_on(Bug::LogOnlyHasFlushed)
+                && !voters.kind(voter.member).has_store()
+            {
+                true => Some(Position(u64::MAX)),
+                false => Some(self.store_of(local, now, voter).flushed()),
+            };
             quorum::reached(voters, flushed).unwrap_or_default()
         });
         let flushed = by_majority.into_iter().chain(self.holdback.trimming).min().unwrap_or_default();
@@ -130,7 +141,8 @@ impl Leader {
             Some(peer) => peer.store.report.needed,
             None => local.store.progress(now).report.needed,
         };
-        let needed = local.log.membership().members().iter().map(|member| needed_by(member.id));
+        let members = local.log.membership().members().iter().map(|member| member.id);
+        let needed = members.filter(|&id| local.log.membership().kind(id).has_store()).map(needed_by);
         let archived = local.log.membership().archives().values().filter_map(|archive| archive.archived);
         Retention { flushed, needed: needed.chain(archived).fold(flushed, Ord::min) }
     }

@@ -233,10 +233,13 @@ impl Leader {
     /// What makes a follower much slower than a majority just now, if anything does.
     fn symptom_of(&self, peer: &Progress, local: &Local, now: Time) -> Option<Symptom> {
         let config = &local.config;
-        // A member is often barred because it is far away, so its distance is not held against it.
+        // A member is often barred, or a standby, because it is far away, so its distance is not held against it.
         let waits =
             Delay { symptom: Symptom::Network, length: peer.waits.level(now, config, Frequency::Usually) };
-        let waits = (!local.log.membership().candidacy(peer.member).is_barred()).then_some(waits);
+        let membership = local.log.membership();
+        let may_be_far =
+            membership.candidacy(peer.member).is_barred() || !membership.kind(peer.member).may_vote();
+        let waits = (!may_be_far).then_some(waits);
         let delay = Delay::longest(peer.vitals.usual.into_iter().chain(waits))
             .filter(|delay| delay.length >= config.sick_delay())?;
         let occasional = |voter| match voter == local.me.node {

@@ -5,7 +5,7 @@
 //! otherwise two leaders could each make one change, and be two apart.
 //!
 //! Operators only add and remove members. Votes follow by themselves: whichever disk answers for
-//! a member gets that member's vote, once it has caught up. Whoever asks for it, a change of voters
+//! a member gets that member's vote, once it has caught up, unless it is a standby. Whoever asks for it, a change of voters
 //! also waits until the new voters hold enough copies of the data (`copies`).
 //!
 //! One of two voters is drained before it is removed. The other chooses the removal alone, so the drain is
@@ -13,8 +13,8 @@
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
-    Addresses, ArchiveState, Candidacy, Epoch, Generation, Identity, Level, Member, MemberId, Membership,
-    NodeId, Position, Preference, Record, Ruling, Serial,
+    Addresses, ArchiveState, Candidacy, Epoch, Generation, Identity, Level, Member, MemberId, MemberKind,
+    Membership, NodeId, Position, Preference, Record, Ruling, Serial,
 };
 
 use super::Leader;
@@ -43,6 +43,8 @@ pub enum Change {
     Raise(Level),
     /// Records a ruling, and where the log ends now.
     Rule(Ruling, Position),
+    /// Adds a log-only member or a standby.
+    AddAs(MemberId, Addresses, MemberKind),
 }
 
 impl Change {
@@ -55,6 +57,9 @@ impl Change {
         match self.clone() {
             Self::Add(id, addresses) => {
                 current.with(Member { id, vote: current.get(id).and_then(|member| member.vote), addresses })
+            }
+            Self::AddAs(id, addresses, kind) => {
+                Self::Add(id, addresses).applied_to(current).with_kind(id, kind)
             }
             Self::Remove(id) => current.removing(id),
             Self::Raise(level) => current.raised_to(level),
@@ -79,9 +84,15 @@ struct Due {
 }
 
 impl Due {
-    /// A removal gives up a copy by choice, so a whole majority of those who stay must hold one.
+    /// A removal gives up a copy by choice, so a whole majority of those who stay must hold one. Beside log-only
+    /// members that would take every store, so there it asks only for what the invariant needs.
     fn removal(next: Membership) -> Self {
-        Self { copies: next.voters().count() / 2 + 1, next, event: None }
+        let voters = next.voters().count();
+        Self {
+            copies: if next.has_log_only() { voters.div_ceil(2) } else { voters / 2 + 1 },
+            next,
+            event: None,
+        }
     }
 
     /// Moving a vote is a repair, so it asks only for what the invariant needs: one copy more than
@@ -109,6 +120,12 @@ pub enum ChangeRefused {
     NoMajority,
     #[error("too few of the remaining voters hold a copy of the data yet")]
     TooFewCopies,
+    #[error("full members must outnumber log-only ones; add a full member, or remove a log-only one, first")]
+    TooFewStores,
+    #[error("a member cannot change its kind; remove it, and add it again")]
+    OtherKind,
+    #[error("log-only members and standbys need format level 4; run `synod finish-upgrade` first")]
+    LevelTooLow,
 }
 
 impl Core {
@@ -147,9 +164,15 @@ impl Leader {
         {
             return Err(ChangeRefused::NoSuchMember);
         }
+        if let Change::AddAs(id, _, kind) = change {
+            check_newcomer(local.log.membership(), id, kind)?;
+        }
         let (current, next) = (local.log.membership(), change.applied_to(local.log.membership()));
         if next == *current {
             return Ok(());
+        }
+        if !next.has_enough_stores() && spare_stores(&next) < spare_stores(current) {
+            return Err(ChangeRefused::TooFewStores);
         }
         if !self.could_choose(local, now, &next) {
             return Err(ChangeRefused::NoMajority);
@@ -182,7 +205,8 @@ impl Leader {
             .take_if(|&mut (member, until)| now >= until || local.log.membership().get(member).is_none());
         let (mut holdback, mut ready) = (Holdback::default(), None);
         for due in self.due_changes(local, now).filter(|due| self.could_choose(local, now, &due.next)) {
-            match self.copies(local, now, &due.next, due.copies) {
+            let is_harmless = due.next.has_log_only() && self.is_harmless(local, now, &due);
+            match if is_harmless { Copies::Enough } else { self.copies_for(local, now, &due) } {
                 Copies::Enough => {
                     (holdback, ready) = (Holdback::default(), Some(due));
                     break;
@@ -201,10 +225,36 @@ impl Leader {
         }
     }
 
+    /// Whether the change takes a lost disk's vote from an odd number of voters. A majority then keeps its size, so each new one
+    /// was one before.
+    fn is_harmless(&self, local: &Local, now: Time, due: &Due) -> bool {
+        matches!(due.event, Some(Event::VoteTaken { .. }))
+            && due.next.voters().count().is_multiple_of(2)
+            && self.copies(local, now, &due.next, 1) != Copies::Lacking
+    }
+
+    /// Beside log-only members, a minority of failures can leave a single store, and no repair would have enough copies. So
+    /// there a new voter's own copy is enough: each new majority either has that voter, or holds an old majority.
+    fn copies_for(&self, local: &Local, now: Time, due: &Due) -> Copies {
+        match (self.copies(local, now, &due.next, due.copies), &due.event) {
+            (Copies::Lacking, Some(Event::VoteGiven { node })) if due.next.has_log_only() => {
+                let newcomer = due.next.get(node.member).expect("it gets a vote").clone();
+                let alone =
+                    Membership::default().with(newcomer).with_kind(node.member, due.next.kind(node.member));
+                self.copies(local, now, &alone, 1)
+            }
+            (copies, _) => copies,
+        }
+    }
+
     fn due_changes(&self, local: &Local, now: Time) -> impl Iterator<Item = Due> {
         let current = local.log.membership();
         let removal = self.removal.map(|(member, _)| Due::removal(current.removing(member)));
-        let present = self.peers.iter().filter(|peer| !peer.is_outdated());
+        // A log-only member may have been added since the removal was asked for.
+        let removal = removal
+            .filter(|due| due.next.has_enough_stores() || spare_stores(&due.next) >= spare_stores(current));
+        let present =
+            self.peers.iter().filter(|peer| !peer.is_outdated() && current.kind(peer.member).may_vote());
         let votes = present.filter_map(move |peer| self.vote_due(local, now, peer.node()?));
         let given_up = current.members().iter().filter(|member| is_given_up(local, member));
         let given_up = given_up
@@ -265,6 +315,23 @@ impl Leader {
             }
         }
     }
+}
+
+fn check_newcomer(current: &Membership, id: MemberId, kind: MemberKind) -> Result<(), ChangeRefused> {
+    if current.level() < MemberKind::LEVEL {
+        return Err(ChangeRefused::LevelTooLow);
+    }
+    if current.get(id).is_some() && current.kind(id) != kind {
+        return Err(ChangeRefused::OtherKind);
+    }
+    Ok(())
+}
+
+/// By how many the full members outnumber the log-only ones. A forced recovery may leave too few, and any change that does not
+/// make that worse must still be possible.
+fn spare_stores(membership: &Membership) -> isize {
+    let count = |kind| membership.of_kind(kind).count() as isize;
+    count(MemberKind::Full) - count(MemberKind::LogOnly)
 }
 
 /// Whether `member` has been away since a recovery below level 4 gave it up. Such a recovery founded no generation, so only

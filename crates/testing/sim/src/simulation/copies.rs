@@ -9,7 +9,7 @@
 
 use synod_segments::Seek;
 use synod_storage::Read;
-use synod_types::{Base, Entry, Epoch, MemberId, Position, Recovered, Slot, Write};
+use synod_types::{Base, Entry, Epoch, Generation, MemberId, Position, Recovered, Slot, Write};
 
 use super::machine::Machine;
 use super::world::World;
@@ -97,9 +97,50 @@ impl World {
         machine.contents.lost_through.is_some_and(|lost| machine.store.flushed < lost)
     }
 
-    /// Whether that member alone could rebuild everything through `position`.
+    /// A log-only member has got everything back once its log reaches from what a majority has flushed to what it lost.
+    pub(super) fn note_restored_logs(&mut self) {
+        for index in 0..self.machines.len() {
+            let Machine { kind, contents, options, process, .. } = &self.machines[index];
+            // Until it has started, the contents are still those of the disk that is gone.
+            if !kind.has_store()
+                && process.is_some()
+                && contents.lost_through.is_some_and(|lost| self.holds_a_copy(options.member, lost))
+            {
+                self.machines[index].contents.lost_through = None;
+            }
+        }
+    }
+
+    /// How much that member need not have in its log: what its store has flushed or, if it has none, some store in every majority.
+    fn in_stores(&self, member: MemberId) -> Position {
+        let machine = |member: MemberId| &self.machines[usize::from(member.get() - 1)];
+        if machine(member).kind.has_store() {
+            return machine(member).store.flushed;
+        }
+        let voters = self.oracle.base().membership.voters();
+        let mut flushed = Vec::from_iter(voters.map(|voter| machine(voter.member).store.flushed));
+        flushed.sort();
+        flushed[flushed.len() / 2]
+    }
+
+    /// No standby votes, and only a full member is the primary. Full members outnumber log-only ones, unless that was forced.
+    pub(super) fn check_kinds(&self) -> Verdict {
+        let membership = &self.oracle.base().membership;
+        ensure!(membership.voters().all(|voter| membership.kind(voter.member).may_vote()), "a standby votes");
+        ensure!(
+            self.primary().is_none_or(|id| membership.kind(id).is_full()),
+            "the primary is no full member"
+        );
+        ensure!(
+            membership.has_enough_stores() || membership.generation() > Generation(0),
+            "too few stores: {membership:?}"
+        );
+        Ok(())
+    }
+
+    /// Whether that member alone could rebuild everything through `position`. A log-only one may start from a majority's stores.
     pub fn holds_a_copy(&self, member: MemberId, position: Position) -> bool {
-        self.rebuilt_by([member].into_iter()) >= position
+        self.rebuilt_from(self.in_stores(member), [member].into_iter()) >= position
     }
 
     pub(super) fn count_copies(&self) -> Verdict {
@@ -138,8 +179,12 @@ impl World {
 
     /// How far these members could rebuild the database by themselves.
     pub(super) fn rebuilt_by(&self, members: impl Iterator<Item = MemberId> + Clone) -> Position {
+        self.rebuilt_from(Position(0), members)
+    }
+
+    fn rebuilt_from(&self, start: Position, members: impl Iterator<Item = MemberId> + Clone) -> Position {
         let machines = members.map(|member| &self.machines[usize::from(member.get() - 1)]);
-        let mut reached = machines.clone().map(|machine| machine.store.flushed).max().unwrap_or_default();
+        let mut reached = machines.clone().map(|machine| machine.store.flushed).fold(start, Ord::max);
         loop {
             let stretches = machines.clone().flat_map(|machine| machine.contents.held(&self.oracle));
             match stretches.filter(|&(after, _)| after <= reached).map(|(_, through)| through).max() {
@@ -171,7 +216,7 @@ impl World {
                     let batch = self.oracle.entry(next).and_then(Entry::batch);
                     let position = batch.map(|batch| batch.through().position).unwrap_or_default();
                     ensure!(
-                        position <= machine.store.flushed || position > through,
+                        position <= self.in_stores(member) || position > through,
                         "member {member} has slot {next} neither in its log nor in its store"
                     );
                     next = next.next();

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use synod_paxos::Change;
 use synod_segments::SimDisk;
 use synod_storage::Error;
-use synod_types::MemberId;
+use synod_types::{MemberId, MemberKind};
 
 use super::machine::Process;
 use super::plan::{FaultKind, LEASE, Plan, around, pick};
@@ -148,6 +148,7 @@ impl World {
     /// The faults that are calls on a running core.
     fn operate(&mut self, member: MemberId, fault: Fault) -> Verdict {
         let (true_now, fewest) = (self.now, self.plan.fewest_voters());
+        let addition = if let Fault::Toggle(other) = fault { Some(self.addition_of(other)) } else { None };
         let machine = self.machine(member);
         let Some(process) = machine.process.as_mut().filter(|_| true_now >= machine.paused_until) else {
             return Ok(());
@@ -161,7 +162,7 @@ impl World {
             }
             Fault::Switchover(to) if core.prefer(now, to) => core.release(now, core.promised()),
             Fault::Toggle(other) if core.membership().get(other).is_none() => {
-                core.change_membership(now, Change::Add(other, Default::default())).ok();
+                core.change_membership(now, addition.expect("it is a toggle")).ok();
             }
             Fault::Toggle(other) if core.membership().voters().count() > fewest => {
                 core.change_membership(now, Change::Remove(other)).ok();
@@ -169,6 +170,14 @@ impl World {
             _ => {}
         }
         self.poll(member)
+    }
+
+    /// The change that adds a machine, as the kind of member that it is meant to be.
+    pub(super) fn addition_of(&mut self, member: MemberId) -> Change {
+        match self.machine(member).kind {
+            MemberKind::Full => Change::Add(member, Default::default()),
+            kind => Change::AddAs(member, Default::default(), kind),
+        }
     }
 
     fn stop(&mut self, member: MemberId, time: Duration) {
@@ -347,7 +356,9 @@ impl World {
 
     /// Whether a majority of the members would still have their votes if `member` lost its disk too.
     pub(super) fn leaves_a_majority(&self, member: MemberId) -> bool {
-        let members = self.oracle.base().membership.members();
+        let membership = &self.oracle.base().membership;
+        let members =
+            Vec::from_iter(membership.members().iter().filter(|it| membership.kind(it.id).may_vote()));
         let is_lost = |id: MemberId| id == member || self.machines[usize::from(id.get() - 1)].has_lost_vote;
         2 * members.iter().filter(|it| is_lost(it.id)).count() < members.len()
     }
@@ -386,7 +397,7 @@ impl World {
     }
 
     fn may_lose_another_disk(&self) -> bool {
-        let members = self.members();
+        let members = self.all_but_standbys();
         let unwell =
             members.iter().filter(|&&member| !self.votes(member) || self.has_lost_data(member)).count();
         unwell < (members.len() - 1) / 2

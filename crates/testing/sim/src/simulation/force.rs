@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use synod_paxos::Change;
 use synod_storage::{Error, Storage};
 use synod_types::{
     ForceRefused, Generation, Incarnation, MemberId, Position, Recovery, Revocations, Slot, StoreState,
@@ -59,6 +58,10 @@ impl World {
         };
         self.note(|| format!("forcing: {recovery:?}"));
         let kept: Vec<_> = recovery.keep.iter().map(|node| node.member).collect();
+        // Log-only members alone would make no progress until a full one is added.
+        if !kept.iter().any(|&member| self.machine(member).kind.has_store()) {
+            return Ok(false);
+        }
         let source = best_log(&survivors).filter(|best| best.node.member == recovery.source);
         let source = source.ok_or("force goes on from a log that is not the best")?;
         let generation = recovery.generation(&survivors, Generation(0), BEGAN + self.now);
@@ -298,15 +301,19 @@ impl World {
     /// Adds a member under the number of one that was given up, and waits for its vote.
     fn add_again(&mut self, member: MemberId) -> Verdict {
         let end = self.now + RECOVERY_PERIODS * LEASE;
-        while !self.core(member).is_some_and(|core| self.oracle.base().membership.is_voter(core.node())) {
+        let has_joined = |world: &Self| {
+            let membership = &world.oracle.base().membership;
+            !membership.kind(member).may_vote()
+                || world.core(member).is_some_and(|core| membership.is_voter(core.node()))
+        };
+        while !has_joined(self) {
             ensure!(self.now < end, "no progress: member {member} does not get a vote again");
             let (now, leader) = (self.now, self.oracle.base().epoch().proposer().expect("it was forced"));
+            let addition = self.addition_of(member);
             let machine = self.machine(leader);
             if let Some(process) = &mut machine.process {
                 // It is asked again until it has worked.
-                let _ = process
-                    .core
-                    .change_membership(machine.clock.read(now), Change::Add(member, Default::default()));
+                let _ = process.core.change_membership(machine.clock.read(now), addition);
                 self.poll(leader)?;
             }
             self.run_for(LEASE / 10)?;

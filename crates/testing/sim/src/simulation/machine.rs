@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use synod_paxos::{Core, Time, WriteId};
 use synod_segments::SimDisk;
 use synod_storage::{Error, Options, Storage};
-use synod_types::{ClusterId, Generation, Incarnation, MemberId, NodeId, Write};
+use synod_types::{ClusterId, Generation, Incarnation, MemberId, MemberKind, NodeId, Write};
 
 use super::Plan;
 use super::copies::DiskContents;
@@ -65,6 +65,8 @@ pub(super) struct Process {
 
 pub(super) struct Machine {
     pub options: Options,
+    /// What it joins the cluster as.
+    pub kind: MemberKind,
     pub clock: Clock,
     pub disk: SimDisk,
     /// An image of the disk at some earlier time.
@@ -101,6 +103,7 @@ impl Machine {
                 segment_bytes: plan.segment_bytes,
                 generation: Generation(0),
             },
+            kind: plan.layout.get(usize::from(member.get() - 1)).copied().unwrap_or_default(),
             clock: Clock {
                 rate,
                 read: Duration::from_secs(random.random_range(0..1000)),

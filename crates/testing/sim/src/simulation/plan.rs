@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use strum::{EnumIter, IntoEnumIterator};
 use synod_history::Settings;
 use synod_paxos::Config;
+use synod_types::MemberKind;
 
 /// The lease period of every simulated cluster.
 pub const LEASE: Duration = Duration::from_secs(1);
@@ -30,6 +31,9 @@ pub const LASTING_SEEDS: Range<u64> = 300_000_000_000..REGROUPING_SEEDS.start;
 /// In these seeds a disk goes back while its log is being fetched. Other seeds hardly ever lose a disk unless
 /// everybody has a leader, and then nobody fetches.
 pub const FETCHING_SEEDS: Range<u64> = 290_000_000_000..LASTING_SEEDS.start;
+
+/// In these seeds some members are log-only, or standbys.
+pub const MIXED_SEEDS: Range<u64> = 280_000_000_000..FETCHING_SEEDS.start;
 
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
@@ -66,6 +70,8 @@ pub struct Plan {
     pub(super) founders: u8,
     /// Machines that can be added to the cluster later.
     pub(super) spares: u8,
+    /// What each machine is for, from member 1 on. Any further ones are full members.
+    pub(super) layout: Vec<MemberKind>,
     /// How many transactions the founders' stores are created with.
     pub(super) inherited: u64,
     /// The settings of every core.
@@ -110,6 +116,7 @@ impl Plan {
             seed: 0,
             founders,
             spares: 0,
+            layout: Vec::new(),
             inherited: 0,
             config: Config::new(LEASE),
             history: Settings {
@@ -145,6 +152,11 @@ impl Plan {
         Self { spares, ..self }
     }
 
+    /// Says what each machine is for, from member 1 on.
+    pub fn laid_out(self, layout: &[MemberKind]) -> Self {
+        Self { layout: layout.into(), ..self }
+    }
+
     /// Founds the cluster with the rows of so many transactions.
     pub fn inheriting(self, inherited: u64) -> Self {
         Self { inherited, ..self }
@@ -177,6 +189,7 @@ impl Plan {
             seed,
             founders: pick(random, &[3, 5]),
             spares: if kinds.contains(&ChangeMembers) { 2 } else { 0 },
+            layout: Vec::new(),
             inherited: if seed >= INHERITING_SEEDS { 1 + seed % 7 * 50 } else { 0 },
             config,
             segment_bytes: pick(random, &[2 << 10, 16 << 10]),
@@ -227,6 +240,15 @@ impl Plan {
         if FETCHING_SEEDS.contains(&seed) {
             (plan.spares, plan.kinds, plan.loses_majority_of_disks) = (0, Vec::new(), false);
             plan.loss /= 10.0;
+        }
+        if MIXED_SEEDS.contains(&seed) {
+            use MemberKind::{Full, LogOnly, Standby};
+            let [full, log_only, standbys] =
+                pick(random, &[[2, 1, 0], [3, 2, 0], [3, 1, 0], [2, 1, 1], [3, 0, 2]]);
+            plan.layout = [vec![Full; full], vec![LogOnly; log_only], vec![Standby; standbys]].concat();
+            plan.founders = plan.layout.len() as u8;
+            plan.layout.extend([Full, pick(random, &[Full, LogOnly, Standby])]);
+            plan.inherited = pick(random, &[0, 0, 100]);
         }
         // No run has enough elections to fill an epoch table of the real size.
         if random.random_bool(0.25) {

@@ -146,6 +146,8 @@ impl World {
         let mut random = SmallRng::seed_from_u64(plan.seed);
         let founders =
             Membership::founding((1..=plan.founders).map(|n| (MemberId::new(n), Default::default())));
+        let kinds = (1..=plan.founders).map(MemberId::new).zip(&plan.layout);
+        let founders = kinds.fold(founders, |founders, (id, &kind)| founders.with_kind(id, kind));
         let founders = founders.raised_to(Level::NEWEST);
         let founders = with_archive(&founders, plan.archive_every.map(|_| Position(0)));
         let numbers = 1..=plan.founders + plan.spares;
@@ -156,7 +158,9 @@ impl World {
         for machine in &mut machines[..plan.founders.into()] {
             Storage::create(Arc::new(machine.disk.clone()), &machine.options, base.clone())
                 .expect("a new disk works");
-            machine.store.flushed = base.tip.position;
+            if machine.kind.has_store() {
+                machine.store.flushed = base.tip.position;
+            }
             machine.restart_store();
         }
         let (now, counts, ignores_handovers, trace, network, archived, queue, scheduled) = Default::default();
@@ -190,6 +194,12 @@ impl World {
         self.machines.iter().map(|machine| machine.options.member).collect()
     }
 
+    /// Those of them that are not standbys.
+    pub(super) fn all_but_standbys(&self) -> Vec<MemberId> {
+        let membership = &self.oracle.base().membership;
+        self.members().into_iter().filter(|&member| membership.kind(member).may_vote()).collect()
+    }
+
     /// That member's core, if it is running.
     pub fn core(&self, member: MemberId) -> Option<&Core> {
         Some(&self.machines[usize::from(member.get() - 1)].process.as_ref()?.core)
@@ -200,7 +210,7 @@ impl World {
         self.oracle.base().epochs.last()?.primary
     }
 
-    /// Whether every member is running, agrees on who the members are, and has its vote.
+    /// Whether every member is running, agrees on who the members are, and has its vote unless it is a standby.
     pub fn everyone_votes(&self) -> bool {
         self.oracle.base().membership.members().iter().all(|member| self.votes(member.id))
     }
@@ -208,7 +218,7 @@ impl World {
     pub(super) fn votes(&self, member: MemberId) -> bool {
         self.core(member).is_some_and(|core| {
             let status = core.status(Duration::ZERO);
-            status.voter
+            status.voter == status.membership.kind(member).may_vote()
                 && with_archive(&status.membership, None)
                     == with_archive(&self.oracle.base().membership, None)
                 && core.waiting_removal().is_none()
@@ -223,7 +233,9 @@ impl World {
             self.step()?;
             self.note_restored_votes();
             self.note_restored_outcomes();
+            self.note_restored_logs();
             self.count_copies()?;
+            self.check_kinds()?;
         }
         self.now = end;
         Ok(())
@@ -355,7 +367,7 @@ impl World {
                 if core.awaited() == Some(vec![member]) && !machine.has_lost_vote {
                     core.vouch();
                 }
-                if database_runs {
+                if database_runs && machine.kind.has_store() {
                     self.report_store_delay(member);
                     self.run_store(member)?;
                 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use synod_config::{PasswordHash, Ports};
-use synod_types::{Epoch, MemberId, Position};
+use synod_types::{Epoch, MemberId, MemberKind, Position};
 
 use super::Usage;
 use super::options::{ClusterOptions, parse_ports};
@@ -22,6 +22,12 @@ pub struct Args {
     /// The machine of member 1, of member 2, and so on: names or IP addresses that the others can dial
     #[arg(long, alias = "host", value_name = "HOST,...", value_delimiter = ',', required = true)]
     hosts: Vec<Host>,
+    /// The machines of more members, which vote and hold the log, but have no store; fewer than --hosts
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    log_only: Vec<Host>,
+    /// The machines of more members, which follow the log and serve reads, but never vote
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    standbys: Vec<Host>,
     /// Names under which SQL clients reach a router, to be put in the members' certificates
     #[arg(long = "alias", value_name = "HOST,...", value_delimiter = ',')]
     aliases: Vec<Host>,
@@ -67,6 +73,8 @@ pub fn run(args: Args) -> Result<()> {
         after: args.after,
         ..Plan::local(0, args.port)
     };
+    let plan = plan.with_members(MemberKind::LogOnly, args.log_only)?;
+    let plan = plan.with_members(MemberKind::Standby, args.standbys)?;
     let plan = args.options.apply_to(plan);
     folder.lay_out(&plan)?;
     explain(&folder, &plan)
@@ -74,7 +82,9 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Says how to deploy a cluster that has been laid out for separate machines.
 pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
-    warn_of_shared_hosts(&plan.hosts);
+    let voters =
+        (1..=MemberId::MAX).map(MemberId::new).zip(&plan.hosts).filter(|&(id, _)| plan.kind(id).may_vote());
+    warn_of_shared_hosts(&Vec::from_iter(voters.map(|(_, host)| host.clone())));
 
     say!("Wrote the configuration and certificates. Copy each member's folder to its machine:");
     for (member, host) in folder.members().into_iter().zip(&plan.hosts) {
@@ -88,7 +98,11 @@ pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
     say!("In each copy, run:");
     say!("  synod log --config synod.toml --create    # once, and never again");
     say!("  synod log --config synod.toml");
-    say!("  synod store --config synod.toml");
+    let has_log_only = plan.kinds.values().any(|kind| !kind.has_store());
+    say!(
+        "  synod store --config synod.toml{}",
+        if has_log_only { "           # but not on a log-only member" } else { "" }
+    );
     say!("A router needs router.toml and tls/router:");
     say!("  synod router --config router.toml");
     if let Some(address) = folder.admin()?.binlog {

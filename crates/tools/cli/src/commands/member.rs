@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use synod_client::{Client, Error};
 use synod_config::{Config, ConfigFile, Ports, units};
-use synod_types::{Addresses, Identity, MemberId, Preference};
+use synod_types::{Addresses, Identity, Member, MemberId, MemberKind, Preference};
 
 use super::options::parse_ports;
-use super::{Target, Usage, cert, force, switchover, vouch};
+use super::{Target, Usage, cert, force, stranded, switchover, vouch};
 use crate::layout::{Folder, Host, Process};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Remote};
 
@@ -91,6 +91,11 @@ pub enum Command {
     /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
     /// log among the members that answer, and removes the others. It says what may be lost, and asks, before it changes anything.
     Force(force::Args),
+    /// List the transactions that a forced recovery has left behind in an old member's log
+    ///
+    /// It prints a line of JSON for each, as `synod tail` does. It reads the log's files, so keep the old members
+    /// stopped. The last few lines may be of commits that were never acknowledged.
+    Stranded(stranded::Args),
 }
 
 #[derive(clap::Args)]
@@ -112,6 +117,12 @@ pub struct Newcomer {
     /// With --config: the first of the cluster's 50 ports [default: 4400]
     #[arg(long, value_parser = parse_ports, conflicts_with = "dir")]
     port: Option<Ports>,
+    /// It votes and holds the log, but has no store [default: like the member that it replaces]
+    #[arg(long)]
+    log_only: bool,
+    /// It follows the log and serves reads, but never votes [default: like the member that it replaces]
+    #[arg(long, conflicts_with = "log_only")]
+    standby: bool,
     /// Leave starting its processes to me
     #[arg(long)]
     no_start: bool,
@@ -120,21 +131,39 @@ pub struct Newcomer {
     wait: Duration,
 }
 
+impl Newcomer {
+    fn kind(&self) -> Option<MemberKind> {
+        self.log_only.then_some(MemberKind::LogOnly).or(self.standby.then_some(MemberKind::Standby))
+    }
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { member, target, newcomer } => {
-            let (id, is_started) = add(&target, member, &newcomer).await?;
+            let (id, is_started) = add(&target, member, newcomer.kind(), &newcomer).await?;
             if is_started { wait_for_vote(&target.remote()?, id, newcomer.wait).await } else { Ok(()) }
         }
         Command::Remove { member, target, wait } => remove(&target, member, wait).await,
         Command::Replace { member, with, target, newcomer } => {
             ensure!(with != Some(member), Usage("--with must name another member".into()));
-            let is_out = is_out(&target, &poll(&target.remote()?).await?, member)?;
+            let poll = poll(&target.remote()?).await?;
+            let is_out = is_out(&target, &poll, member)?;
             // The interrupted command has added a member already.
             if is_out && with.is_none() {
                 return remove(&target, member, newcomer.wait).await;
             }
-            let (id, _) = add(&target, with, &newcomer).await?;
+            let is_new = with.is_none_or(|id| poll.member(id).is_err());
+            let kind = newcomer.kind().or(is_new.then(|| poll.kind(member)));
+            // One more log-only member may be too many even for a moment, and the full ones are a majority by themselves.
+            if kind == Some(MemberKind::LogOnly) && !poll.kind(member).has_store() {
+                let id = with.or(next_number(&poll)).unwrap_or(member);
+                choose_host(target.folder()?.as_ref(), &poll, &newcomer)?;
+                remove(&target, member, newcomer.wait).await?;
+                say!("If this is interrupted, finish with `synod member add {id} --log-only`.");
+                add(&target, Some(id), kind, &newcomer).await?;
+                return wait_for_vote(&target.remote()?, id, newcomer.wait).await;
+            }
+            let (id, _) = add(&target, with, kind, &newcomer).await?;
             say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
             wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
             remove(&target, member, newcomer.wait).await
@@ -144,6 +173,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Bar(wish) => set_preference(wish, Preference::Barred).await,
         Command::Allow(wish) => set_preference(wish, Preference::Normal).await,
         Command::Vouch { target } => vouch::run(target).await,
+        Command::Stranded(args) => stranded::run(args).await,
         Command::Force(args) => force::run(args).await,
     }
 }
@@ -182,7 +212,12 @@ async fn confirmed_poll(remote: &Remote) -> Result<ClusterPoll> {
 }
 
 /// Returns the newcomer's number, and whether its processes were started here.
-async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<(MemberId, bool)> {
+async fn add(
+    target: &Target,
+    wanted: Option<MemberId>,
+    kind: Option<MemberKind>,
+    newcomer: &Newcomer,
+) -> Result<(MemberId, bool)> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let poll = confirmed_poll(&remote).await?;
     let id = wanted.or(next_number(&poll)).context("a cluster has at most 9 members: remove one first")?;
@@ -195,6 +230,10 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
                 "member {id} exists already, at {}: choose another number",
                 seen.addresses.log
             );
+            ensure!(
+                kind.is_none_or(|kind| kind == poll.kind(id)),
+                "member {id} exists already, and cannot change its kind: remove it first, or choose another number"
+            );
             if let Some(folder) = &folder {
                 check_not_revoked(folder, &poll, id)?;
             }
@@ -202,9 +241,15 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
             seen.addresses.clone()
         }
         Err(_) => {
-            let addresses = prepare(folder.as_ref(), &poll, id, newcomer)?;
-            remote.insist(TIMEOUT, async |log| log.add_member(id, addresses.clone()).await).await?;
-            say!("Member {id} is a learner, at {}.", addresses.log);
+            let kind = kind.unwrap_or_default();
+            check_layout(&poll, id, kind)?;
+            let addresses = prepare(folder.as_ref(), &poll, id, kind, newcomer)?;
+            remote.insist(TIMEOUT, async |log| log.add_member_as(id, addresses.clone(), kind).await).await?;
+            say!(
+                "Member {id} is a {}, at {}.",
+                if kind.may_vote() { "learner" } else { "standby" },
+                addresses.log
+            );
             addresses
         }
     };
@@ -217,12 +262,31 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
         return Ok((id, false));
     };
     if host.is_loopback() && !newcomer.no_start {
-        folder.start(&Process::of(id)).await?;
+        folder.start(&folder.processes_of(id)).await?;
         return Ok((id, true));
     }
     let own = folder.member_folder(id);
-    say!("Run `synod log` and `synod store` (without --create) on {host}, from {}.", own.display());
+    let commands =
+        Vec::from_iter(folder.processes_of(id).iter().map(|it| format!("`synod {}`", it.command())));
+    let commands = commands.join(" and ");
+    say!("Run {commands} (without --create) on {host}, from {}.", own.display());
     Ok((id, false))
+}
+
+/// The leader refuses the same, but only after the newcomer's files have been written.
+fn check_layout(poll: &ClusterPoll, id: MemberId, kind: MemberKind) -> Result<()> {
+    let current = poll.membership().cloned().unwrap_or_default();
+    ensure!(
+        kind.is_full() || current.level() >= MemberKind::LEVEL,
+        "log-only members and standbys need format level {}: run `synod finish-upgrade` first",
+        MemberKind::LEVEL
+    );
+    let next = current.with(Member { id, vote: None, addresses: Addresses::default() }).with_kind(id, kind);
+    ensure!(
+        kind.has_store() || next.has_enough_stores(),
+        "full members must outnumber log-only ones: add a full member first"
+    );
+    Ok(())
 }
 
 /// An old copy of the cluster's folder has the files of the member that had this number before.
@@ -248,25 +312,42 @@ fn prepare(
     folder: Option<&Folder>,
     poll: &ClusterPoll,
     id: MemberId,
+    kind: MemberKind,
     newcomer: &Newcomer,
 ) -> Result<Addresses> {
-    let is_local = poll.members().all(|(_, seen)| Host::of(&seen.addresses.log).is_loopback());
-    let host = newcomer.host.clone().or((is_local && folder.is_some()).then(Host::loopback));
-    let host = host.ok_or_else(|| Usage("give the new member's machine with --host".into()))?;
+    let host = choose_host(folder, poll, newcomer)?;
     let Some(folder) = folder else {
-        return Ok(host.peer(id, newcomer.port.unwrap_or(Ports(4400))).addresses());
+        return Ok(host.peer(id, kind, newcomer.port.unwrap_or(Ports(4400))).addresses());
     };
     // The folder may know of a removal that a forced recovery undid, and the log of one made without --dir.
     let recorded = folder.record_revocations(&poll.agreed_revocations())?;
     let revoked = recorded.union(poll.membership().cloned().unwrap_or_default().revoked());
     let model = choose_model(folder, poll)?;
-    folder.lay_out_member(id, model, &host, &newcomer.aliases, revoked.oldest_valid(Identity::Member(id)))?;
-    Ok(host.peer(id, folder.ports()?).addresses())
+    folder.lay_out_member(
+        id,
+        kind,
+        model,
+        &host,
+        &newcomer.aliases,
+        revoked.oldest_valid(Identity::Member(id)),
+    )?;
+    Ok(host.peer(id, kind, folder.ports()?).addresses())
+}
+
+fn choose_host(folder: Option<&Folder>, poll: &ClusterPoll, newcomer: &Newcomer) -> Result<Host> {
+    let is_local = poll.members().all(|(_, seen)| Host::of(&seen.addresses.log).is_loopback());
+    let host = newcomer.host.clone().or((is_local && folder.is_some()).then(Host::loopback));
+    Ok(host.ok_or_else(|| Usage("give the new member's machine with --host".into()))?)
 }
 
 /// The member whose settings a newcomer gets. The folder may still have the file of one that was removed without it.
 fn choose_model(folder: &Folder, poll: &ClusterPoll) -> Result<MemberId> {
-    let mut present = folder.members().into_iter().filter(|&id| poll.member(id).is_ok());
+    let mut present = folder.members().into_iter().filter(|&id| poll.member(id).is_ok()).collect::<Vec<_>>();
+    // The settings of a store that never runs may have been left out of date.
+    if present.iter().any(|&id| poll.kind(id).has_store()) {
+        present.retain(|&id| poll.kind(id).has_store());
+    }
+    let mut present = present.into_iter();
     let model = present.next().with_context(|| format!("{folder} has no member to copy from"))?;
     let copied = Config::load_as_written(folder.member_file(model))?;
     for other in present {
@@ -290,7 +371,7 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, limit: Duration) -> Result
         let member = report.member(id).with_context(|| format!("member {id} is not in the cluster"))?;
         // While nothing is committed, any member looks caught up.
         if member.is_healthy() && report.holdup().is_none() {
-            say!("Member {id} has caught up, and votes.");
+            say!("Member {id} has caught up, and {}.", if member.voter { "votes" } else { "serves reads" });
             if let Some(alarm) = report.alarm() {
                 say!("But {alarm}: see `synod status`.");
             }
@@ -329,6 +410,11 @@ async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {
     let poll = poll(&remote).await?;
     is_out(target, &poll, id)?;
     check_majority_without(&ClusterReport::of(&poll), id)?;
+    let remaining = poll.membership().cloned().unwrap_or_default().removing(id);
+    ensure!(
+        poll.member(id).is_err() || !poll.kind(id).is_full() || remaining.has_enough_stores(),
+        "full members must outnumber log-only ones: use `synod member replace {id}`, or remove a log-only member first"
+    );
     leave(&remote, id, limit).await?;
     say!("Member {id} is out of the cluster.");
     let Some(folder) = folder else {
@@ -412,7 +498,9 @@ async fn keep_asking_to_remove(log: &Client, id: MemberId) -> Result<bool, Error
 /// What the removal of `id` is waiting for, and how long that may take.
 fn awaited_copies(report: &ClusterReport, id: MemberId) -> String {
     let staying: Vec<_> = report.members.iter().filter(|member| member.id != id && member.voter).collect();
-    let (wanted, voters) = (staying.len() / 2 + 1, staying.len());
+    let voters = staying.len();
+    let staying = Vec::from_iter(staying.into_iter().filter(|member| member.kind.has_store()));
+    let wanted = if staying.len() < voters { voters.div_ceil(2) } else { voters / 2 + 1 };
     let mut lines = vec![format!(
         "Member {id} can go once {wanted} of the {voters} remaining voters hold a copy of the data."
     )];

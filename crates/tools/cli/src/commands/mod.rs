@@ -20,6 +20,7 @@ mod replay;
 mod restore;
 mod serve;
 mod status;
+mod stranded;
 mod switchover;
 mod tail;
 mod target;

@@ -46,7 +46,7 @@ pub fn log(args: LogArgs) -> Result<()> {
     if args.create {
         let rows = synod_runtime::engine_folder(&config);
         ensure!(
-            config.founded_at.is_none() || rows.is_dir(),
+            config.founded_at.is_none() || !config.has_store() || rows.is_dir(),
             "the cluster is founded with rows, and every founder needs them: {} is missing",
             rows.display()
         );
@@ -65,6 +65,11 @@ pub fn log(args: LogArgs) -> Result<()> {
 
 pub fn store(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    ensure!(
+        config.has_store(),
+        "member {} is log-only, and has no store: run only `synod log`",
+        config.member
+    );
     let claim = begin(config.store.pid_file.as_deref())?;
     system::make_private(&config.store.dir);
     let store = Store { config, config_file: std::path::absolute(args.config)? };

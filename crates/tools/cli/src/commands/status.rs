@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
-use synod_types::{Candidacy, Preference};
+use synod_types::{Candidacy, MemberKind, Preference};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -111,7 +111,7 @@ fn member_row(member: &MemberReport) -> String {
         or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
         standing(member),
         or_dash(member.version()),
-        member.sql.clone(),
+        or_dash(member.kind.has_store().then_some(&member.sql)),
     ])
 }
 
@@ -120,6 +120,7 @@ fn standing(member: &MemberReport) -> String {
     match member.candidacy {
         _ if member.is_unreached => "unreached".into(),
         _ if member.sick.is_some() => "sick".into(),
+        _ if member.kind == MemberKind::Standby => "standby".into(),
         Candidacy { is_drained: true, .. } => "drained".into(),
         Candidacy { preference: Preference::Normal, .. } => "-".into(),
         Candidacy { preference, .. } => word(preference),

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use synod_config::{Config, ConfigFile, Login, Ports, RouterConfig, Setting};
-use synod_types::MemberId;
+use synod_types::{MemberId, MemberKind};
 use tokio::time::{sleep, timeout};
 
 use super::options::{ClusterOptions, parse_ports};
 use crate::engines::{LoginFailure, SqlClient, driver};
-use crate::layout::{Folder, Plan, Process, edit};
+use crate::layout::{Folder, Host, Plan, Process, edit};
 use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, Remote};
 
 const DEFAULT_MEMBERS: u8 = 3;
@@ -32,6 +32,12 @@ pub struct Args {
     /// How many members a new cluster has [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=9))]
     members: Option<u8>,
+    /// How many more members vote and hold the log, but have no store; fewer than --members
+    #[arg(long, value_name = "N")]
+    log_only: Option<u8>,
+    /// How many more members follow the log and serve reads, but never vote
+    #[arg(long, value_name = "N")]
+    standbys: Option<u8>,
     /// The router's port, and the first of 50; member N's SQL port is PORT + N [default: 4400]
     #[arg(long, value_parser = parse_ports)]
     port: Option<Ports>,
@@ -65,7 +71,10 @@ pub async fn run(args: Args) -> Result<()> {
         note_ignored(&args, &folder)?;
         change_settings(&folder, &args.options.settings())?;
     } else {
-        let plan = Plan::local(args.members.unwrap_or(DEFAULT_MEMBERS), args.port.unwrap_or(DEFAULT_PORTS));
+        let here = |count: Option<u8>| vec![Host::loopback(); count.unwrap_or(0).into()];
+        let plan = Plan::local(args.members.unwrap_or(DEFAULT_MEMBERS), args.port.unwrap_or(DEFAULT_PORTS))
+            .with_members(MemberKind::LogOnly, here(args.log_only))?
+            .with_members(MemberKind::Standby, here(args.standbys))?;
         create(
             &folder,
             &args.options.apply_to(Plan { tls: !args.no_tls, adopt: args.adopt.clone(), ..plan }),
@@ -131,7 +140,8 @@ async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()>
     while !started.is_empty() && Instant::now() < deadline {
         let members = ClusterReport::of(&remote.poll(ANSWER_WITHIN).await).members;
         goal = goal.or(members.iter().filter_map(|member| member.chosen).max());
-        if members.iter().filter(is_started).all(|member| member.is_healthy() && member.applied >= goal) {
+        let has_applied = |member: &MemberReport| member.applied >= goal || !member.kind.has_store();
+        if members.iter().filter(is_started).all(|member| member.is_healthy() && has_applied(member)) {
             break;
         }
         sleep(RETRY_AFTER).await;
@@ -216,8 +226,15 @@ fn note_ignored(args: &Args, folder: &Folder) -> Result<()> {
     let (config, options) = (folder.member(folder.members()[0])?, &args.options);
     let user = config.users.first();
     let hash = options.password.as_deref().map(synod_config::PasswordHash::of);
+    let differs = |kind, asked: Option<u8>| {
+        asked.is_some_and(|count| {
+            config.peers.iter().filter(|peer| peer.kind == kind).count() != usize::from(count)
+        })
+    };
     let differences = [
-        ("--members", args.members.is_some_and(|count| usize::from(count) != folder.members().len())),
+        ("--members", differs(MemberKind::Full, args.members)),
+        ("--log-only", differs(MemberKind::LogOnly, args.log_only)),
+        ("--standbys", differs(MemberKind::Standby, args.standbys)),
         ("--port", args.port.is_some() && args.port != Some(folder.ports()?)),
         ("--user", options.user.is_some() && options.user.as_ref() != user.map(|user| &user.name)),
         ("--password", hash.is_some() && hash != user.map(|user| user.password_hash)),
@@ -241,8 +258,8 @@ fn describe(folder: &Folder, started: usize, options: &ClusterOptions) -> Result
     let user = configured_user.or(chosen_user).unwrap_or(login.user.clone());
     // Without a password, the client asks.
     let password = if user == login.user { &login.password } else { chosen_password.unwrap_or_default() };
-    let sql_ports =
-        members.iter().map(|&member| Ok(folder.address(Process::Store(member))?.port().to_string()));
+    let stores = folder.processes().into_iter().filter(|process| matches!(process, Process::Store(_)));
+    let sql_ports = stores.map(|store| Ok(folder.address(store)?.port().to_string()));
 
     say!(
         "Synod takes writes: {} members in {folder}, {started} process{} started. Connect with:\n",

@@ -21,7 +21,7 @@ pub async fn run(args: Args) -> Result<()> {
     let poll = remote.poll(ANSWER_WITHIN).await;
     poll.best_log_node()?;
     let mut stores = Vec::new();
-    for (id, seen) in poll.members() {
+    for (id, seen) in poll.stores() {
         let is_ready = seen.store.as_ref().is_ok_and(|store| store.role != synod_runtime::Role::Recovering);
         if is_ready || !args.skip_unready {
             stores.push((id, seen.addresses.store.clone()));

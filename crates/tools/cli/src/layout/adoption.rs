@@ -57,7 +57,9 @@ impl Folder {
 
     /// Puts the rows in every member's store.
     pub(super) fn give_to_founders(&self, rows: FoundingRows) -> Result<()> {
-        let founders: Vec<_> = self.members().into_iter().map(|id| self.member(id)).collect::<Result<_>>()?;
+        let mut founders: Vec<_> =
+            self.members().into_iter().map(|id| self.member(id)).collect::<Result<_>>()?;
+        founders.retain(Config::has_store);
         synod_runtime::give_rows(&rows.dir, &founders).context("cannot give the members their rows")
     }
 }

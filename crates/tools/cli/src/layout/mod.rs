@@ -68,7 +68,19 @@ impl Folder {
 
     /// Every process that has a configuration here.
     pub fn processes(&self) -> Vec<Process> {
-        self.members().into_iter().flat_map(Process::of).chain(self.front_ends()).collect()
+        self.members()
+            .into_iter()
+            .flat_map(|member| self.processes_of(member))
+            .chain(self.front_ends())
+            .collect()
+    }
+
+    /// A member's log node, and its store unless its configuration says that it has none.
+    pub fn processes_of(&self, member: MemberId) -> Vec<Process> {
+        match self.member(member) {
+            Ok(config) if !config.has_store() => vec![Process::Log(member)],
+            _ => Process::of(member).into(),
+        }
     }
 
     /// Those of the router and the binlog server that have a configuration here.

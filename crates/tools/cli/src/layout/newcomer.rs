@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use synod_config::{Config, ConfigFile};
-use synod_types::{Identity, MemberId, Serial};
+use synod_types::{Identity, MemberId, MemberKind, Serial};
 
 use super::{Folder, Host, Plan};
 
@@ -15,6 +15,7 @@ impl Folder {
     pub fn lay_out_member(
         &self,
         id: MemberId,
+        kind: MemberKind,
         model: MemberId,
         host: &Host,
         aliases: &[Host],
@@ -33,7 +34,7 @@ impl Folder {
         template.store.dir = "store".into();
         self.write_member(template, id, host, &plan, authority.as_ref(), serial)?;
         self.pass_on_generation(&self.member_folder(id))?;
-        self.set_peer(id, Some(host.peer(id, plan.ports)))
+        self.set_peer(id, Some(host.peer(id, kind, plan.ports)))
     }
 
     /// Copies the operator's own files that the configuration of `member` names into the folder of `recipient` in `to`.

@@ -14,7 +14,7 @@ use synod_config::{
     User, VERSION,
 };
 use synod_net::{Authority, CertificateOptions, Identity};
-use synod_types::{ClusterId, Epoch, MemberId, Position, Serial};
+use synod_types::{ClusterId, Epoch, MemberId, MemberKind, Position, Serial};
 
 use super::adoption::FoundingRows;
 use super::certificates::write_secret;
@@ -48,8 +48,14 @@ impl Host {
     }
 
     /// A member on this host, at its usual ports.
-    pub fn peer(&self, id: MemberId, ports: Ports) -> Peer {
-        Peer { id, log: self.at(ports.log(id)), store: self.at(ports.store(id)), sql: self.at(ports.sql(id)) }
+    pub fn peer(&self, id: MemberId, kind: MemberKind, ports: Ports) -> Peer {
+        Peer {
+            id,
+            kind,
+            log: self.at(ports.log(id)),
+            store: self.at(ports.store(id)),
+            sql: self.at(ports.sql(id)),
+        }
     }
 
     /// The address on this host with the port of `local`.
@@ -99,6 +105,8 @@ impl fmt::Display for Host {
 pub struct Plan {
     /// The machine of each founding member, from member 1 on.
     pub hosts: Vec<Host>,
+    /// The founders that are no full members.
+    pub kinds: BTreeMap<MemberId, MemberKind>,
     /// The zone of each host, if there are zones.
     pub zones: BTreeMap<String, String>,
     /// More names for the members' certificates: those under which SQL clients reach a router.
@@ -133,6 +141,7 @@ impl Plan {
     pub fn local(members: u8, ports: Ports) -> Self {
         Self {
             hosts: vec![Host::loopback(); members.into()],
+            kinds: BTreeMap::new(),
             zones: BTreeMap::new(),
             aliases: Vec::new(),
             binlog_host: None,
@@ -148,6 +157,24 @@ impl Plan {
         }
     }
 
+    /// This plan with more founders, of one kind, which get the next numbers.
+    pub fn with_members(mut self, kind: MemberKind, hosts: impl IntoIterator<Item = Host>) -> Result<Self> {
+        for host in hosts {
+            ensure!(
+                self.hosts.len() < MemberId::MAX.into(),
+                "a cluster has at most 9 members of all kinds together"
+            );
+            self.hosts.push(host);
+            self.kinds.insert(MemberId::new(self.hosts.len() as u8), kind);
+        }
+        Ok(self)
+    }
+
+    /// What a founder is for.
+    pub fn kind(&self, id: MemberId) -> MemberKind {
+        self.kinds.get(&id).copied().unwrap_or_default()
+    }
+
     /// A cluster like this, with a new identity.
     pub fn draft(&self) -> Result<Draft> {
         let login = Login {
@@ -161,7 +188,8 @@ impl Plan {
     /// What the members' files have in common, as member 1 would have it on loopback.
     fn template(&self, login: &Login) -> Result<Config> {
         let ids = (1..=MemberId::MAX).map(MemberId::new);
-        let founders: Vec<Peer> = ids.zip(&self.hosts).map(|(id, host)| host.peer(id, self.ports)).collect();
+        let founders: Vec<Peer> =
+            ids.zip(&self.hosts).map(|(id, host)| host.peer(id, self.kind(id), self.ports)).collect();
         let mut config = Config::local(ClusterId(rand::random()), MemberId::new(1), 0, self.ports);
         config.engine = self.engine;
         config.database = Some(self.database.clone());

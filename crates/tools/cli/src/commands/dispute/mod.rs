@@ -200,9 +200,9 @@ fn check_void(poll: &ClusterPoll, position: Position, without_dispute: bool) -> 
     }
     let membership = poll.membership().context("no log node that answers knows the members")?;
     let applied = applied_by(poll, position);
-    let votes = membership.voters().filter(|voter| applied.contains(&voter.member)).count();
+    let votes = membership.voting_stores().filter(|id| applied.contains(id)).count();
     ensure!(
-        votes <= membership.voters().count() / 2,
+        votes <= membership.voting_stores().count() / 2,
         "a majority has applied the record; undo it with another transaction, or restore to the point before it"
     );
     ensure!(
@@ -233,7 +233,7 @@ fn explain_void(poll: &ClusterPoll, stakes: &Stakes, with_dependents: bool) {
         );
     }
     let is_unknown = |(id, seen): &(MemberId, &PolledMember)| seen.store.is_err() && !applied.contains(id);
-    let unknown = Vec::from_iter(poll.members().filter(is_unknown).map(|(id, _)| id));
+    let unknown = Vec::from_iter(poll.stores().filter(is_unknown).map(|(id, _)| id));
     if !unknown.is_empty() {
         say!(
             "Unknown:   no answer from the store of {}. Rows that have applied the record are never",

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use synod_client::View;
 use synod_net::{generation, revocation_list};
 use synod_types::{
-    ForceRefused, Generation, Identity, MemberId, Membership, Recovery, StoreState, Survivor, TxnId,
+    Base, ForceRefused, Generation, Identity, MemberId, Membership, Recovery, StoreState, Survivor,
+    Timestamp, TxnId,
 };
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -59,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
         Err(refusal) => return conclude_again(&args, &remote, refusal).await,
     }
     let mut situation = Situation::of(&remote).await?;
-    explain(&situation.recovery);
+    explain(&situation.recovery, &situation.source().log);
     situation.check(&args).await?;
     if !args.yes {
         ensure!(is_confirmed("force")?, "nothing was changed; to accept the loss, repeat with --yes");
@@ -233,7 +234,11 @@ fn check_stores(args: &Args, poll: &ClusterPoll, recovery: &Recovery) -> Result<
              them, stop that store, and give its folder to `synod init --adopt`. To lose them, repeat with --give-up-rows"
         );
     }
-    let silent = Vec::from_iter(kept(recovery).into_iter().filter(|member| poll.0[member].store.is_err()));
+    let silent = Vec::from_iter(
+        kept(recovery)
+            .into_iter()
+            .filter(|member| poll.0[member].store.is_err() && poll.kind(*member).has_store()),
+    );
     ensure!(
         silent.is_empty(),
         "nothing was changed: the store of {} does not answer, and may hold commits that are in no log. Start it, or \
@@ -243,7 +248,7 @@ fn check_stores(args: &Args, poll: &ClusterPoll, recovery: &Recovery) -> Result<
     Ok(())
 }
 
-fn explain(recovery: &Recovery) {
+fn explain(recovery: &Recovery, log: &Base) {
     let Recovery { source, give_up, safe, in_doubt, stores_ahead, .. } = recovery;
     // First, because there may be thousands, and the rest must stay on the screen.
     if !in_doubt.is_empty() {
@@ -265,6 +270,10 @@ fn explain(recovery: &Recovery) {
     }
     say!("May be lost: any later commit, even if it was acknowledged. How many there are cannot be known");
     say!("             from here. Their IDs will read as aborted, and their positions will be used again.");
+    if log.tip.time > Timestamp(0) {
+        say!("             The last commit that is kept was made at {}.", log.tip.time);
+    }
+    say!("             If an old log turns up, `synod member stranded` lists what it has beyond that.");
     for (member, reaches) in stores_ahead {
         say!(
             "Lost:        member {member}'s store holds commits, as far as position {reaches}, that are in no log."
@@ -272,6 +281,11 @@ fn explain(recovery: &Recovery) {
         if kept(recovery).contains(member) {
             say!("             It will keep those rows in `store/diverged-*`, and be rebuilt.");
         }
+    }
+    let promoted =
+        Vec::from_iter(kept(recovery).into_iter().filter(|&id| !log.membership.kind(id).may_vote()));
+    if !promoted.is_empty() {
+        say!("Promoted:    {}, from standby to full member.", list(&promoted));
     }
     if !give_up.is_empty() {
         say!(
