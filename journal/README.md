@@ -22,6 +22,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [standbys](standbys.md): a copy in another region, promoting it, and listing what was stranded
 - [force](force.md): going on without a majority, and generations that never talk
 - [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
+- [reader-port](reader-port.md): spreading strong reads over replicas, through a router that reads nothing
 - [rounds](rounds.md): a round for each transaction, batches, or pipelined batches
 - [main-number](main-number.md): the main number, and the bottleneck as it moved
 - [before-early-commit](before-early-commit.md): MariaDB beside its peers for a full minute, and how much the host decides

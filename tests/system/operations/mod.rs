@@ -14,6 +14,7 @@ mod membership;
 mod monitoring;
 mod outages;
 mod package;
+mod reader;
 mod routing;
 pub mod runbook;
 mod switchover;

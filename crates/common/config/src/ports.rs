@@ -17,6 +17,11 @@ impl Ports {
         self.at(0)
     }
 
+    /// The router's port for strong reads.
+    pub fn reader(self) -> SocketAddr {
+        self.at(10)
+    }
+
     /// A store's MySQL port.
     pub fn sql(self, member: MemberId) -> SocketAddr {
         self.at(member.get())

@@ -29,6 +29,10 @@ pub struct RouterConfig {
     pub pid_file: Option<PathBuf>,
     /// For SQL clients.
     pub listen: SocketAddr,
+    /// For SQL clients that only read. Their sessions are spread over the healthy replicas.
+    // Off unless given, so that an upgraded router takes no new port; `synod up` and `init` set it. Set it to take reads off
+    // the primary. The gain was not measured. See journal/reader-port.md.
+    pub reader: Option<SocketAddr>,
     /// What those speak.
     #[serde(default, skip_serializing_if = "SqlProtocol::is_default")]
     pub protocol: SqlProtocol,
@@ -87,6 +91,7 @@ impl RouterConfig {
             lease: member.lease,
             pid_file: None,
             listen: ports.router(),
+            reader: Some(ports.reader()),
             protocol: SqlProtocol::of(member.engine),
             metrics: Some(ports.router_metrics()),
             max_connections: member.store.max_connections,
@@ -107,6 +112,7 @@ impl ConfigFile for RouterConfig {
         if self.max_connections == 0 {
             return Err("`max_connections` is 0: allow at least 1".into());
         }
+        self.reader.map_or(Ok(()), |it| check_exposure("reader", it, self.tls.is_some(), "[tls] section"))?;
         check_exposure("listen", self.listen, self.tls.is_some(), "[tls] section")
     }
 

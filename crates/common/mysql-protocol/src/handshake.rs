@@ -100,6 +100,22 @@ pub struct Login {
 impl Login {
     const PREAMBLE_BYTES: usize = 32;
 
+    /// A router writes this into bytes of the preamble that clients leave zero, and that MariaDB ignores. They come before TLS.
+    const STRONG_READS: &[u8] = b"STRONG";
+    const STRONG_READS_AT: std::ops::Range<usize> = 9..15;
+
+    /// Changes the first payload of a login so that the row store makes the session's reads strong, as MariaDB's always are.
+    pub fn ask_for_strong_reads(payload: &mut [u8]) {
+        if let Some(mark) = payload.get_mut(Self::STRONG_READS_AT) {
+            mark.copy_from_slice(Self::STRONG_READS);
+        }
+    }
+
+    /// Whether `payload` has been changed in that way.
+    pub fn asks_for_strong_reads(payload: &[u8]) -> bool {
+        payload.get(Self::STRONG_READS_AT) == Some(Self::STRONG_READS)
+    }
+
     /// Appends the part that comes before the name. Sent alone, it asks for TLS.
     pub fn encode_preamble(capabilities: u32, out: &mut Vec<u8>) {
         out.put_u32_le(capabilities);

@@ -64,6 +64,9 @@ pub struct View {
     /// Below level 4, its log has no forced recovery later than this epoch.
     #[serde(default, with = "Added::<640>")]
     pub last_recovery: Option<Epoch>,
+    /// Whether the store beside this node is a healthy replica that could take over. Only a watcher is told.
+    #[serde(default, with = "Added::<816>")]
+    pub is_fit_to_read: bool,
     // Tag 641 stays unused, since builds of level 3 send it here.
 }
 

@@ -26,6 +26,8 @@ pub struct Route {
     pub logs: Vec<(MemberId, String)>,
     /// The SQL address of each full member among those.
     pub stores: Vec<(MemberId, String)>,
+    /// Those of them that are healthy replicas.
+    pub readers: Vec<(MemberId, String)>,
     /// The highest epoch that any log node which is still believed has ever reported, once they have been weighed.
     pub highest: Option<Epoch>,
     /// What an operator must know, if a forced recovery keeps this process from every member.
@@ -73,9 +75,11 @@ pub async fn follow(
     let mut views = Views::new(credentials.clone(), peers, unreached);
     loop {
         let mut route = Route::default();
-        if let Some(Weighed { views: believed, highest, advice }) = views.weigh() {
+        if let Some(Weighed { views: believed, readers, highest, advice }) = views.weigh() {
             credentials.revoke(&agreed_revocations(&believed));
             route = Route { highest: Some(highest), advice, ..directory.route(believed) };
+            let is_reader = |(member, _): &&(MemberId, String)| readers.contains(&(*member, route.epoch));
+            route.readers = route.stores.iter().filter(is_reader).cloned().collect();
         }
         if publish.borrow().health() != route.health() {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
@@ -172,7 +176,14 @@ mod tests {
         let view = |epoch, primary, port| {
             let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
             let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
-            View { epoch: Epoch(epoch), primary: Some(primary), membership, lease, last_recovery: None }
+            View {
+                epoch: Epoch(epoch),
+                primary: Some(primary),
+                membership,
+                lease,
+                is_fit_to_read: false,
+                last_recovery: None,
+            }
         };
         let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
         let mut leads_to = |views| directory.route(views).primary.unwrap().1;
@@ -190,6 +201,7 @@ mod tests {
             primary: None,
             membership: both.removing(member),
             lease: Duration::from_secs(1),
+            is_fit_to_read: false,
             last_recovery: None,
         };
         assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());

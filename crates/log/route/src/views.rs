@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use synod_client::{Client, Credentials, Identity, OlderRecoveries, View};
 use synod_config::Peer;
-use synod_types::{Epoch, Generation, Hearsay, MemberId, Revocations, Serial};
+use synod_types::{Epoch, Generation, Hearsay, Level, MemberId, Revocations, Serial};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +22,9 @@ const FIRST_WAIT: Duration = Duration::from_secs(5);
 /// The file that names the generation may change while no view does.
 const WEIGH_EVERY: Duration = Duration::from_millis(250);
 
+/// An older row store would not know that a session on a replica wants strong reads.
+const READERS_FROM: Level = Level(4);
+
 /// A member, and an address of its log node.
 type Place = (MemberId, String);
 
@@ -30,6 +33,8 @@ type Place = (MemberId, String);
 pub(crate) struct Weighed {
     /// The present views that count.
     pub views: Vec<View>,
+    /// The senders of those views that are fit to read, and in which epoch.
+    pub readers: Vec<(MemberId, Epoch)>,
     /// The highest epoch that their senders have ever reported.
     pub highest: Epoch,
     /// What an operator must know, if a forced recovery keeps a member from counting.
@@ -194,6 +199,9 @@ impl Views {
             }
             self.waits_until = None;
         }
-        Some(Weighed { views: views.into_iter().map(|(_, view)| view).collect(), highest, advice })
+        let fit =
+            views.iter().filter(|(_, view)| view.is_fit_to_read && view.membership.level() >= READERS_FROM);
+        let readers = fit.map(|(member, view)| (*member, view.epoch)).collect();
+        Some(Weighed { readers, views: views.into_iter().map(|(_, view)| view).collect(), highest, advice })
     }
 }

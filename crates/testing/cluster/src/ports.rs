@@ -1,14 +1,12 @@
 //! Ports that no other test will take, even while the process that uses them is dead.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use crate::Member;
 
 /// Below the ports that the kernel hands to outgoing connections.
 const RANGE: Range<u16> = 20_000..32_750;
-/// No process of a cluster listens at this offset. Holding it is the claim to the whole block.
-const CLAIM: u16 = 10;
 
 /// A cluster's ports, by the first of them.
 #[derive(Clone, Copy, Debug)]
@@ -47,23 +45,24 @@ impl Ports {
 pub struct PortBlock {
     /// The first block.
     pub ports: Ports,
-    _claims: Vec<TcpListener>,
+    /// No process of a cluster uses UDP, so holding a block's first port there is the claim to it.
+    _claims: Vec<UdpSocket>,
 }
 
 impl PortBlock {
     /// Enough for that many clusters.
     pub fn claim(clusters: u16) -> Self {
-        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let bind = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
         let attempt = |_| {
             let last_start = RANGE.end - clusters * Ports::SPAN;
             let first = rand::random_range(RANGE.start..=last_start) / Ports::SPAN * Ports::SPAN;
-            let claims = (0..clusters).map(|block| bind(first + block * Ports::SPAN + CLAIM));
+            let claims = (0..clusters).map(|block| bind(first + block * Ports::SPAN));
             let claims = claims.collect::<Option<Vec<_>>>()?;
             // By connecting, since a socket that we bound could linger in another test's forked child.
             let is_free = |port| std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err();
-            let mut others =
-                (first..first + clusters * Ports::SPAN).filter(|port| port % Ports::SPAN != CLAIM);
-            others.all(is_free).then_some(Self { ports: Ports(first), _claims: claims })
+            (first..first + clusters * Ports::SPAN)
+                .all(is_free)
+                .then_some(Self { ports: Ports(first), _claims: claims })
         };
         (0..1000).find_map(attempt).expect("no block of ports is free")
     }

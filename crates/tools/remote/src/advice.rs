@@ -176,6 +176,7 @@ mod tests {
         MemberReport {
             log_build: None,
             store_build: None,
+            server_version: None,
             id: MemberId::new(id),
             role: if is_up { Role::Replica } else { Role::Down },
             kind: Default::default(),

@@ -57,6 +57,8 @@ pub struct Remote {
     pub login: Option<Login>,
     /// Where binlog readers connect, if the file says.
     pub binlog: Option<String>,
+    /// The router's address for reads, if its file is beside this one.
+    pub reader: Option<String>,
     /// The file's own addresses, which win over the membership's.
     peers: BTreeMap<MemberId, Addresses>,
     /// Each host's zone, as far as the file says.
@@ -102,7 +104,15 @@ impl Remote {
             config.login,
             &config.peers,
         )?;
-        Ok(Self { binlog: config.binlog, zones: config.zones, router: router::beside(file), ..remote })
+        let first_host = config.peers.first().and_then(|peer| peer.sql.rsplit_once(':'));
+        let reader = first_host.and_then(|(host, _)| router::reader_beside(file, host));
+        Ok(Self {
+            binlog: config.binlog,
+            reader,
+            zones: config.zones,
+            router: router::beside(file),
+            ..remote
+        })
     }
 
     fn new(
@@ -120,6 +130,7 @@ impl Remote {
             credentials,
             login,
             binlog: None,
+            reader: None,
             peers,
             zones: BTreeMap::new(),
             memory: Arc::default(),

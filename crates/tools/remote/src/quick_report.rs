@@ -90,6 +90,7 @@ impl Remote {
                 in_touch: true,
                 log_build: is_primary.then(|| leader.build.clone()),
                 store_build: None,
+                server_version: None,
                 awaited: None,
                 sick: None,
                 is_unreached: false,

@@ -129,6 +129,9 @@ pub struct MemberReport {
     pub log_build: Option<Build>,
     /// What its store runs.
     pub store_build: Option<Build>,
+    /// The release of its database server.
+    #[serde(default)]
+    pub server_version: Option<String>,
     /// Why its log node gave no answer.
     pub log_error: Option<String>,
     /// Why its store gave no answer.
@@ -349,6 +352,7 @@ impl MemberReport {
             disks: Disks::of(seen),
             log_build: log.map(|log| log.build.clone()),
             store_build: store.map(|store| store.build.clone()),
+            server_version: store.and_then(|store| store.server_version.clone()),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err().filter(|_| kind.has_store()),
             progress: CatchUpProgress::of(seen, poll, is_behind),

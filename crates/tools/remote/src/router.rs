@@ -16,6 +16,12 @@ pub(crate) fn beside(admin_file: &Path) -> Option<PathBuf> {
     has_run.then(|| admin_file.with_file_name("router.toml"))
 }
 
+/// The address for reads in the router's file beside an operator's. One on every interface is taken to be on `host`.
+pub(crate) fn reader_beside(admin_file: &Path, host: &str) -> Option<String> {
+    let reader = RouterConfig::load(admin_file.with_file_name("router.toml")).ok()?.reader?;
+    Some(if reader.ip().is_unspecified() { format!("{host}:{}", reader.port()) } else { reader.to_string() })
+}
+
 impl Remote {
     /// Adds to `report` whether the router of this folder answers within `limit`.
     pub async fn with_router(

@@ -27,7 +27,9 @@ impl Scene {
     fn speaking(protocol: impl Protocol, lease: Duration) -> Self {
         let listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, (route, routes)) = (listener.address().unwrap(), watch::channel(Route::default()));
-        tokio::spawn(Router::new(protocol, routes, lease, 10, &Metrics::new()).serve(listener));
+        tokio::spawn(
+            Router::new(protocol, routes, lease, 10, &Metrics::new()).serve(Port::Primary, listener),
+        );
         Self { address, route }
     }
 
@@ -95,7 +97,7 @@ async fn a_client_that_leaves_without_a_word_is_not_taken_for_a_refused_one() {
     let router = Router::new(MySql, routes, Duration::from_secs(60), 10, &Metrics::new());
     let relay = async {
         let (client, _, login) = listener.accept().await;
-        router.clone().relay(client, login).await;
+        router.clone().relay(Port::Primary, client, login).await;
     };
     let leave = async {
         let scene = Scene { address, route: route.clone() };

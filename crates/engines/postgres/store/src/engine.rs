@@ -69,6 +69,10 @@ impl Engine for Postgres {
         }
     }
 
+    fn server_version(&self) -> Option<String> {
+        Some(self.instance()?.programs.release.clone())
+    }
+
     fn close(&self) -> Result<(), Fault> {
         match &self.0 {
             State::Empty(port) => {

@@ -109,7 +109,8 @@ async fn open(
         link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };
-    let client = Client { shared, admission, host, id, challenge: Challenge::random() };
+    let mut client =
+        Client { shared, admission, host, id, wants_strong_reads: false, challenge: Challenge::random() };
     let (mut link, login, handshake) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login, handshake.as_ref()).await.and_then(|session| {

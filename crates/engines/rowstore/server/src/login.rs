@@ -30,6 +30,8 @@ pub struct Client {
     pub host: IpAddr,
     pub id: u32,
     pub challenge: Challenge,
+    /// Whether it has come through a router's port for strong reads.
+    pub wants_strong_reads: bool,
 }
 
 pub fn new_link(socket: TcpStream) -> Link {
@@ -39,7 +41,7 @@ pub fn new_link(socket: TcpStream) -> Link {
 impl Client {
     /// Greets the client and reads its login. Gives nothing if the connection ended instead. The attempt
     /// is that of the TLS handshake, if there was one.
-    pub async fn greet(&self, mut link: Link) -> Option<(Link, Login, Option<Attempt>)> {
+    pub async fn greet(&mut self, mut link: Link) -> Option<(Link, Login, Option<Attempt>)> {
         let offered = self.offered_capabilities();
         let role = if self.admission.primary().is_some() { Greeting::PRIMARY } else { "" };
         let version = format!("{SERVER_VERSION}{role}");
@@ -49,6 +51,7 @@ impl Client {
         link.flush().await.ok()?;
 
         let (mut first, mut handshake) = (link.receive_exactly().await, None);
+        self.wants_strong_reads = first.as_ref().is_ok_and(|it| Login::asks_for_strong_reads(&it.payload));
         if let (Ok(packet), Some(tls)) = (&first, &self.shared.tls)
             && Login::asks_for_tls(&packet.payload)
             && let Stream::Plain(socket) = link.stream
@@ -104,6 +107,9 @@ impl Client {
         let who = synod_sql::Login { user, access, host, connection_id: self.id };
         let mut session =
             Session::open(self.shared.runtime.clone(), self.admission.clone(), who, &self.shared.sessions);
+        if self.wants_strong_reads {
+            session.read_latest_by_default();
+        }
         link.attach(&session);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;

@@ -48,6 +48,9 @@ pub struct StoreStatus {
     /// What it runs. On MariaDB that is the library, which is installed apart from the binary.
     #[serde(default, with = "Added::<3>")]
     pub build: Build,
+    /// See [`Engine::server_version`](crate::Engine::server_version).
+    #[serde(default, with = "Added::<815>")]
+    pub server_version: Option<String>,
     /// What it knows of the continuous comparison of rows. A store of an earlier build takes no part in that.
     #[serde(default, with = "Added::<30>")]
     pub comparison: Option<ComparisonStatus>,

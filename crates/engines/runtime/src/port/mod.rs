@@ -133,6 +133,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
     let report = engine.report();
     StoreStatus {
         engine: E::NAME.into(),
+        server_version: engine.server_version(),
         build: Build::this(),
         role: state.role(),
         comparison: Some(state.comparison.status()),

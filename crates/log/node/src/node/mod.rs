@@ -159,6 +159,7 @@ fn view_of(core: &Core, now: Time) -> View {
         membership: core.base().membership.clone(),
         lease: core.config().lease,
         last_recovery: core.last_recovery(),
+        is_fit_to_read: false,
     }
 }
 

@@ -33,6 +33,7 @@ pub struct Args {
 struct Json<'a> {
     #[serde(flatten)]
     report: &'a ClusterReport,
+    reader: &'a Option<String>,
     binlog: &'a Option<String>,
     binlog_listens: Option<bool>,
 }
@@ -47,7 +48,12 @@ pub async fn run(args: Args) -> Result<()> {
             listens(remote.binlog.as_deref())
         );
         let text = match &remote.binlog {
-            binlog if args.json => serde_json::to_string(&Json { report: &report, binlog, binlog_listens })?,
+            binlog if args.json => serde_json::to_string(&Json {
+                report: &report,
+                reader: &remote.reader,
+                binlog,
+                binlog_listens,
+            })?,
             Some(address) if binlog_listens == Some(true) => {
                 format!("{}\n\nBinlog readers connect to {address}.", describe(&report))
             }
@@ -85,7 +91,8 @@ pub fn describe(report: &ClusterReport) -> String {
             "lag",
             "log",
             "as primary",
-            "version",
+            "build",
+            "server",
             "sql",
         ]
         .map(String::from)),
@@ -110,9 +117,16 @@ fn member_row(member: &MemberReport) -> String {
         or_dash(member.lag_ms.map(in_seconds)),
         or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
         standing(member),
-        or_dash(member.version()),
+        or_dash(build(member)),
+        or_dash(member.server_version.as_ref()),
         or_dash(member.kind.has_store().then_some(&member.sql)),
     ])
+}
+
+/// Its release, and the format level that it reads, as in `0.1.0+L4`.
+fn build(member: &MemberReport) -> Option<String> {
+    let level = member.log_build.iter().chain(&member.store_build).map(|build| build.level).min()?;
+    Some(format!("{}+L{level}", member.version()?))
 }
 
 /// What makes it more or less likely to be the primary.
@@ -127,10 +141,12 @@ fn standing(member: &MemberReport) -> String {
     }
 }
 
-fn row([id, role, vote, copy, chosen, applied, lag, log, standing, version, sql]: [String; 11]) -> String {
+fn row(
+    [id, role, vote, copy, chosen, applied, lag, log, standing, build, server, sql]: [String; 12],
+) -> String {
     format!(
         "{id:<6}  {role:<10}  {vote:<4}  {copy:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  \
-         {standing:<10}  {version:<7}  {sql}"
+         {standing:<10}  {build:<8}  {server:<8}  {sql}"
     )
 }
 

@@ -183,7 +183,9 @@ pub fn check_free(plan: &Plan) -> Result<()> {
     };
     let members = (1..=plan.hosts.len() as u8).map(MemberId::new);
     let binlog = driver(plan.engine).has_binlog_server().then(|| [ports.binlog(), ports.binlog_metrics()]);
-    let front_ends = [ports.router(), ports.router_metrics()].into_iter().chain(binlog.into_iter().flatten());
+    let front_ends = [ports.router(), ports.reader(), ports.router_metrics()]
+        .into_iter()
+        .chain(binlog.into_iter().flatten());
     for address in front_ends.chain(members.flat_map(of_member)) {
         TcpListener::bind(address)
             .map_err(|error| anyhow!("cannot use {address} ({error}): choose another --port"))?;
@@ -274,6 +276,9 @@ fn describe(folder: &Folder, started: usize, options: &ClusterOptions) -> Result
         "That port always leads to the primary. The members' own are {}.",
         sql_ports.collect::<Result<Vec<_>>>()?.join(", ")
     );
+    if let Some(reader) = RouterConfig::load(folder.router_file())?.reader {
+        say!("Port {} is for strong reads, which it takes off the primary where it can.", reader.port());
+    }
     if let Some(address) = folder.admin()?.binlog {
         say!("Binlog readers connect to {address}, with the same login.");
     }

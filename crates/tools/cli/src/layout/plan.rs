@@ -271,7 +271,10 @@ impl Folder {
         let mut router = RouterConfig::local(&template, plan.ports);
         router.tls = certificate(Identity::Router, "tls/router")?;
         router.pid_file = Some("router.pid".into());
-        listen_on(&plan.hosts[0], [Some(&mut router.listen), router.metrics.as_mut()]);
+        listen_on(
+            &plan.hosts[0],
+            [Some(&mut router.listen), router.reader.as_mut(), router.metrics.as_mut()],
+        );
         router.save(self.router_file())?;
         let has_binlog = driver(template.engine).has_binlog_server();
         let binlog =
@@ -341,6 +344,7 @@ impl Folder {
         let mut config = RouterConfig {
             pid_file: Some("binlog.pid".into()),
             listen: plan.ports.binlog(),
+            reader: None,
             metrics: Some(plan.ports.binlog_metrics()),
             max_connections: BINLOG_READERS,
             tls: authority.map(|_| TlsFiles::in_folder("tls/binlog")),

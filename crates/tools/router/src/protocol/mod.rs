@@ -27,6 +27,15 @@ pub trait Protocol: Send + Sync + 'static {
         store: TcpStream,
     ) -> impl Future<Output = Option<(TcpStream, Vec<u8>)>> + Send;
 
+    /// The same for a replica that serves, and on which every read will be strong. The default finds none, so that
+    /// readers get the primary.
+    fn probe_replica(&self, _store: TcpStream) -> impl Future<Output = Option<(TcpStream, Vec<u8>)>> + Send {
+        async { None }
+    }
+
+    /// Changes a reader's first `request`, which is whole, so that it asks for strong reads.
+    fn ask_for_strong_reads(&self, _request: &mut [u8]) {}
+
     /// Tells a client why it gets no session. Nothing has been read from it or sent to it yet.
     fn refuse(&self, client: &mut TcpStream, why: Refusal) -> impl Future<Output = io::Result<()>> + Send;
 

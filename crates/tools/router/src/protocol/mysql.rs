@@ -2,7 +2,7 @@
 
 use std::io;
 
-use synod_mysql_protocol::{Greeting, Inbox, Outbox, ServerError, Stream};
+use synod_mysql_protocol::{Greeting, Inbox, Login, Outbox, ServerError, Stream};
 use synod_types::MemberId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -17,15 +17,17 @@ pub struct MySql;
 
 impl Protocol for MySql {
     async fn probe(&self, _: MemberId, store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
-        let (mut stream, mut inbox) = (Stream::Plain(store), Inbox::new(MAX_GREETING_BYTES));
-        let greeting = loop {
-            match inbox.next_packet().ok()? {
-                Some(packet) => break packet.payload,
-                None => stream.receive(&mut inbox).await.ok()?,
-            }
-        };
-        let Stream::Plain(store) = stream else { return None };
-        Greeting::is_of_primary(&greeting).then(|| (store, first_packet(|out| out.extend(&greeting))))
+        read_greeting(store, Greeting::is_of_primary).await
+    }
+
+    async fn probe_replica(&self, store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
+        read_greeting(store, |greeting| Greeting::decode(greeting).is_ok()).await
+    }
+
+    fn ask_for_strong_reads(&self, request: &mut [u8]) {
+        if let [_, _, _, _, payload @ ..] = request {
+            Login::ask_for_strong_reads(payload);
+        }
     }
 
     async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<()> {
@@ -45,6 +47,19 @@ impl Protocol for MySql {
             _ => LoginAnswer::Final,
         }
     }
+}
+
+/// Gives the connection and its greeting, if that `is_wanted`.
+async fn read_greeting(store: TcpStream, is_wanted: fn(&[u8]) -> bool) -> Option<(TcpStream, Vec<u8>)> {
+    let (mut stream, mut inbox) = (Stream::Plain(store), Inbox::new(MAX_GREETING_BYTES));
+    let greeting = loop {
+        match inbox.next_packet().ok()? {
+            Some(packet) => break packet.payload,
+            None => stream.receive(&mut inbox).await.ok()?,
+        }
+    };
+    let Stream::Plain(store) = stream else { return None };
+    is_wanted(&greeting).then(|| (store, first_packet(|out| out.extend(&greeting))))
 }
 
 fn first_packet(payload: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {

@@ -21,6 +21,8 @@ const NEEDED: [&str; 6] = ["postgres", "initdb", "pg_controldata", "pg_checksums
 pub struct Programs {
     folder: PathBuf,
     pub(crate) major: u32,
+    /// Such as `15.14`.
+    pub(crate) release: String,
     /// It is kept open, so that the library which was tried is the one that is loaded.
     pub(crate) library: File,
     pub(crate) account: Account,
@@ -40,7 +42,7 @@ impl Programs {
         if let Some(name) = NEEDED.into_iter().find(|name| !folder.join(name).is_file()) {
             return Err(Error::Refused(format!("cannot find {name} in {}: {advice}", folder.display())));
         }
-        let installed = major_version(&folder.join("postgres"))?;
+        let (installed, release) = version(&folder.join("postgres"))?;
         if let Some(major) = major.filter(|&major| major != installed) {
             return Err(Error::Refused(format!(
                 "the rows belong to PostgreSQL {major}, but {} has version {installed}: install {major}, or set \
@@ -49,7 +51,7 @@ impl Programs {
             )));
         }
         let account = Account::find(config.postgres.account.as_deref())?;
-        Ok(Self { folder, major: installed, library: open_library(config, installed)?, account })
+        Ok(Self { folder, major: installed, release, library: open_library(config, installed)?, account })
     }
 
     /// A command that runs one of them under the server's account.
@@ -71,12 +73,14 @@ impl Programs {
     }
 }
 
-fn major_version(server: &Path) -> Result<u32, Error> {
+/// The major version, and the whole release.
+fn version(server: &Path) -> Result<(u32, String), Error> {
     let cannot = |error| Error::Refused(format!("cannot run {}: {error}", server.display()));
     let output = Command::new(server).arg("--version").output().map_err(cannot)?.stdout;
     let text = String::from_utf8_lossy(&output);
     let major = text.split(|it: char| !it.is_ascii_digit()).find_map(|digits| digits.parse().ok());
-    major.filter(|major| MAJOR_VERSIONS.contains(major)).ok_or_else(|| {
+    let release = text.split_whitespace().find(|word| word.starts_with(|it: char| it.is_ascii_digit()));
+    major.filter(|major| MAJOR_VERSIONS.contains(major)).zip(release.map(String::from)).ok_or_else(|| {
         let (oldest, newest) = MAJOR_VERSIONS.into_inner();
         Error::Refused(format!(
             "Synod runs PostgreSQL {oldest} to {newest}, and {} is `{}`",

@@ -385,11 +385,16 @@ impl Session {
         Ok(())
     }
 
+    /// Makes `latest` the default of `synod_read`, also after a reset.
+    pub fn read_latest_by_default(&mut self) {
+        (self.variables.read_latest, self.variables.is_latest_default) = (true, true);
+    }
+
     /// Rolls back and forgets every setting, as a pool expects. The database stays.
     pub fn reset(&mut self) {
         self.roll_back();
         self.spend_id();
-        self.variables = Variables::new(self.admission.primary().is_some());
+        self.variables = self.variables.defaults();
         (self.last_commit, self.last_error) = (Position(0), None);
     }
 

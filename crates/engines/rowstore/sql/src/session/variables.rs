@@ -187,6 +187,7 @@ pub struct Variables {
     // one client's read on the primary took 2.18 to 2.39 ms with the round, and 0.053 to 0.060 in a trial that skipped it
     // under a lease. See journal/strong-reads.md.
     pub read_latest: bool,
+    pub is_latest_default: bool,
     /// Whether transactions are `READ ONLY` unless they say otherwise.
     pub read_only: bool,
     /// Whether the next transaction alone is `READ ONLY`, if the client has said.
@@ -198,6 +199,12 @@ pub struct Variables {
 }
 
 impl Variables {
+    /// The values that this session began with.
+    pub fn defaults(&self) -> Self {
+        let is_latest_default = self.is_latest_default;
+        Self { read_latest: is_latest_default, is_latest_default, ..Self::new(self.on_primary) }
+    }
+
     pub fn new(on_primary: bool) -> Self {
         Self {
             on_primary,
@@ -209,6 +216,7 @@ impl Variables {
             idle_in_transaction: Duration::ZERO,
             idle: MAX_WAIT,
             read_latest: on_primary,
+            is_latest_default: on_primary,
             read_only: false,
             next_read_only: None,
             select_limit: u64::MAX,
@@ -249,7 +257,7 @@ impl Variables {
 
     /// Every name and value, as `SHOW VARIABLES` spells them.
     pub fn list(&self, global: bool) -> impl Iterator<Item = (&'static str, Value<'static>)> {
-        let variables = if global { Self::new(self.on_primary) } else { self.clone() };
+        let variables = if global { self.defaults() } else { self.clone() };
         VARIABLES.iter().map(move |&(name, kind)| match (kind, variables.get(name, kind)) {
             (Switch(..) | OnReplica, value) => {
                 (name, if value == Value::Int(0) { "OFF" } else { "ON" }.into())
@@ -297,7 +305,7 @@ impl Variables {
 impl plan::Variables for Variables {
     fn variable(&self, name: &str, global: bool) -> Result<Value<'static>> {
         let (name, kind) = find(name)?;
-        Ok(if global { Self::new(self.on_primary).get(name, kind) } else { self.get(name, kind) })
+        Ok(if global { self.defaults().get(name, kind) } else { self.get(name, kind) })
     }
 
     fn has_other_collation(&self) -> bool {
