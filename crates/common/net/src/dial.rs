@@ -5,14 +5,15 @@
 //! dialled anew. And a dial starts fresh connection attempts at a steady pace, instead of waiting for the
 //! kernel to repeat the first.
 
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use synod_types::MemberId;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::{Connection, Credentials, Error, Identity, Purpose, connection, handshake};
+use crate::{Connection, Credentials, Error, Identity, Purpose, connection, handshake, look_up};
 
 /// How often a dial starts a new attempt: a tenth of the default lease. Earlier attempts stay alive, so a
 /// slower link still connects.
@@ -21,7 +22,7 @@ pub(crate) const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
 /// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
 ///
 /// With `user_timeout`, the connection fails once sent bytes have waited that long to be taken. Leave it out
-/// where the other end may rightly stop reading. The dial itself gives up after five seconds.
+/// where the other end may rightly stop reading. The dial itself gives up five seconds after the name is found.
 pub async fn dial<P: Purpose>(
     credentials: &Credentials,
     address: &str,
@@ -29,8 +30,9 @@ pub async fn dial<P: Purpose>(
     purpose: &P,
     user_timeout: Option<Duration>,
 ) -> Result<Connection, Error> {
+    let addresses = resolve(credentials, address).await?;
     let call = async {
-        let socket = connect(&resolve(credentials, address).await?).await?;
+        let socket = keep_connecting(&addresses).await?;
         connection::tune(&socket)?;
         if let Some(user_timeout) = user_timeout {
             connection::set_user_timeout(&socket, user_timeout)?;
@@ -50,10 +52,9 @@ pub async fn dial<P: Purpose>(
 
 /// Resolves `address`. Credentials without TLS are refused for anything but loopback.
 pub(crate) async fn resolve(credentials: &Credentials, address: &str) -> Result<Vec<SocketAddr>, Error> {
-    let found: Vec<_> = lookup_host(address)
+    let found = look_up(address)
         .await
-        .map_err(|error| Error::Setup(format!("`{address}` is not a usable host:port ({error})")))?
-        .collect();
+        .map_err(|error| Error::Setup(format!("`{address}` is not a usable host:port ({error})")))?;
     if credentials.tls().is_none() && !found.iter().all(|address| address.ip().is_loopback()) {
         return Err(Error::Setup(format!(
             "{address} is beyond loopback, which needs TLS; `synod init` makes the certificates"
@@ -62,13 +63,53 @@ pub(crate) async fn resolve(credentials: &Credentials, address: &str) -> Result<
     Ok(found)
 }
 
-async fn connect(addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
+/// A plain connection to `address` (`host:port`), which neither a slow lookup nor one dead address of several holds up.
+pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    connect_to_any(look_up(address).await?).await
+}
+
+/// Tries the next address whenever an attempt has failed or is slow. It fails once all have.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut untried, mut attempts) = (addresses.into_iter(), JoinSet::new());
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        attempts.extend(untried.next().map(TcpStream::connect));
+        match tokio::time::timeout(ATTEMPT_EVERY, attempts.join_next()).await {
+            Ok(None) => return Err(failure),
+            Ok(Some(attempt)) => match attempt? {
+                Ok(socket) => return Ok(socket),
+                Err(error) => failure = error,
+            },
+            Err(_) => {}
+        }
+    }
+}
+
+async fn keep_connecting(addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
     let mut attempts = JoinSet::new();
     loop {
-        let addresses = addresses.to_vec();
-        attempts.spawn(async move { TcpStream::connect(&addresses[..]).await });
+        attempts.spawn(connect_to_any(addresses.to_vec()));
         if let Ok(Some(first)) = tokio::time::timeout(ATTEMPT_EVERY, attempts.join_next()).await {
             return Ok(first.map_err(|_| Error::Closed)??);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_does_not_hide_the_next() {
+        // A listener whose queue is full drops every further call.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (dead, live) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [&dead, &live].map(|it| it.local_addr().unwrap());
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let reached = tokio::time::timeout(Duration::from_secs(60), connect_to_any(addresses.into())).await;
+        assert_eq!(reached.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
     }
 }

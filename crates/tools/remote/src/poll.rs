@@ -92,6 +92,11 @@ impl Remote {
                 }
             }
         }
+        for (_, PolledMember { addresses, log, .. }) in &mut asked {
+            if log.is_err() && synod_net::awaits_lookup(&addresses.log) {
+                *log = Err(format!("the lookup of {} is slow: check the name servers", addresses.log));
+            }
+        }
         self.memory.lock().weigh(&self.credentials, self.peers.keys().copied().collect(), &mut asked);
         // Of several answers for one member the last is kept, so the newest goes there.
         asked.sort_by_key(|(_, polled)| polled.log.as_ref().ok().map(|status| status.view.epoch));

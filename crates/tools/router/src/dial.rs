@@ -81,6 +81,6 @@ impl<P: Protocol> Router<P> {
 }
 
 async fn connect(address: &str) -> Option<TcpStream> {
-    let socket = TcpStream::connect(address).await.ok()?;
+    let socket = synod_net::connect(address).await.ok()?;
     synod_mysql_protocol::tune(&socket).ok().map(|()| socket)
 }

@@ -13,7 +13,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use synod_route::Route;
 use synod_types::MemberId;
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -92,8 +91,9 @@ pub async fn watch(clients: &Clients, route: &watch::Receiver<Route>, publish: w
 /// Gives the members that take no connection.
 async fn try_ports(stores: Vec<(MemberId, String)>) -> Vec<MemberId> {
     let attempts = stores.into_iter().map(|(member, address)| async move {
-        let is_reached = matches!(timeout(CONNECT_WITHIN, TcpStream::connect(address)).await, Ok(Ok(_)));
-        (!is_reached).then_some(member)
+        let is_reached = matches!(timeout(CONNECT_WITHIN, synod_net::connect(&address)).await, Ok(Ok(_)));
+        // A slow name server is no fault of the member's.
+        (!is_reached && !synod_net::awaits_lookup(&address)).then_some(member)
     });
     JoinSet::from_iter(attempts).join_all().await.into_iter().flatten().collect()
 }

@@ -149,7 +149,7 @@ async fn dial(server: &Server) -> Upstream {
     let attempt = async || {
         let route = server.route.borrow().clone();
         let (member, address) = route.primary?;
-        let socket = TcpStream::connect(&address).await.ok()?;
+        let socket = synod_net::connect(&address).await.ok()?;
         tune(&socket).ok()?;
         let mut link = Link::new(Stream::Plain(socket), REQUEST_BYTES);
         let greeting = Greeting::decode(&link.read().await.ok()?.payload).ok()?;

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use synod_types::{Addresses, MemberId};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -53,6 +52,8 @@ pub async fn check_ports(members: BTreeMap<MemberId, Addresses>) -> Result<()> {
 
 /// A frozen process counts, since it may wake. Its kernel takes the connection, and then nothing happens.
 async fn is_held(address: &str) -> bool {
-    let Ok(Ok(mut stream)) = timeout(ANSWER_WITHIN, TcpStream::connect(address)).await else { return false };
+    // A slow name server must not make a member seem to be off.
+    let _ = synod_net::look_up(address).await;
+    let Ok(Ok(mut stream)) = timeout(ANSWER_WITHIN, synod_net::connect(address)).await else { return false };
     !matches!(timeout(HANG_UP_WITHIN, stream.read_u8()).await, Ok(Err(_)))
 }
