@@ -6,7 +6,8 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -14,13 +15,18 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Result};
 
 /// How long the S3 client tries one request. Its default of minutes would hide a wrong address for that long.
 const RETRY_FOR: Duration = Duration::from_secs(20);
+
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// A bucket that has answered before is no wrong address, so a read waits this long for it. A restore may be hours into its work.
+const OUTAGE_LIMIT: Duration = Duration::from_secs(15 * 60);
 
 /// A few writers share a file, each about once a second. So this many lost races in a row mean a server that is at fault.
 const MAX_SWAPS: usize = 50;
@@ -42,6 +48,7 @@ pub struct Place {
     name: String,
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+    has_answered: Arc<AtomicBool>,
 }
 
 impl Place {
@@ -67,7 +74,7 @@ impl Place {
                 (Arc::new(files.with_fsync(true).with_automatic_cleanup(true)), Some(name.clone().into()))
             }
         };
-        Ok(Self { name, store, folder })
+        Ok(Self { name, store, folder, has_answered: Arc::default() })
     }
 
     /// Like [`open`](Self::open), but makes the folder if there is none.
@@ -93,7 +100,25 @@ impl Place {
     }
 
     pub(crate) async fn get(&self, file: &str) -> Result<Option<Bytes>> {
-        Ok(self.get_with_version(file).await?.map(|(bytes, _)| bytes))
+        let began = Instant::now();
+        loop {
+            match self.get_with_version(file).await {
+                // This kind is a timeout, a broken connection or the server's own error, and no refusal.
+                Err(error @ object_store::Error::Generic { .. })
+                    if self.folder.is_none()
+                        && self.has_answered.load(Relaxed)
+                        && began.elapsed() < OUTAGE_LIMIT =>
+                {
+                    tracing::warn!("waiting for {}: {error}", self.name);
+                    tokio::time::sleep(LONGEST_PAUSE).await;
+                }
+                Err(error) => return Err(self.failure(error)),
+                Ok(found) => {
+                    self.has_answered.store(true, Relaxed);
+                    return Ok(found.map(|(bytes, _)| bytes));
+                }
+            }
+        }
     }
 
     /// Replaces a file with what `change` makes of it, unless that is `None`. If another process changes the file
@@ -105,7 +130,8 @@ impl Place {
     ) -> Result<()> {
         let _lock = self.lock_folder().await?;
         for _ in 0..MAX_SWAPS {
-            let (old, version) = self.get_with_version(file).await?.unzip();
+            let (old, version) =
+                self.get_with_version(file).await.map_err(|error| self.failure(error))?.unzip();
             let Some(new) = change(old).await? else { return Ok(()) };
             let mode = match self.folder {
                 Some(_) => PutMode::Overwrite,
@@ -199,13 +225,13 @@ impl Place {
         format!("{}/{file}", self.name)
     }
 
-    async fn get_with_version(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>> {
+    async fn get_with_version(&self, file: &str) -> object_store::Result<Option<(Bytes, UpdateVersion)>> {
         let found = match self.store.get(&Path::from(file)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(|error| self.failure(error))?,
+            found => found?,
         };
         let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: found.meta.version.clone() };
-        Ok(Some((found.bytes().await.map_err(|error| self.failure(error))?, version)))
+        Ok(Some((found.bytes().await?, version)))
     }
 
     async fn lock_folder(&self) -> Result<Option<File>> {
@@ -226,7 +252,8 @@ fn s3(path: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     // This fails only if it has been done before.
     let _ = provider.install_default();
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-    let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+    let retry = RetryConfig { retry_timeout: RETRY_FOR, max_retries: usize::MAX, backoff };
     // Plain HTTP is used only if the operator has named an endpoint that way.
     let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
     Ok(Arc::new(PrefixStore::new(client.build()?, prefix)))
