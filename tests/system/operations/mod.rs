@@ -6,6 +6,7 @@ mod alarms;
 pub mod backup;
 mod commands;
 mod dashboard;
+mod failed_starts;
 mod fleet;
 mod force;
 mod load_shapes;

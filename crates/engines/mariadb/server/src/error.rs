@@ -15,15 +15,19 @@ pub enum Error {
         advice: &'static str,
     },
     /// The operator's option file sets something that Synod must decide.
-    #[error("{} sets `{option}` in a way that is refused because {why}; remove it", file.display())]
+    #[error("{} {}", file.display(), describe_refusals(options))]
     Forbidden {
         /// The file.
         file: PathBuf,
-        /// The option's name, as it is written there. Its value may be a secret.
-        option: String,
-        /// What it would break.
-        why: &'static str,
+        /// Each option's name, as it is written there, and why it is refused. Its value may be a secret.
+        options: Vec<(String, &'static str)>,
     },
+    /// The server would misread the operator's option file.
+    #[error("{} has {}, which the server misreads; save it as plain UTF-8 with line feeds", .0.display(), .1)]
+    Encoding(PathBuf, &'static str),
+    /// The process runs under a user ID that has no name.
+    #[error("user ID {0} has no name, so no backup or rebuild could log in; add it to /etc/passwd")]
+    Nameless(u32),
     /// The server, which describes itself so, is not of the series that Synod knows.
     #[error("Synod needs MariaDB 10.11, and found `{0}`; install that series, or set `mariadb.server`")]
     OtherSeries(String),
@@ -81,4 +85,11 @@ pub enum Error {
 /// Names the file in an I/O error.
 pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |error| Error::File { path: path.into(), error }
+}
+
+fn describe_refusals(options: &[(String, &str)]) -> String {
+    let describe = |(option, why): &(String, &str)| {
+        format!("sets `{option}` in a way that is refused because {why}; remove it")
+    };
+    Vec::from_iter(options.iter().map(describe)).join(". It also ")
 }

@@ -74,7 +74,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Starts in the background those that are not running, and returns them once they listen.
+    /// Starts in the background those that are not running, and returns them once they listen. If one of them fails, the
+    /// others are stopped again.
     pub async fn start(&self, processes: &[Process]) -> Result<Vec<Process>> {
         let deadline = Instant::now() + TIMEOUT;
         let mut children = Vec::new();
@@ -86,10 +87,31 @@ impl Folder {
                 children.push((process, self.spawn(process)?));
             }
         }
-        for (process, child) in &mut children {
-            self.wait_until_listening(*process, child, deadline).await?;
+        let started = Vec::from_iter(children.iter().map(|(process, _)| *process));
+        for &process in &started {
+            loop {
+                // Another program may hold the port, so this counts only if the process has not failed since.
+                let is_listening =
+                    self.pid(process).is_some() && TcpStream::connect(self.address(process)?).await.is_ok();
+                if let Some(failure) = self.find_failure(&mut children)? {
+                    self.stop(&started).await?;
+                    // One that has only just begun has no pid file yet.
+                    children.iter_mut().try_for_each(|(_, child)| child.kill())?;
+                    bail!(failure);
+                }
+                if is_listening {
+                    break;
+                }
+                let output = self.output_file(process);
+                ensure!(
+                    Instant::now() < deadline,
+                    "{process} is not listening yet: see {}",
+                    output.display()
+                );
+                sleep(POLL).await;
+            }
         }
-        Ok(children.into_iter().map(|(process, _)| process).collect())
+        Ok(started)
     }
 
     /// Stops those that are running, and returns how many were.
@@ -119,24 +141,15 @@ impl Folder {
         command.spawn().with_context(|| format!("cannot start {process}"))
     }
 
-    async fn wait_until_listening(
-        &self,
-        process: Process,
-        child: &mut Child,
-        deadline: Instant,
-    ) -> Result<()> {
-        let (address, output) = (self.address(process)?, self.output_file(process));
-        loop {
-            let is_listening = self.pid(process).is_some() && TcpStream::connect(address).await.is_ok();
+    /// Says why one of them has ended, if any has.
+    fn find_failure(&self, children: &mut [(Process, Child)]) -> Result<Option<String>> {
+        for (process, child) in children {
             if child.try_wait()?.is_some() {
-                bail!("{process} stopped at once; {} ends:\n{}", output.display(), self.last_words(process));
+                let (output, words) = (self.output_file(*process), self.last_words(*process));
+                return Ok(Some(format!("{process} stopped at once; {} ends:\n{words}", output.display())));
             }
-            if is_listening {
-                return Ok(());
-            }
-            ensure!(Instant::now() < deadline, "{process} is not listening yet: see {}", output.display());
-            sleep(POLL).await;
         }
+        Ok(None)
     }
 
     async fn stop_together(&self, processes: &[Process]) -> Result<usize> {

@@ -1,0 +1,10 @@
+# A start that failed left processes behind, and named one cause at a time
+
+**How it showed.** After `synod up` had refused an options file, the log nodes and the router ran on. It named only the first refused option, and only after waiting for every process before that store.
+Under a user ID without a name the start succeeded, and no backup or rebuild could ever log in.
+
+**Fix.** `up` watches all that it has started, and stops them if one fails. Processes that ran before are left alone. All refused options are named together.
+A file with a byte-order mark, zero bytes or bare carriage returns is refused. We did not convert it, since the server reads the operator's own file. Files that it includes are not checked.
+A store refuses to start under a user ID without a name.
+
+**Cost.** One member that cannot start now keeps `synod up` from starting the others. Start those by hand if it cannot be mended.
