@@ -24,6 +24,9 @@ The log node is outside that crowd. If a renewal is late, it reads the store's l
 and has used CPU in between. A frozen or deadlocked store is therefore replaced as soon as before. **One that has that many threads, a stuck commit path and busy
 readers now keeps its lease for 8 s,** which is still within 10 s. Safety never rested on the lease.
 
+In a later run two leases still ran out, and one of those pipelines came back 8 s after that. We suppose that it had used up its cover. The 8 s now count from the last time
+that the machine had 200 runnable threads, up to a minute in all. In that run a primary also handed over as [unreached](unreached-primaries.md), so a complaint no longer counts against a store that has lately needed cover.
+
 The watchdog called a disk or the engine stuck after 5 s. While the pipeline itself keeps standing still, each part now gets six times as long.
 
 ## Handovers

@@ -38,6 +38,8 @@ pub struct AttachedStore {
     pub heard_at: Time,
     /// When it was last granted its lease, or renewed it.
     pub renewed_at: Time,
+    /// Until when it counts as overloaded, because this node has had to renew for it.
+    pub crowded_until: Time,
     sender: Sender,
     report: Option<Report>,
     stands: bool,
@@ -65,6 +67,7 @@ impl AttachedStore {
             reads,
             heard_at: now,
             renewed_at: now,
+            crowded_until: now,
             sender,
             report: None,
             stands: false,

@@ -15,8 +15,10 @@ use crate::node::Shared;
 
 const LEAST_THREADS: u64 = 200;
 
-/// A store that has not renewed for this long is taken to be stuck, whatever else it does.
-const LONGEST_COVER: Duration = Duration::from_secs(8);
+/// A store that has not renewed for this long is taken to be stuck, unless as many threads as make a crowd have waited
+/// for a core meanwhile. Even then there is a limit.
+const STUCK_AFTER: Duration = Duration::from_secs(8);
+const LONGEST_COVER: Duration = Duration::from_secs(60);
 
 /// An idle primary renews ten times in a period, so one that has not since the last look is late.
 const LOOKS_PER_PERIOD: u32 = 8;
@@ -25,16 +27,23 @@ const LOOKS_PER_PERIOD: u32 = 8;
 pub async fn run(node: Shared, process: ProcessId) {
     let (interval, me) = (node.config.lease / LOOKS_PER_PERIOD, node.config.member);
     let (mut views, mut before) = (node.look(|node, _| node.view.subscribe()), None);
+    let mut crowd_seen_at = Duration::ZERO;
     while views.wait_for(|view| view.primary == Some(me)).await.is_ok() {
         sleep(interval).await;
         let late_in = node.look(|node, now| {
             let store = node.store.as_ref()?;
-            store.lease().filter(|_| (interval..LONGEST_COVER).contains(&(now - store.renewed_at)))
+            let is_stuck = now >= store.renewed_at.max(crowd_seen_at) + STUCK_AFTER;
+            store
+                .lease()
+                .filter(|_| !is_stuck && (interval..LONGEST_COVER).contains(&(now - store.renewed_at)))
         });
         let Some(epoch) = late_in else {
             before = None;
             continue;
         };
+        if runnable_threads() >= Some(LEAST_THREADS) {
+            crowd_seen_at = node.look(|_, now| now);
+        }
         // The kernel may have to wait for the store's own locks.
         let state = node.background.spawn_blocking(move || process.state()).await.ok().flatten();
         if std::mem::replace(&mut before, state)
@@ -42,9 +51,17 @@ pub async fn run(node: Shared, process: ProcessId) {
             .is_some_and(|(before, now)| is_crowded(before, now))
         {
             // This fails if the lease has ended meanwhile, and it then stays so.
-            let _ = node.update(|node, now| node.core.renew(now, epoch));
+            let _ = node.update(|node, now| {
+                node.store.iter_mut().for_each(|store| store.crowded_until = now + STUCK_AFTER);
+                node.core.renew(now, epoch)
+            });
         }
     }
+}
+
+/// On the whole machine, since a count for one process takes a read for each of its threads.
+fn runnable_threads() -> Option<u64> {
+    std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse().ok()
 }
 
 fn is_crowded(before: ProcessState, now: ProcessState) -> bool {
