@@ -29,6 +29,8 @@ that the machine had 200 runnable threads, up to a minute in all. In that run a 
 
 The watchdog called a disk or the engine stuck after 5 s. While the pipeline itself keeps standing still, each part now gets six times as long.
 
+**That is not always enough.** In the last run, at a load average of over 200, no lease ran out and nobody handed over, but one term still ended because its engine did not respond.
+
 ## Handovers
 
 A primary was sick if it waited four times as long as the others. But on equally crowded cores it always does, since it has more to do, and a fair scheduler

@@ -94,9 +94,11 @@ impl Folder {
                 let is_listening =
                     self.pid(process).is_some() && TcpStream::connect(self.address(process)?).await.is_ok();
                 if let Some(failure) = self.find_failure(&mut children)? {
-                    self.stop(&started).await?;
-                    // One that has only just begun has no pid file yet.
-                    children.iter_mut().try_for_each(|(_, child)| child.kill())?;
+                    // One that has only just begun may have no pid file yet, or miss a SIGTERM.
+                    for (_, child) in &mut children {
+                        child.kill()?;
+                        child.wait()?;
+                    }
                     bail!(failure);
                 }
                 if is_listening {
