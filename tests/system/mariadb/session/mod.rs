@@ -5,4 +5,5 @@ mod hidden_aborts;
 mod id_owners;
 mod ids;
 mod kills;
+mod row_waits;
 mod sessions;

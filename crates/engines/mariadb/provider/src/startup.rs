@@ -19,7 +19,6 @@ use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
 use crate::apply::{fulltext, replay};
 use crate::commit::order::Order;
-use crate::commit::permits::{PERMITS, Permits};
 use crate::commit::sequences::Caches;
 use crate::commit::turn::HAS_BATCH;
 use crate::commit::victims::Victims;
@@ -39,6 +38,7 @@ use crate::state::{Counters, ProviderState};
 pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> {
     logging::init();
     exit_on_panic();
+    crate::tune::start();
     let variable = |name| std::env::var_os(name).map(PathBuf::from).ok_or("start it with `synod store`");
     let paths = [variable(BINARY_VARIABLE)?, variable(CONFIG_VARIABLE)?];
     wsrep::prove_preloading()?;
@@ -52,7 +52,6 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     let metrics = Metrics::new();
     let counter = |name, help| metrics.counter(&format!("synod_mariadb_{name}_total"), help);
     let provider = ProviderState {
-        permits: Permits::new(PERMITS),
         process: Process::new(server.clone(), paths),
         standing: Standing::new(config.member),
         config,
@@ -180,7 +179,7 @@ pub async fn run(provider: &'static ProviderState) {
     let _ = provider.standing.started.set(Some(started.unwrap_or_else(|error| exit(&error))));
     let runtime = provider.standing.runtime().expect("it has just been set");
     tokio::spawn(reads::confirm_rounds(provider, runtime));
-    tokio::spawn(provider.permits.expire());
+    tokio::spawn(crate::admission::expire_permits());
     tokio::spawn(inspect::scrub_on_suspicion(provider));
     tokio::spawn(inspect::follow_unreadable_tables(provider));
     tokio::spawn(inspect::follow_catalog(provider));

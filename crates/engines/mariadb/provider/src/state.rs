@@ -18,7 +18,6 @@ use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
 use crate::catalog::Catalog;
 use crate::commit::order::{Hold, Order};
-use crate::commit::permits::Permits;
 use crate::commit::sequences::Caches;
 use crate::commit::turn::Turns;
 use crate::commit::victims::Victims;
@@ -57,7 +56,6 @@ pub struct ProviderState {
     pub reads: Reads,
     pub sessions: Sessions,
     pub logins: Logins,
-    pub permits: Permits,
     pub victims: Victims,
     pub sql_thread: SqlThread,
     pub inspections: Inspections,

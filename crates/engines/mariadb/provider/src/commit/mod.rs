@@ -17,7 +17,6 @@ pub mod fulltext_turns;
 pub mod ids;
 pub mod key_graph;
 pub mod order;
-pub mod permits;
 pub mod sequencer;
 pub mod sequences;
 pub mod turn;

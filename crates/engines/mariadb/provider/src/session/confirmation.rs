@@ -7,7 +7,7 @@ use crate::reads;
 use crate::session::with;
 use crate::state::ProviderState;
 
-/// If the thread is starting a [one-shot](crate::reads::one_shot) request on the primary, waits for a permit and returns true.
+/// Whether the thread is starting a [one-shot](crate::reads::one_shot) request on the primary.
 pub fn start_one_shot(provider: &'static ProviderState, thread: &Thread) -> bool {
     let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
         && thread.writes_without_snapshot();
@@ -16,15 +16,14 @@ pub fn start_one_shot(provider: &'static ProviderState, thread: &Thread) -> bool
     let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
         return false;
     };
-    let permit = provider.permits.take();
-    with(thread, |local| (local.unconfirmed, local.permit) = (Some(admission), Some(permit)));
+    with(thread, |local| local.unconfirmed = Some(admission));
     true
 }
 
 /// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
 pub fn confirm_late(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let Some(admission) = with(thread, |local| local.unconfirmed.clone()) else { return Ok(()) };
-    with(thread, |local| local.permit = None);
+    crate::admission::give_up_permit();
     reads::wait_for_latest(provider, thread)?;
     with(thread, |local| local.unconfirmed = None);
     if admission.is_over() { Err(provider.standing.role_changed(&admission)) } else { Ok(()) }

@@ -80,7 +80,6 @@ impl Local {
         });
         if ends_request {
             self.freshness.end_request(thread);
-            self.permit = None;
             self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
             self.session.is_at_gate.store(false, Release);

@@ -61,7 +61,8 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
         return true;
     }
     // A session that waits for the log should keep no other out.
-    let session = with(thread, |local| (local.permit = None, local.session.clone()).1);
+    crate::admission::give_up_permit();
+    let session = with(thread, |local| local.session.clone());
     session.is_at_gate.store(true, SeqCst);
     if order.wait_until_chosen(rests_on) {
         session.is_at_gate.store(false, SeqCst);

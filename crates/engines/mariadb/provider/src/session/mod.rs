@@ -25,7 +25,6 @@ use synod_types::{Position, Tip, TxnId};
 use wsrep::Thread;
 
 use crate::client_error::ClientError;
-use crate::commit::permits::Permit;
 use crate::commit::sequencer::Unsettled;
 use crate::engine::MariaDb;
 use crate::reads::freshness::Freshness;
@@ -68,7 +67,6 @@ pub struct Local {
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
-    permit: Option<Permit<'static>>,
     /// The commit whose verdict it has yet to wait for, with what `last_commit` and [`Request::committed`] were before.
     unsettled: Option<(Unsettled, (Position, Option<TxnId>))>,
     pub gate: Gate,
@@ -138,7 +136,6 @@ impl Local {
             prepared_read: None,
             is_in_transaction: false,
             unconfirmed: None,
-            permit: None,
             unsettled: None,
             gate: Gate::default(),
             request,

@@ -32,7 +32,6 @@ pub(super) fn after_commit(thread: &Thread) {
 /// Waits for the verdict, unless the session has it. If a file fails it, the server may answer without finishing its commit.
 pub(super) fn wait(thread: &Thread) -> Result<(), ClientError> {
     let Some((unsettled, before)) = with(thread, |local| local.unsettled.take()) else { return Ok(()) };
-    with(thread, |local| local.permit = None);
     thread.transaction().into_iter().for_each(fulltext_turns::end);
     unsettled
         .wait(thread)

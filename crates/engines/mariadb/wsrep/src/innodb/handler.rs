@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 
 use crate::innodb::changing::Change;
 use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
-use crate::innodb::{cascades, changes, children, generated, old_rows, transaction};
+use crate::innodb::{cascades, changes, children, generated, old_rows, row_locks, transaction};
 use crate::schema::table_cache::release;
 use crate::schema::{alarm, build};
 use crate::server::thread::Isolation;
@@ -39,10 +39,18 @@ const END_OF_FILE: c_int = 137;
 enum Mode {
     /// Under row locks, or not at all.
     Locking,
+    /// Under exclusive row locks, for which the statement waits.
+    Exclusive,
     /// From the snapshot, but only in the current `SELECT` of a stored program or under `LOCK TABLES`.
     PlainForNow,
     /// From the snapshot, until the table is unlocked.
     Plain,
+}
+
+impl Mode {
+    fn locking(wanted: c_int) -> Self {
+        if row_locks::are_exclusive(wanted) { Self::Exclusive } else { Self::Locking }
+    }
 }
 
 const OURS: Methods = Methods {
@@ -81,7 +89,7 @@ struct Subclass {
     /// InnoDB's own.
     own: Methods,
     /// By [`Mode`].
-    tables: [Vec<usize>; 3],
+    tables: [Vec<usize>; 4],
 }
 
 /// Made from the first table that is opened.
@@ -99,7 +107,10 @@ impl Table {
         // SAFETY: the table is alive, and this thread's.
         let methods = unsafe { start_of(self.0) };
         let is_current = |&mode: &Mode| subclass().tables[mode as usize].as_ptr() == methods;
-        [Mode::Plain, Mode::PlainForNow].into_iter().find(is_current).unwrap_or(Mode::Locking)
+        [Mode::Exclusive, Mode::Plain, Mode::PlainForNow]
+            .into_iter()
+            .find(is_current)
+            .unwrap_or(Mode::Locking)
     }
 
     fn set_mode(&self, mode: Mode) {
@@ -108,7 +119,7 @@ impl Table {
     }
 
     fn prepare_read(&self) {
-        if self.mode() != Mode::Locking {
+        if matches!(self.mode(), Mode::Plain | Mode::PlainForNow) {
             guarded(|| ensure_snapshot(&Thread::current()));
         }
     }
@@ -130,7 +141,7 @@ unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memor
             SUBCLASS.get_or_init(|| {
                 // SAFETY: InnoDB has just made it.
                 let (copy, own) = unsafe { derive(table, OURS) };
-                Subclass { own, tables: [copy.clone(), copy.clone(), copy] }
+                Subclass { own, tables: std::array::from_fn(|_| copy.clone()) }
             });
             Table(table).set_mode(Mode::Locking);
             if !share.is_null() {
@@ -176,7 +187,7 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
                 true => [READ, READ_HIGH_PRIORITY].contains(&wanted) && !thread.is_locking_tables(),
                 false => [READ, READ_NO_INSERT].contains(&wanted) && thread.reads_sources_without_locks(),
             };
-            Table(table).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
+            Table(table).set_mode(if is_plain { Mode::Plain } else { Mode::locking(wanted) });
             // With `innodb_snapshot_isolation`, InnoDB takes the snapshot already here. `FLUSH` may wait here.
             let is_guarded = thread.isolation() == Isolation::Serializable && !thread.is_flushing();
             let (rest, position) = if is_guarded { under_guard(own) } else { (own(), 0) };
@@ -217,6 +228,10 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
             unsafe { crate::fulltext::numbering::raise(table) };
         }
         let must_fail = lock == libc::F_UNLCK && build::fails_unlock(table);
+        let is_exclusive = lock == libc::F_WRLCK && Table(table).mode() == Mode::Exclusive;
+        if is_exclusive {
+            row_locks::note_writing(&thread);
+        }
         let error =
             if lock == libc::F_UNLCK { transaction::unlock_table(Thread(thread.0), own) } else { own() };
         snapshot::may_be_dropped();
@@ -224,8 +239,8 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         if is_reading && thread.is_reading_handler() {
             // `HANDLER ... READ` may go on with a scan that an earlier statement started.
             ensure_snapshot(&thread);
-        } else if !is_reading
-            || (thread.isolation() == Isolation::Serializable && !thread.is_autocommitting())
+        } else if !is_exclusive
+            && (!is_reading || (thread.isolation() == Isolation::Serializable && !thread.is_autocommitting()))
         {
             Table(table).set_mode(Mode::Locking);
         }
@@ -259,7 +274,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         if table.mode() != Mode::Plain {
             let is_plain =
                 thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
-            table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });
+            table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::locking(wanted) });
             // A stored function's caller unlocks the table as it ends.
             if is_plain && !thread.has_locked_tables() {
                 snapshot::expect_read();
@@ -369,6 +384,19 @@ unsafe extern "C" fn search(table: Opaque, flags: c_uint, key: c_uint, words: Op
     })
 }
 
+/// A statement or an applier looks a row up by a key.
+unsafe extern "C" fn seek(table: Opaque, record: Opaque, key: Opaque, parts: c_ulong, how: c_int) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        cascades::note_read(table);
+        let own = || (subclass().own.seek)(table, record, key, parts, how);
+        old_rows::read(table, record, || match Table(table).mode() {
+            Mode::Exclusive => row_locks::seek(table, key, parts, how, own),
+            _ => own(),
+        })
+    })
+}
+
 /// Defines the other methods that read a row.
 macro_rules! readers {
     ($($name:ident($($argument:ident: $kind:ty),*) $(after $first:path)?;)*) => {$(
@@ -384,7 +412,6 @@ macro_rules! readers {
 }
 
 readers! {
-    seek(key: Opaque, parts: c_ulong, how: c_int);
     seek_last(key: Opaque, parts: c_ulong);
     read_first();
     read_last();
@@ -429,6 +456,7 @@ unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: b
         return FAILED;
     }
     Table(table).prepare_read();
+    row_locks::note_index(table, index);
     // SAFETY: see above.
     unsafe { (subclass().own.start_index_read)(table, index, is_sorted) }
 }

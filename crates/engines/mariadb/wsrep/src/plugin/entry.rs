@@ -153,6 +153,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         connect_hooks(Calls {
             check_step: |thread, step| provider::<P>().check_step(thread, step),
             observe: |thread, event| provider::<P>().observe(thread, event),
+            observe_locking: |thread, step| provider::<P>().observe_locking(thread, step),
             take_snapshot: |thread, take| provider::<P>().take_snapshot(thread, take),
             log_sequence_step: |thread, table, image, write| {
                 provider::<P>().log_sequence_step(thread, table, image, write)

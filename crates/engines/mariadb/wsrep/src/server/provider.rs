@@ -54,6 +54,25 @@ impl Flags {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Refusal;
 
+/// A step of a session towards an exclusive lock on a row.
+#[derive(Clone, Copy, Debug)]
+pub enum Locking<'a> {
+    /// Its statement is about to use a table whose rows it will lock so.
+    Begins,
+    /// It is about to search for a row.
+    Wants {
+        /// Stands for the table and its index, for as long as the table is in use.
+        index: u64,
+        /// The key, as the statement has spelled it.
+        key: &'a [u8],
+    },
+    /// That search is over.
+    Searched {
+        /// Whether it has found a row, and locked it.
+        has_row: bool,
+    },
+}
+
 /// A step in the life of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
@@ -218,12 +237,16 @@ pub trait Provider: Sized + Send + Sync + 'static {
 
     /// Something has happened to a session.
     fn observe(&self, thread: &Thread, event: Event);
+
+    /// A session is taking that step. It may be kept waiting.
+    fn observe_locking(&self, thread: &Thread, step: Locking);
 }
 
 /// The methods of the [`Provider`] that the hooks call. The wsrep interface has no entry for these.
 pub(crate) struct Calls {
     pub check_step: fn(&Thread, Step) -> Result<(), Refusal>,
     pub observe: fn(&Thread, Event),
+    pub observe_locking: fn(&Thread, Locking),
     pub take_snapshot: fn(&Thread, &mut dyn FnMut()) -> u64,
     pub log_sequence_step: LogSequenceStep,
     pub may_answer: fn(&Thread) -> bool,

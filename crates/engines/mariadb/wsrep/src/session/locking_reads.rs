@@ -13,7 +13,7 @@ use crate::{Step, Thread};
 /// What the server's parser wants of a table for `LOCK IN SHARE MODE`, without and with `SKIP LOCKED`.
 const SHARED: [c_int; 2] = [3, 6];
 /// From here on it wants to write, as for `FOR UPDATE`.
-const FIRST_WRITE: c_int = 7;
+pub(crate) const FIRST_WRITE: c_int = 7;
 
 thread_local! {
     /// The last statement that has asked for row locks.

@@ -15,7 +15,7 @@ use crate::sys::abi::{Buffer, Opaque};
 use crate::sys::symbols::symbols;
 
 /// What the server's parser wants of a table that is read, or read for an update, with `SKIP LOCKED`.
-const SKIPPING_LOCKS: [c_int; 2] = [6, 12];
+pub(crate) const SKIPPING_LOCKS: [c_int; 2] = [6, 12];
 
 thread_local! {
     /// The connection whose timeout is raised.
@@ -34,6 +34,11 @@ pub(crate) fn end_statement(thread: &Thread) {
     if RAISED.take().is_some_and(|connection| connection == thread.connection()) {
         replace_timeout(thread, 1, 0);
     }
+}
+
+/// Whether the thread's statement would wait for a locked row. `NOWAIT` sets the timeout to 0.
+pub(crate) fn waits_for_rows(thread: &Thread) -> bool {
+    !replace_timeout(thread, 0, 0)
 }
 
 /// Returns whether it was `old`, and so has been replaced.

@@ -1,7 +1,7 @@
 //! Limits how many transactions execute at once. When hundreds do, they meet at InnoDB's latches, which wake all of
 //! their waiters at each release, and the server spends its time on that.
 //!
-//! A transaction has a *permit* from its start until it asks to commit. One that takes long is waiting for a lock or a
+//! A transaction has a *permit* from its first write until it commits or sleeps, or its request ends. One that takes long is waiting for a lock or a
 //! disk, or is large, and should keep nobody out. So a permit expires, and the limit can delay but never deadlock.
 
 use std::collections::VecDeque;
@@ -44,10 +44,14 @@ impl Permits {
         Self { limit, state: Mutex::default(), has_waiters: Notify::new() }
     }
 
+    fn limit(&self) -> usize {
+        if cfg!(test) { self.limit } else { crate::tune::PERMITS.get() as usize }
+    }
+
     /// Waits for a permit, behind all who asked earlier.
     pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
-        if state.taken.len() < self.limit {
+        if state.taken.len() < self.limit() {
             return Permit { permits: self, number: state.give_out() };
         }
         let ticket = Ticket::new();
@@ -74,7 +78,7 @@ impl Permits {
     fn free(&self, is_free: impl Fn(u64, Instant) -> bool) {
         let (mut state, mut admitted) = (self.state.lock(), Vec::new());
         state.taken.retain(|&(number, since)| !is_free(number, since));
-        while state.taken.len() < self.limit
+        while state.taken.len() < self.limit()
             && let Some(ticket) = state.waiting.pop_front()
         {
             admitted.push(ticket.answer(state.give_out()));

@@ -1,0 +1,83 @@
+//! Decides when a transaction may run, and when it may ask InnoDB for a row.
+//!
+//! [`permits`] keep hundreds from running at once, and [`lanes`] keep them from waiting inside InnoDB for one row. Both work
+//! from what the server asks of InnoDB, and so serve SQL of any shape.
+//!
+//! All of this is advice. InnoDB still takes every lock, and every wait here ends by itself.
+
+mod lanes;
+mod permits;
+
+use std::cell::RefCell;
+use std::sync::LazyLock;
+
+use wsrep::{Event, Locking, Thread};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::lanes::{Lanes, Runner};
+use self::permits::{Permit, Permits};
+use crate::tune;
+
+static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS));
+static LANES: LazyLock<Lanes> =
+    LazyLock::new(|| Lanes::new(std::thread::available_parallelism().map_or(1, usize::from)));
+
+/// What the thread's transaction has been given.
+#[derive(Default)]
+struct Own {
+    /// Whether it has had its permit. It waits for one only once, before it has locked any row for a write.
+    is_admitted: bool,
+    permit: Option<Permit<'static>>,
+    runner: Runner,
+}
+
+thread_local! {
+    static OWN: RefCell<Own> = RefCell::default();
+}
+
+/// Must run for as long as sessions do.
+pub async fn expire_permits() {
+    PERMITS.expire().await;
+}
+
+/// Waits until the session should go on from this step.
+pub fn admit(thread: &Thread, step: Locking) {
+    OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
+        Locking::Begins if std::mem::replace(is_admitted, true) => {}
+        Locking::Begins => *permit = Some(PERMITS.take()),
+        Locking::Wants { .. } if !tune::LANES.is_on() => {}
+        Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
+            *permit = None;
+            !thread.is_interrupted()
+        }),
+        Locking::Searched { has_row } => LANES.note_search(runner, has_row),
+    });
+}
+
+/// The session is about to wait for the log or for its client.
+pub fn give_up_permit() {
+    OWN.with_borrow_mut(|own| own.permit = None);
+}
+
+/// InnoDB has released the transaction's rows. This wakes nobody, so [`end_transaction`] must follow.
+pub fn pass_batons() {
+    OWN.with_borrow_mut(|own| LANES.pass(&mut own.runner));
+}
+
+/// Gives up all that the thread's transaction has.
+pub fn end_transaction() {
+    OWN.with_borrow_mut(|own| {
+        LANES.leave(&mut own.runner);
+        (own.is_admitted, own.permit) = (false, None);
+    });
+}
+
+pub fn observe(thread: &Thread, event: Event) {
+    match event {
+        Event::StatementEnded { ends_request: true, .. } if !thread.is_autocommitting() => give_up_permit(),
+        Event::StatementEnded { ends_request: true, .. } | Event::Reset | Event::Disconnected => {
+            end_transaction()
+        }
+        _ => {}
+    }
+}
