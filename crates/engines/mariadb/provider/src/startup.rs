@@ -38,7 +38,6 @@ use crate::state::{Counters, ProviderState};
 pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> {
     logging::init();
     exit_on_panic();
-    crate::tune::start();
     let variable = |name| std::env::var_os(name).map(PathBuf::from).ok_or("start it with `synod store`");
     let paths = [variable(BINARY_VARIABLE)?, variable(CONFIG_VARIABLE)?];
     wsrep::prove_preloading()?;

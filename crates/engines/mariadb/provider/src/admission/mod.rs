@@ -16,7 +16,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::lanes::{Lanes, Runner};
 use self::permits::{Permit, Permits};
-use crate::tune;
 
 static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS));
 static LANES: LazyLock<Lanes> =
@@ -45,7 +44,6 @@ pub fn admit(thread: &Thread, step: Locking) {
     OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
         Locking::Begins if std::mem::replace(is_admitted, true) => {}
         Locking::Begins => *permit = Some(PERMITS.take()),
-        Locking::Wants { .. } if !tune::LANES.is_on() => {}
         Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
             *permit = None;
             !thread.is_interrupted()

@@ -44,14 +44,10 @@ impl Permits {
         Self { limit, state: Mutex::default(), has_waiters: Notify::new() }
     }
 
-    fn limit(&self) -> usize {
-        if cfg!(test) { self.limit } else { crate::tune::PERMITS.get() as usize }
-    }
-
     /// Waits for a permit, behind all who asked earlier.
     pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
-        if state.taken.len() < self.limit() {
+        if state.taken.len() < self.limit {
             return Permit { permits: self, number: state.give_out() };
         }
         let ticket = Ticket::new();
@@ -78,7 +74,7 @@ impl Permits {
     fn free(&self, is_free: impl Fn(u64, Instant) -> bool) {
         let (mut state, mut admitted) = (self.state.lock(), Vec::new());
         state.taken.retain(|&(number, since)| !is_free(number, since));
-        while state.taken.len() < self.limit()
+        while state.taken.len() < self.limit
             && let Some(ticket) = state.waiting.pop_front()
         {
             admitted.push(ticket.answer(state.give_out()));

@@ -24,12 +24,17 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::park::spin_for;
-use crate::tune;
 
 const BUCKETS: usize = 4096;
 
 /// A transaction's further rows have no lanes.
 const MAX_ROWS: usize = 16;
+
+/// The longest that a waiter spins. It does not begin if the row is usually held for longer.
+const SPIN: Duration = Duration::from_micros(500);
+
+/// So many at the front of a queue may spin. A thread can take as long to wake as a holder takes to commit.
+const AWAKE: usize = 2;
 
 const LIMITS: Limits =
     Limits { stall: [Duration::from_millis(20), Duration::from_millis(160)], wait: Duration::from_secs(1) };
@@ -159,16 +164,15 @@ impl Lanes {
         row: u64,
         mut may_sleep: impl FnMut() -> bool,
     ) {
-        let spin = Duration::from_micros(tune::SPIN.get());
         let (bucket, arrived) = (self.bucket(row), Instant::now());
         let mut patience = Patience::new(self.limits, arrived, find(&mut lanes, row).releases);
         let (mut is_out_of_the_way, mut is_tired, mut gives_up) = (false, false, false);
-        let mut spin_until = arrived + spin;
+        let mut spin_until = arrived + SPIN;
         loop {
             let lane = find(&mut lanes, row);
             let mut place = lane.queue.iter().position(|it| it.is(me)).expect("only it leaves the queue");
             let is_urgent = me.is_urgent();
-            if is_urgent && tune::JUMP.is_on() {
+            if is_urgent {
                 lane.queue.remove(place);
                 place = lane.queue.iter().take(place).take_while(|it| it.is_urgent()).count();
                 lane.queue.insert(place, me.clone());
@@ -178,12 +182,9 @@ impl Lanes {
             // Rather than leave the row idle, it overtakes those who have yet to wake.
             let is_next = || lane.queue.iter().take(place.min(4)).all(|it| it.is_asleep.load(Relaxed));
             let is_its_turn = lane.baton.is_none() && (is_tired || is_next());
-            let is_near = place < tune::AWAKE.get() as usize || must_stay_awake;
-            let spins = !is_tired && (lane.baton.is_none() || is_near && lane.usual_hold < spin);
+            let is_near = place < AWAKE || must_stay_awake;
+            let spins = !is_tired && (lane.baton.is_none() || is_near && lane.usual_hold < SPIN);
             if is_its_turn || gives_up || patience.is_over(lane.releases) || (must_stay_awake && !spins) {
-                if !is_its_turn {
-                    tune::count(if must_stay_awake { 2 } else { 3 }, 1);
-                }
                 lane.queue.remove(place);
                 lane.baton = Some(me.clone());
                 me.is_urgent.fetch_or(!lane.queue.is_empty(), SeqCst);
@@ -204,7 +205,7 @@ impl Lanes {
                     thread::park_timeout(patience.next_check.saturating_duration_since(Instant::now()));
                 }
                 me.is_asleep.store(false, SeqCst);
-                (is_tired, spin_until) = (false, Instant::now() + spin);
+                (is_tired, spin_until) = (false, Instant::now() + SPIN);
             }
             lanes = bucket.lock();
         }
@@ -217,7 +218,7 @@ impl Lanes {
         }
         while !has_changed() && Instant::now() < until {
             // The holder may be waiting for this very core.
-            if tune::YIELD.is_on() { thread::yield_now() } else { std::hint::spin_loop() }
+            thread::yield_now();
         }
         self.spare_cores.fetch_add(1, Relaxed);
         Instant::now() < until
@@ -255,7 +256,6 @@ impl Lanes {
     }
 
     fn leave_lane(&self, Runner { handle: me, to_wake, .. }: &mut Runner, row: u64) {
-        let spin = Duration::from_micros(tune::SPIN.get());
         let bucket = self.bucket(row);
         let mut lanes = bucket.lock();
         let lane = find(&mut lanes, row);
@@ -266,18 +266,12 @@ impl Lanes {
         lane.baton.take_if(|it| it.is(me));
         if let Some((_, since)) = lane.owner.take_if(|it| it.0.is(me)) {
             lane.releases += 1;
-            tune::count(0, 1);
-            tune::count(1, since.elapsed().as_micros() as u64);
             // One hiccup must not keep the next waiters from spinning.
-            lane.usual_hold = (lane.usual_hold * 3 + since.elapsed().min(spin * 2)) / 4;
+            lane.usual_hold = (lane.usual_hold * 3 + since.elapsed().min(SPIN * 2)) / 4;
         }
         bucket.changes.fetch_add(1, Relaxed);
         // One takes the baton, and the others get ready.
-        let count = 1 + if lane.usual_hold < spin {
-            (tune::AWAKE.get() as usize).min(self.spare_cores.load(Relaxed))
-        } else {
-            0
-        };
+        let count = 1 + if lane.usual_hold < SPIN { AWAKE.min(self.spare_cores.load(Relaxed)) } else { 0 };
         to_wake.extend(lane.queue.iter().take(count).filter(|it| it.is_asleep.load(SeqCst)).cloned());
     }
 }
