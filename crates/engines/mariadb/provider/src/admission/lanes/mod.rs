@@ -31,13 +31,13 @@ const BUCKETS: usize = 4096;
 const MAX_ROWS: usize = 16;
 
 /// The longest that a waiter spins. It does not begin if the row is usually held for longer.
-const SPIN: Duration = Duration::from_micros(500);
+const SPIN: Duration = Duration::from_micros(1500);
 
 /// So many at the front of a queue may spin. A thread can take as long to wake as a holder takes to commit.
 const AWAKE: usize = 2;
 
 const LIMITS: Limits =
-    Limits { stall: [Duration::from_millis(20), Duration::from_millis(160)], wait: Duration::from_secs(1) };
+    Limits { stall: [Duration::from_millis(50), Duration::from_millis(200)], wait: Duration::from_secs(1) };
 
 /// When a waiter gives up.
 #[derive(Clone, Copy)]
@@ -130,9 +130,10 @@ fn find(lanes: &mut [Lane], row: u64) -> &mut Lane {
 
 impl Lanes {
     pub fn new(cores: usize) -> Self {
+        // On up to eight cores, spinning gains nothing: see journal/hot-rows.md.
         Self {
             buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(),
-            spare_cores: (cores / 4).into(),
+            spare_cores: (cores.saturating_sub(8) / 3).into(),
             limits: LIMITS,
         }
     }
@@ -217,8 +218,7 @@ impl Lanes {
             return false;
         }
         while !has_changed() && Instant::now() < until {
-            // The holder may be waiting for this very core.
-            thread::yield_now();
+            std::hint::spin_loop();
         }
         self.spare_cores.fetch_add(1, Relaxed);
         Instant::now() < until
