@@ -97,3 +97,13 @@ async fn the_authority_is_replaced_without_a_failover_and_the_sql_port_follows()
     );
     ledger.check(&cluster).await;
 }
+
+/// The server finds that out only when it listens already.
+#[tokio::test]
+async fn up_names_a_time_zone_that_the_server_does_not_know() {
+    let cluster = crate::mariadb::mariadb(1).create();
+    let options = cluster.folder.path().join("own.cnf");
+    std::fs::write(&options, "[mariadbd]\ndefault_time_zone = Europe/Nowhere\n").unwrap();
+    cluster.edit(1, |config| config.mariadb.options_file = Some(options));
+    cluster.synod("up").await.fails(1, "Europe/Nowhere");
+}

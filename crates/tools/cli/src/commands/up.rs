@@ -117,12 +117,25 @@ pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process
         outcome = ensure_database(client, &router, &login, authority.as_deref()) => outcome.with_context(|| {
             format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
         })?,
+        store = until_no_store_runs(folder, &started) => bail!(
+            "{store} has stopped; {} ends:\n{}", folder.output_file(store).display(), folder.last_words(store)
+        ),
         () = until_a_sole_voter_waits(&remote), if folder.members().len() == 1 => bail!(
             "after a reboot, a cluster of one cannot tell whether its disk is old. If it was not restored from a \
              snapshot or a backup, run `synod member vouch --dir {folder}`"
         ),
     }
     Ok(started)
+}
+
+/// Gives a store that was `started`, once none runs any more. A server can refuse a setting after it has begun to listen.
+async fn until_no_store_runs(folder: &Folder, started: &[Process]) -> Process {
+    let is_store = |process: &Process| matches!(process, Process::Store(_));
+    let Some(store) = started.iter().copied().find(is_store) else { return std::future::pending().await };
+    while folder.processes().into_iter().filter(is_store).any(|it| folder.pid(it).is_some()) {
+        sleep(LOOK_EVERY).await;
+    }
+    store
 }
 
 /// Returns once a member waits for nothing but an operator's word.
