@@ -2392,3 +2392,4 @@ value from its WAL. For the same reason the server itself refuses `wal_level = m
 `mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long` tries both sides of that limit. It times no failover, and nothing plays the case of cold pages, which is still open.
 
 *Check: pending*
+`a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*

@@ -35,6 +35,13 @@ None of these was built.
 - **IDs.** A lookup would call the first record `committed`, even if the build was lost. Nobody is told that ID, and a statement whose ID was asked for beforehand is not built.
 - **Partitions** are left out. Each is a build of its own, and the server's recovery leaves such a change half done, which a power cut would now do to all members at once.
 
+## What was tried
+
+A script altered a parent and its child in turn for 150 s, by index, rebuild and copy, beside two payers whose deletions cascaded. It killed a store 30 times, 15 of them between the two writes of the change's marker.
+159 changes were acknowledged, and 19 lost their connection. None of 3,695 payments was lost, every acknowledged column was there, no member was rebuilt, and `synod verify` passed.
+
+`bench/schema-change` measures the longest gap between payments. On three crowded cores, with 400,000 rows and 500 payments a second, one run gave 81 ms for an index and 131 ms for a rebuild.
+
 ## Wrong guesses
 
 - We took the numbers of the hints that end a copy from memory of 10.11. Release 10.11.19 has one more in between, so each success was taken for a failure. The check before the swap refused it, as it should. The end is now a hint whose number is decades old.

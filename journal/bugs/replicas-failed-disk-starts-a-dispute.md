@@ -12,4 +12,7 @@ The statement ended with error 27 there, and with success on the primary. With t
 
 **Test.** `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` fails each write and sync of a `CREATE TABLE` in turn. Without the fix it ends in a dispute, with error 3. Its first version tried only the first twelve, and passed without the fix.
 
-**What is left,** by a second reading. The rows go to `diverged-*`, from where only an operator takes them back. So if no donor ever returns and the log is trimmed, that store waits. Nothing is deleted.
+**The last copy.** Rows in `diverged-*` come back only by an operator's hand, so the store waited if no donor ever returned. It now only stops, as for any failed write, if the change is atomic and has left the primary's definitions.
+Its next start then judges the rows as after a crash. The test also demands that none are set aside as diverged.
+
+**What is left.** They still go there if the change is not atomic, has left other definitions, or has failed twice without effect. Nothing is deleted.

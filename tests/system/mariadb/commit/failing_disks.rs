@@ -141,6 +141,10 @@ async fn a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute() {
         let has_failed = shim.get(Process::Store(VICTIM), Knob::FailureIn).unwrap() <= 0;
         shim.set(Process::Store(VICTIM), Knob::FailureIn, 0).unwrap();
         if !has_failed {
+            assert!(
+                !cluster.output(store(VICTIM)).contains("diverged"),
+                "only an operator could take those rows back"
+            );
             return assert!(operation > 1, "nothing has failed");
         }
     }

@@ -145,6 +145,11 @@ fn apply_change(
     let has_disk_failed = !has_lacked_room && outcome.errors.iter().copied().any(client_error::is_about_disk);
     if has_succeeded && has_disk_failed && !provider.is_replaying {
         let why = format!("this member's disk has failed in the schema change at position {}", tip.position);
+        // With the primary's definitions, the next start can judge it as after a crash at its end, and the rows stay.
+        let is_whole = !outcome.is_without_effect && ending.is_some_and(|it| it.digest == outcome.digest);
+        if provider.schema.footprint.lock().is_some() && is_whole {
+            provider.process.fail(Fault::Disk(why));
+        }
         provider.process.fail(Fault::Diverged(why));
     }
     recovery::finish(provider, tip, outcome);
