@@ -41,6 +41,15 @@ A script altered a parent and its child in turn for 150 s, by index, rebuild and
 159 changes were acknowledged, and 19 lost their connection. None of 3,695 payments was lost, every acknowledged column was there, no member was rebuilt, and `synod verify` passed.
 
 `bench/schema-change` measures the longest gap between payments. On three crowded cores, with 400,000 rows and 500 payments a second, one run gave 81 ms for an index and 131 ms for a rebuild.
+On 32 cores, before early commit, with 10 million rows and 5,000 payments a second on that table, one run of each gave:
+
+| Change | Took | Longest gap | Taken by the host, of all cores |
+|---|--:|--:|--:|
+| `ADD INDEX` | 19 s | 98 ms | 108 s |
+| `FORCE` | 22 s | 373 ms | 2 s |
+
+To see a rebuild wait, we stopped one replica's building thread, beside about 4,500 updated rows a second. A rebuild of 10 s then went on reading a block every second or two, as designed. Its swap was not timed.
+One of under 2 s had no block to stop at, so it waited at its end for 24 s, and its swap held up writes for 661 ms.
 
 ## Wrong guesses
 
