@@ -57,10 +57,22 @@ async fn an_id_speaks_for_exactly_one_transaction() {
             );
         }
     }
-    session.run("CREATE TEMPORARY TABLE dropped_by_a_pool (a int)").await;
-    let passed_on = session.run(ID).await;
-    session.run("DISCARD ALL").await;
-    assert_eq!(asker.status_of(&passed_on).await, "aborted", "a pool's reset is no payment");
+    // A pool's reset commits the drop of temporary tables. That is no payment, but it can share a transaction with one.
+    for (sql, outcome) in [
+        ("DISCARD ALL", "aborted"),
+        ("DISCARD TEMP", "aborted"),
+        ("RESET ALL; CLOSE ALL; SELECT pg_advisory_unlock_all(); DISCARD TEMP; DISCARD SEQUENCES", "aborted"),
+        ("BEGIN; DISCARD TEMP; COMMIT", "aborted"),
+        ("INSERT INTO t VALUES (400); DISCARD TEMP", "committed"),
+        ("DISCARD TEMP; INSERT INTO t VALUES (401)", "committed"),
+        ("DISCARD TEMP; INSERT INTO t VALUES (402); DISCARD TEMP", "committed"),
+        ("BEGIN; DISCARD TEMP; COMMIT; INSERT INTO t VALUES (403)", "unclear"),
+    ] {
+        session.run("CREATE TEMPORARY TABLE dropped_by_a_pool (a int)").await;
+        let id = session.run(ID).await;
+        session.run(sql).await;
+        assert_eq!(asker.status_of(&id).await, outcome, "{sql}");
+    }
 
     session.run("CREATE TEMPORARY TABLE dropped_at_exit (a int)").await;
     let unused = session.run(ID).await;

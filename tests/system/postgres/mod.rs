@@ -10,4 +10,5 @@ mod large_records;
 mod operations;
 mod payments;
 mod refusals;
+mod snapshots;
 pub mod support;

@@ -62,6 +62,8 @@ async fn a_superuser_can_neither_promote_a_replica_nor_make_a_tablespace() {
     let (primary, admin) =
         (cluster.primary().await, Session::of_admin(&cluster, cluster.ports.router()).await);
     assert_eq!(admin.error_of("CREATE TABLESPACE elsewhere LOCATION '/nonexistent'").await, "0A000");
+    assert_eq!(admin.error_of("CREATE DATABASE numbered TEMPLATE template0 OID 50000").await, "0A000");
+    admin.run("CREATE DATABASE unnumbered TEMPLATE template0").await;
 
     let replica = cluster.others(primary)[0];
     assert!(

@@ -1,17 +1,22 @@
 //! Clusters of PostgreSQL, and sessions on them.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use synod_types::MemberId;
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
 
-use crate::support::{Cluster, DATABASE, PASSWORD, Setup, USER, eventually, store};
+use crate::support::{Cluster, DATABASE, PASSWORD, Setup, USER, eventually, store, wait_until};
+
+/// Lets a test freeze the primary's store for a moment without a failover, even on a busy machine.
+pub const LONG_LEASE: &str = "lease=3s";
 
 /// Three members, with few connections so that they start quickly.
 pub fn setup() -> Setup {
@@ -49,10 +54,36 @@ pub fn data_directory(cluster: &Cluster, member: u8) -> PathBuf {
     cluster.data(store(member)).join("engine/data")
 }
 
+pub fn postmaster(cluster: &Cluster, member: u8) -> String {
+    let file = std::fs::read_to_string(data_directory(cluster, member).join("postmaster.pid")).unwrap();
+    file.lines().next().unwrap().into()
+}
+
 /// Signals a member's postmaster, and none of its children.
 pub fn signal_server(cluster: &Cluster, member: u8, signal: Signal) {
-    let file = std::fs::read_to_string(data_directory(cluster, member).join("postmaster.pid")).unwrap();
-    kill_process(Pid::from_raw(file.lines().next().unwrap().parse().unwrap()).unwrap(), signal).unwrap();
+    kill_process(parse_pid(&postmaster(cluster, member)), signal).unwrap();
+}
+
+fn parse_pid(text: &str) -> Pid {
+    Pid::from_raw(text.parse().unwrap()).unwrap()
+}
+
+/// A server's process that is stopped until this is dropped.
+pub struct Frozen(OwnedFd);
+
+impl Frozen {
+    /// Gives `None` if the process has ended.
+    pub fn new(pid: &str) -> Option<Self> {
+        let process = pidfd_open(parse_pid(pid), PidfdFlags::empty()).ok()?;
+        pidfd_send_signal(&process, Signal::STOP).ok().map(|()| Self(process))
+    }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        // Its store may have killed it.
+        let _ = pidfd_send_signal(&self.0, Signal::CONT);
+    }
 }
 
 /// How a request has failed.
@@ -155,6 +186,27 @@ impl Session {
 
     pub async fn status_of(&self, id: &str) -> String {
         self.run(&format!("SELECT synod_txn_status('{id}')")).await
+    }
+
+    /// Sends the primary one statement that writes WAL. Freezes the session's process, and `others`, while that write waits for
+    /// the log. The log then goes on.
+    pub async fn freeze_at_barrier(
+        self,
+        cluster: &Cluster,
+        sql: &'static str,
+        others: &[&str],
+    ) -> (Vec<Frozen>, JoinHandle<bool>) {
+        let (primary, pid) = (cluster.primary().await, self.run("SELECT pg_backend_pid()").await);
+        cluster.freeze(store(primary));
+        let has_succeeded = tokio::spawn(async move { self.try_run(sql).await.is_ok() });
+        // An idle session waits in `epoll_wait`. The barrier and the server's own locks use a futex.
+        wait_until("the session to wait", async || {
+            std::fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap().contains("futex")
+        })
+        .await;
+        let frozen = others.iter().chain([&&*pid]).map(|pid| Frozen::new(pid).unwrap()).collect();
+        cluster.wake(store(primary));
+        (frozen, has_succeeded)
     }
 
     /// Asks for its statement to be cancelled, by the way that the session has come.

@@ -7,7 +7,7 @@ use std::process::Command;
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
-    utils/builtins.h";
+    utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -16,13 +16,16 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     CritSectionCount proc_exit_inprogress InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
     ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
-    wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetCurrentReplayRecPtr RecoveryInProgress XLogFlush \
+    wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \
     XLogSetAsyncXactLSN XLogBeginInsert XLogRegisterData XLogInsert RmgrIds XLOG_NOOP \
     XactLastCommitEnd synchronous_commit SyncCommitLevel GetTopTransactionIdIfAny CommandCounterIncrement \
     GetCurrentCommandId IsTransactionState IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
     PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
-    ProcessUtility_hook standard_ProcessUtility TransactionStmt DiscardStmt ExecutorEnd_hook standard_ExecutorEnd";
+    ProcessUtility_hook standard_ProcessUtility TransactionStmt CreatedbStmt DefElem ExecutorEnd_hook standard_ExecutorEnd \
+    MyProcPort RmgrTable ParseCommitRecord XLOG_XACT_OPMASK XLOG_XACT_COMMIT XLOG_XACT_COMMIT_PREPARED \
+    ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
+    VirtualXactLockTableInsert VirtualXactLockTableCleanup";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");

@@ -21,6 +21,7 @@ impl SqlState {
     pub const TIMED_OUT: Self = Self(b"55P03");
     pub const TERMINATED: Self = Self(b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(b"57P03");
+    pub const SNAPSHOT_TOO_OLD: Self = Self(b"72000");
     pub const DATA_CORRUPTED: Self = Self(b"XX001");
 
     /// As the server stores it.

@@ -20,8 +20,10 @@ mod mapping;
 mod memory;
 mod note;
 pub mod probe;
+mod recent_commits;
 pub mod shrunk;
 mod slot;
+mod slot_set;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};
@@ -30,7 +32,9 @@ pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
 pub use mapping::Mapping;
 pub use memory::{Door, Memory};
 pub use note::IdNote;
+pub use recent_commits::RecentCommits;
 pub use slot::{Fencing, Slot};
+pub use slot_set::SlotSet;
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 1;
+pub const PROTOCOL: u32 = 2;

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use synod_types::Epoch;
 
 use crate::lsn::SharedLsn;
-use crate::{Bell, Fencing, Lsn, PAGE_BYTES, Slot};
+use crate::{Bell, Fencing, Lsn, PAGE_BYTES, RecentCommits, Slot, SlotSet};
 
 /// PostgreSQL never has more processes than this. Slots that are not used take no memory.
-const SLOTS: usize = 1 << 18;
+pub(crate) const SLOTS: usize = 1 << 18;
 
 /// All fields are atomics, and a process may die between any two steps. So there are no locks.
 #[repr(C)]
@@ -61,6 +61,10 @@ pub struct Memory {
     last_number: AtomicU64,
     /// Tells the tap that a session may have been fenced, and is to be ended.
     pub has_fenced: AtomicU32,
+    /// The processes whose commit may be in the WAL, and is not yet visible to others.
+    pub committing: SlotSet,
+    /// Where the latest commits are in the WAL.
+    pub recent_commits: RecentCommits,
     slots_used: AtomicU32,
     slots: [Slot; SLOTS],
 }

@@ -34,8 +34,8 @@ pub struct Slot {
     pub pid: AtomicU32,
     /// Where the WAL ended after the commit that the claim is about.
     committed_by: SharedLsn,
-    /// It is odd while a commit may be in the WAL and not yet visible to other sessions.
-    commit_steps: AtomicU64,
+    /// Where the WAL ended when the process last joined [`Memory::committing`].
+    pub committing_from: SharedLsn,
     /// What must be chosen before the answer that the session is sending may leave, or 0 if it sends none.
     pub answering: SharedLsn,
 }
@@ -119,18 +119,6 @@ impl Slot {
                 _ => return Some(Fencing::Open),
             };
         }
-    }
-
-    /// Says whether the session is between writing a commit record and showing the commit to other sessions.
-    pub fn set_committing(&self, is_committing: bool) {
-        let steps = self.commit_steps.load(SeqCst);
-        self.commit_steps.store(steps + u64::from((steps % 2 == 1) != is_committing), SeqCst);
-    }
-
-    /// Gives a test for whether any commit that the session is in the middle of now has become visible.
-    pub fn watch_commit(&self) -> impl Fn() -> bool {
-        let steps = self.commit_steps.load(SeqCst);
-        move || steps.is_multiple_of(2) || self.commit_steps.load(SeqCst) != steps
     }
 
     fn change(&self, next: impl FnMut(u64) -> Option<u64>) -> bool {

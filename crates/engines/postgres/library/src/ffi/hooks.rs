@@ -5,7 +5,7 @@ use std::mem::zeroed;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::SeqCst;
 
-use synod_postgres_shared::{Inheritance, probe};
+use synod_postgres_shared::{Inheritance, Lsn, probe};
 
 use super::server::or_raise;
 use super::{interposed, pg, process, socket, wal};
@@ -15,6 +15,7 @@ use crate::session::transaction::{self, End};
 use crate::{gate, session, store, tap};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
+static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
@@ -56,6 +57,8 @@ extern "C" fn _PG_init() {
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
+        let transactions = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_XACT_ID as usize);
+        NEXT_TRANSACTION_REDO = (*transactions).rm_redo.replace(on_transaction_redo);
         pg::RegisterXactCallback(Some(on_transaction), null_mut());
     }
     or_raise(register_tap());
@@ -142,19 +145,46 @@ unsafe extern "C" fn on_utility(
                 pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
                 _ => Utility::Other,
             },
-            pg::T_CallStmt | pg::T_DoStmt | pg::T_DiscardStmt => Utility::SpendsId,
+            pg::T_CallStmt | pg::T_DoStmt => Utility::SpendsId,
+            pg::T_DiscardStmt => Utility::Discard,
+            pg::T_CreatedbStmt if has_option((*node.cast::<pg::CreatedbStmt>()).options, c"oid") => {
+                Utility::CreateDatabaseWithOid
+            }
             pg::T_CreateTableSpaceStmt => Utility::CreateTablespace,
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,
         };
-        let resets_session =
-            (*node).type_ == pg::T_DiscardStmt && (*node.cast::<pg::DiscardStmt>()).target == pg::DISCARD_ALL;
-        or_raise(statement::before_utility(utility));
         let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
-        next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
-        if resets_session {
-            statement::after_discard_all();
+        or_raise(statement::run_utility(utility, || {
+            next(plan, text, is_read_only, context, parameters, environment, receiver, completion)
+        }));
+    }
+}
+
+unsafe fn has_option(options: *const pg::List, name: &CStr) -> bool {
+    // SAFETY: the caller passes a list of options, each of which has a name. An empty list is a null pointer.
+    unsafe {
+        let cells = options
+            .as_ref()
+            .map_or(&[][..], |list| std::slice::from_raw_parts(list.elements, list.length as usize));
+        cells.iter().any(|cell| CStr::from_ptr((*cell.ptr_value.cast::<pg::DefElem>()).defname) == name)
+    }
+}
+
+/// Replays a record about a transaction. A commit is noted before any snapshot can show it.
+unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds a decoded record, which is parsed as the server's own function parses it.
+    unsafe {
+        let record = &*(*reader).record;
+        let operation = u32::from(record.header.xl_info) & pg::XLOG_XACT_OPMASK;
+        if matches!(operation, pg::XLOG_XACT_COMMIT | pg::XLOG_XACT_COMMIT_PREPARED) {
+            let mut commit = zeroed();
+            pg::ParseCommitRecord(record.header.xl_info, record.main_data.cast(), &mut commit);
+            let xid =
+                if operation == pg::XLOG_XACT_COMMIT { record.header.xl_xid } else { commit.twophase_xid };
+            store::memory().recent_commits.push(xid, Lsn((*reader).EndRecPtr));
         }
+        { NEXT_TRANSACTION_REDO }.inspect(|next| next(reader));
     }
 }
 

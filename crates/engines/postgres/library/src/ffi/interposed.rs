@@ -1,4 +1,5 @@
-//! Two functions of the C library, replaced through `LD_PRELOAD` so that the barrier sees them. Each has two names.
+//! Functions of the C library, replaced through `LD_PRELOAD`. The barrier needs `pwrite` and `open`, which have two names
+//! each. Sessions need `recv`, since the server has no hook between reading a request and taking its snapshot.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::{transmute, zeroed};
@@ -6,9 +7,9 @@ use std::sync::OnceLock;
 
 use synod_postgres_shared::PAGE_BYTES;
 
-use super::wal;
-use crate::barrier;
+use super::{pg, wal};
 use crate::refusal::Refusal;
+use crate::{barrier, session};
 
 const PAGE: usize = PAGE_BYTES as usize;
 
@@ -26,7 +27,7 @@ pub(super) fn prove() -> Result<(), Refusal> {
         // SAFETY: the name is a C string.
         library_of(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }) == library_of(prove as _)
     };
-    let are_ours = [c"pwrite", c"pwrite64", c"open", c"open64"].into_iter().all(is_ours);
+    let are_ours = [c"pwrite", c"pwrite64", c"open", c"open64", c"recv"].into_iter().all(is_ours);
     are_ours.then_some(()).ok_or_else(|| Refusal::unfit("its library is not the first in LD_PRELOAD"))
 }
 
@@ -102,4 +103,18 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t)
 unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
     // SAFETY: the arguments are the caller's.
     unsafe { open(path, flags, mode) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn recv(socket: c_int, to: *mut c_void, length: usize, flags: c_int) -> isize {
+    type Recv = unsafe extern "C" fn(c_int, *mut c_void, usize, c_int) -> isize;
+    static FOUND: OnceLock<usize> = OnceLock::new();
+    // SAFETY: that is the function's signature, and the arguments are the caller's. A process has a port only with a client.
+    unsafe {
+        let received = transmute::<usize, Recv>(next(c"recv", &FOUND))(socket, to, length, flags);
+        if received > 0 && pg::MyProcPort.as_ref().is_some_and(|port| port.sock == socket) {
+            session::after_receiving();
+        }
+        received
+    }
 }

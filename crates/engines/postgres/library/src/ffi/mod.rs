@@ -1,6 +1,6 @@
 //! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
 //!
-//! - `server`, `wal`, `socket` and `process` are safe calls into the server and the C library.
+//! - `server`, `wal`, `snapshot`, `socket` and `process` are safe calls into the server and the C library.
 //! - `hooks`, `interposed` and `sql` are the ways in which the server calls the library. They only translate.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
@@ -11,6 +11,7 @@ mod interposed;
 pub mod process;
 pub mod server;
 mod shrinking;
+pub mod snapshot;
 pub mod socket;
 mod sql;
 pub mod wal;
@@ -18,6 +19,16 @@ pub mod wal;
 #[allow(warnings, clippy::all, clippy::undocumented_unsafe_blocks, unsafe_op_in_unsafe_fn)]
 mod pg {
     include!(concat!(env!("OUT_DIR"), "/bindings.rs"));
+
+    /// The item of a list of pointers, if it has exactly one.
+    pub unsafe fn only_item<T>(list: *const List) -> Option<*mut T> {
+        list.as_ref().filter(|list| list.length == 1).map(|list| (*list.elements).ptr_value.cast())
+    }
+
+    /// Whether a running query sends each of its rows straight to the client.
+    pub unsafe fn goes_to_client(query: &QueryDesc) -> bool {
+        query.dest.as_ref().is_some_and(|receiver| matches!(receiver.mydest, DestRemote | DestRemoteExecute))
+    }
 }
 
 const _: () = assert!(

@@ -30,18 +30,29 @@ pub fn is_in_transaction() -> bool {
     unsafe { pg::IsTransactionState() }
 }
 
-/// Whether the open transaction will write a commit record.
-pub fn has_xid() -> bool {
+/// Whether the session is inside `BEGIN`, or in a request with several statements.
+pub fn is_in_block() -> bool {
     // SAFETY: it only reads a variable.
-    unsafe { pg::GetTopTransactionIdIfAny() != 0 }
+    unsafe { pg::IsTransactionBlock() }
 }
 
-/// Whether the open transaction, which is about to commit, has changed or locked any row. Can raise an error.
-pub fn has_changed_rows() -> bool {
+/// The xid of the open transaction, or 0.
+pub fn xid() -> u32 {
+    // SAFETY: it only reads a variable.
+    unsafe { pg::GetTopTransactionIdIfAny() }
+}
+
+/// Whether the open transaction will write a commit record.
+pub fn has_xid() -> bool {
+    xid() != 0
+}
+
+/// A count that starts at 0, and grows whenever the open transaction has changed or locked rows. Can raise an error.
+pub fn count_writes() -> u32 {
     // SAFETY: the server makes the same calls between any two commands. The counter moves only if the last one wrote.
     unsafe {
         pg::CommandCounterIncrement();
-        pg::GetCurrentCommandId(false) > 0
+        pg::GetCurrentCommandId(false)
     }
 }
 
@@ -75,6 +86,12 @@ pub fn ordinary_user() -> Option<u32> {
 pub fn process_index() -> usize {
     // SAFETY: a process that logs in or runs a transaction has an entry in that array.
     unsafe { pg::MyProc.offset_from_unsigned((*pg::ProcGlobal).allProcs) }
+}
+
+/// Whether the process with this [index](process_index) waits for a lock on a row, a table or another object.
+pub fn waits_for_lock(index: usize) -> bool {
+    // SAFETY: the entry exists for as long as the server does. The pointer is only compared, so it may change meanwhile.
+    unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
 /// Has [`crate::session::leave`] called when this process exits.

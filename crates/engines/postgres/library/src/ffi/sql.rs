@@ -1,5 +1,6 @@
 //! The C entry points of the SQL functions. The store's `founding` declares them, all as `STRICT`.
 
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::fmt::Display;
 use std::io::Write;
@@ -10,6 +11,15 @@ use super::pg;
 use super::server::or_raise;
 use crate::session::functions;
 
+thread_local! {
+    static RUNNING_CALL: Cell<*mut pg::Node> = const { Cell::new(std::ptr::null_mut()) };
+}
+
+/// The expression in a plan that has called the function which is running, if any has.
+pub(super) fn running_call() -> *mut pg::Node {
+    RUNNING_CALL.get()
+}
+
 /// Exports a function, and the record by which the server learns its calling convention.
 macro_rules! export {
     ($name:ident, $info:ident, |$call:pat_param| $body:expr) => {
@@ -19,7 +29,9 @@ macro_rules! export {
         }
 
         #[unsafe(no_mangle)]
-        extern "C" fn $name($call: Arguments) -> pg::Datum {
+        extern "C" fn $name(arguments: Arguments) -> pg::Datum {
+            RUNNING_CALL.set(arguments.expression());
+            let $call = arguments;
             $body
         }
     };
@@ -41,6 +53,11 @@ export!(synod_wait, pg_finfo_synod_wait, |call| {
 struct Arguments(pg::FunctionCallInfo);
 
 impl Arguments {
+    fn expression(&self) -> *mut pg::Node {
+        // SAFETY: a function that is called through the catalog always gets its lookup information.
+        unsafe { (*(*self.0).flinfo).fn_expr }
+    }
+
     fn get(&self, index: usize) -> pg::Datum {
         // SAFETY: the server passes as many arguments as it says.
         unsafe { (*self.0).args.as_slice((*self.0).nargs as usize)[index].value }

@@ -121,10 +121,10 @@ pub fn flushed() -> Lsn {
     Lsn(unsafe { pg::GetFlushRecPtr(null_mut()) })
 }
 
-/// Where the record ends that a standby is replaying, or has replayed last.
-pub fn replaying() -> Lsn {
+/// Where the last record ends that a standby has replayed.
+pub fn replayed() -> Lsn {
     // SAFETY: as above.
-    Lsn(unsafe { pg::GetCurrentReplayRecPtr(null_mut()) })
+    Lsn(unsafe { pg::GetXLogReplayRecPtr(null_mut()) })
 }
 
 /// Where this process's last commit record ends.

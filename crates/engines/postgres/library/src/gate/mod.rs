@@ -13,6 +13,7 @@ use self::debt::Debt;
 use crate::ffi::socket::{self, Status};
 use crate::ffi::{process, server};
 use crate::refusal::Refusal;
+use crate::session::visibility;
 use crate::{planted, session, store};
 
 /// A long result waits for the log each time that this much has gathered.
@@ -50,12 +51,14 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     if IS_PASSING.take() {
         return socket::put(kind, body);
     }
-    if kind == b'Z' {
-        session::end_request();
+    match kind {
+        b'Z' => session::end_request(),
+        b'E' => visibility::end_commit(),
+        _ => {}
     }
     let Some(mut held) = HELD.take() else { return Status::OK };
     DEBT.set(DEBT.get().after_message(kind, body));
-    if held.len() + body.len() > MOST_HELD_BYTES && !server::is_in_critical_section() {
+    if held.len() + body.len() > MOST_HELD_BYTES && may_wait() {
         HELD.set(Some(held));
         return release(|| socket::put(kind, body));
     }
@@ -68,9 +71,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
 
 /// Waits until the held messages may leave, hands them to the socket's buffer, and has the socket do `next`.
 pub fn release(next: impl FnOnce() -> Status) -> Status {
-    // The server flushes a debugging message even from inside a write of WAL. Waiting there would keep the very records from
-    // being finished that the wait is for. The next flush sends it.
-    if server::is_in_critical_section() {
+    if !may_wait() {
         return Status::OK;
     }
     let Some(held) = HELD.take() else { return Status::OK };
@@ -96,6 +97,12 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
     held.clear();
     HELD.set(Some(std::mem::take(&mut held)));
     status
+}
+
+/// The server flushes a debugging message even from inside a write of WAL or a commit. To wait there, for the log or for a
+/// client that does not read, would stop all other sessions. The next flush sends the message.
+fn may_wait() -> bool {
+    !server::is_in_critical_section() && !visibility::is_committing()
 }
 
 /// Lets one message through behind those that are held. The socket makes room for it in `send`, and then puts it by way of the gate.

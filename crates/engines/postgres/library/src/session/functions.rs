@@ -5,12 +5,10 @@ use std::time::Duration;
 use synod_postgres_shared::{Answer, Call, Door, Lsn};
 use synod_types::{Outcome, Position, TxnId};
 
-use super::{DOOR, id, transaction};
-use crate::ffi::{server, wal};
+use super::{DOOR, id, transaction, visibility};
+use crate::ffi::{server, snapshot, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
-
-const VISIBILITY_POLL: Duration = Duration::from_micros(100);
 
 /// `synod_role()`
 pub fn role() -> Result<&'static str, Refusal> {
@@ -32,11 +30,11 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
     let id = id.ok_or_else(|| {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
-    let Answer::Outcome(outcome) = store::call(Call::Outcome { id, asker: server::ordinary_user() })? else {
+    let Answer::Outcome(outcome) = ask(Call::Outcome { id, asker: server::ordinary_user() })? else {
         unreachable!("the store answers what it is asked")
     };
     if outcome == Outcome::Committed {
-        wait_for_commits_to_show();
+        visibility::wait_for_commits(store::memory().chosen());
     }
     Ok(outcome)
 }
@@ -52,14 +50,21 @@ pub fn last_commit() -> Result<Position, Refusal> {
     position_from(Call::PositionOf(lsn))
 }
 
-/// `synod_position()`: no commit that the session has seen so far lies beyond it.
+/// `synod_position()`: the statement's snapshot shows no commit beyond it, and on a replica every commit up to it.
 pub fn position() -> Result<Position, Refusal> {
-    if !is_on_primary()? {
-        return position_from(Call::PositionBy(wal::replaying()));
+    let (memory, is_on_primary) = (store::memory(), is_on_primary()?);
+    let end = if is_on_primary { memory.chosen() } else { wal::replayed() };
+    if is_on_primary {
+        // A commit is added to the recent ones just after it has become visible.
+        visibility::wait_for_commits(wal::reserved());
     }
-    let lsn = wal::reserved();
-    store::wait_chosen(lsn);
-    position_from(Call::PositionBy(lsn))
+    let why = "this snapshot is too old to have a known position; ask at the start of the transaction";
+    let extent = memory.recent_commits.extent_of(snapshot::shows, end, memory.slots().len());
+    let extent = extent.ok_or_else(|| Refusal::error(SqlState::SNAPSHOT_TOO_OLD, why))?;
+    if is_on_primary {
+        store::wait_chosen(extent);
+    }
+    position_from(Call::PositionBy(extent))
 }
 
 /// `synod_wait(position, ms)`: the session's next statement sees every commit up to the result.
@@ -79,7 +84,7 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
             format!("this member has not reached position {position}"),
         ));
     }
-    wait_for_commits_to_show();
+    visibility::wait_for_commits(store::memory().chosen());
     Ok(reached)
 }
 
@@ -90,21 +95,13 @@ fn is_on_primary() -> Result<bool, Refusal> {
 }
 
 fn position_from(call: Call) -> Result<Position, Refusal> {
-    match store::call(call)? {
+    match ask(call)? {
         Answer::Position(position) => Ok(position),
         Answer::Outcome(_) => unreachable!("the store answers what it is asked"),
     }
 }
 
-/// A commit can be chosen before its own process has made it visible. Its client hears nothing until then, but one who asks
-/// the log could hear of it and then fail to read it.
-fn wait_for_commits_to_show() {
-    for slot in store::memory().slots() {
-        let is_visible = slot.watch_commit();
-        while !is_visible() {
-            store::vanish_if_over();
-            server::handle_interrupts();
-            std::thread::sleep(VISIBILITY_POLL);
-        }
-    }
+/// A replica's session may be waiting for replay here. If it kept its snapshot, replay would wait for it and then cancel it.
+fn ask(call: Call) -> Result<Answer, Refusal> {
+    snapshot::release_during(|| store::call(call))
 }

@@ -4,6 +4,7 @@ pub mod functions;
 mod id;
 pub mod statement;
 pub mod transaction;
+pub mod visibility;
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,6 +22,7 @@ const PROMOTION_POLL: Duration = Duration::from_millis(2);
 thread_local! {
     /// The door by which the session came in. A process that serves no client has none.
     static DOOR: Cell<Option<Door>> = const { Cell::new(None) };
+    static HAS_RECEIVED: Cell<bool> = const { Cell::new(false) };
     static SLOT: Cell<Option<&'static Slot>> = const { Cell::new(None) };
 }
 
@@ -29,6 +31,9 @@ thread_local! {
 /// A standby that has restarted shows older rows than it did before. So the door stays closed until it has caught up.
 pub fn admit(role: u32) -> Result<(), Refusal> {
     gate::prove()?;
+    if !HAS_RECEIVED.get() {
+        return Err(Refusal::unfit("it reads from its clients in an unknown way"));
+    }
     let door = store::memory().door();
     if door == Door::Closed {
         let why = "this member is still recovering; try again, or use another member";
@@ -43,6 +48,12 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
     DOOR.set(Some(door));
     own_slot().occupy(std::process::id(), role);
     Ok(())
+}
+
+/// Bytes have come from the client, and the server has not seen them yet.
+pub fn after_receiving() {
+    HAS_RECEIVED.set(true);
+    visibility::wait_for_commits(store::memory().chosen());
 }
 
 /// The end of a router's [`probe`].

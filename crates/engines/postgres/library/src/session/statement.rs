@@ -1,24 +1,35 @@
 //! The few statements that the library must know of.
 
-use super::{id, transaction};
+use super::transaction;
 use crate::ffi::{server, wal};
 use crate::refusal::{Refusal, SqlState};
 
 /// A statement other than a query or a change of rows.
 #[derive(Clone, Copy)]
 pub enum Utility {
-    /// `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION`, `CALL` or `DO`; or `DISCARD`, with which a pool passes the session on.
+    /// `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION`, `CALL` or `DO`.
     SpendsId,
+    Discard,
+    CreateDatabaseWithOid,
     CommitPrepared,
     CreateTablespace,
     Vacuum,
     Other,
 }
 
-/// It is about to run.
-pub fn before_utility(utility: Utility) -> Result<(), Refusal> {
+/// Has the server `run` it, unless it is refused.
+pub fn run_utility(utility: Utility, run: impl FnOnce()) -> Result<(), Refusal> {
     match utility {
         Utility::SpendsId => transaction::spend_id(),
+        Utility::Discard => {
+            transaction::discard(run);
+            return Ok(());
+        }
+        // The files are made before their WAL. That is safe only under a number that no later primary can use again.
+        Utility::CreateDatabaseWithOid => {
+            let why = "a Synod cluster chooses the OID of a database itself; leave that option out";
+            return Err(Refusal::error(SqlState::NOT_SUPPORTED, why));
+        }
         Utility::CommitPrepared => transaction::before_commit_prepared()?,
         // Dropping one removes folders before it writes WAL, where the barrier cannot hold it back.
         Utility::CreateTablespace => {
@@ -28,13 +39,8 @@ pub fn before_utility(utility: Utility) -> Result<(), Refusal> {
         Utility::Vacuum if !server::is_in_recovery() => wal::flush(wal::reserved()),
         Utility::Vacuum | Utility::Other => {}
     }
+    run();
     Ok(())
-}
-
-/// `DISCARD ALL` has run, which it does only in a transaction of its own. That may commit the drop of temporary tables, for
-/// which the ID must not speak.
-pub fn after_discard_all() {
-    id::release();
 }
 
 /// An `INSERT`, `UPDATE`, `DELETE` or `MERGE` has run, and may have changed no row.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use synod_postgres_shared::Lsn;
 
-use super::{id, own_slot};
+use super::{id, visibility};
 use crate::ffi::server::{self, CommitMode};
 use crate::ffi::wal;
 use crate::refusal::{Refusal, SqlState};
@@ -17,6 +17,8 @@ thread_local! {
     static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
     /// Whether it has committed a prepared transaction, which writes a commit record for another.
     static FINISHES_PREPARED: Cell<bool> = const { Cell::new(false) };
+    /// Its count of writes after a `DISCARD`, if all of them until then were that statement's.
+    static DISCARDS: Cell<Option<u32>> = const { Cell::new(None) };
     static LAST_COMMIT: Cell<Lsn> = const { Cell::new(Lsn(0)) };
 }
 
@@ -26,6 +28,21 @@ pub fn spend_id() {
     if server::is_in_transaction() {
         SPENDS_ID.set(true);
     }
+}
+
+/// Runs `DISCARD`, with which a pool passes the session on. It may drop temporary tables, and the ID must not speak for that.
+pub fn discard(run: impl FnOnce()) {
+    let has_written = server::has_xid() && DISCARDS.get() != Some(server::count_writes());
+    spend_id();
+    run();
+    DISCARDS.set((!has_written && server::has_xid()).then(server::count_writes));
+}
+
+/// Whether the open transaction is the one that the client has asked an ID for. A read that only steps a sequence is not,
+/// though it commits too.
+fn is_clients_own() -> bool {
+    let writes = server::count_writes();
+    DISCARDS.get().map_or(SPENDS_ID.get() || writes > 0, |discards| writes > discards)
 }
 
 /// Where the session's last commit record ends, or 0.
@@ -40,11 +57,10 @@ pub fn before_commit() -> Result<(), Refusal> {
         return Ok(());
     }
     check_may_commit()?;
-    // A read that only steps a sequence commits too, but it is not the transaction that the client has an ID for.
-    if id::is_held() && (SPENDS_ID.get() || server::has_changed_rows()) {
+    if id::is_held() && is_clients_own() {
         id::name_commit()?;
     }
-    own_slot().set_committing(true);
+    visibility::begin_commit();
     // The gate waits for the log instead, after the locks are gone.
     OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
     Ok(())
@@ -53,8 +69,11 @@ pub fn before_commit() -> Result<(), Refusal> {
 /// The same for `COMMIT PREPARED`. An ID speaks for the `PREPARE TRANSACTION`, and never for this.
 pub fn before_commit_prepared() -> Result<(), Refusal> {
     check_may_commit()?;
-    own_slot().set_committing(true);
-    FINISHES_PREPARED.set(true);
+    // In a block the statement fails, and after a savepoint that would not end the transaction.
+    if !server::is_in_block() && !server::is_in_recovery() {
+        visibility::begin_commit();
+        FINISHES_PREPARED.set(true);
+    }
     Ok(())
 }
 
@@ -84,16 +103,20 @@ pub fn after(end: End) {
         server::replace_commit_mode(mode);
     }
     let (spends_id, finishes_prepared) = (SPENDS_ID.take(), FINISHES_PREPARED.take());
-    if own_mode.is_some() || finishes_prepared {
-        own_slot().set_committing(false);
-    }
+    DISCARDS.set(None);
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
     gate::note_transaction(commit);
     if end == End::Aborted {
+        visibility::end_commit();
         return id::after_abort();
     }
     // The server does not say where the records of a prepared transaction end, so a later LSN stands in.
     let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
+    if let (Some(lsn), End::Committed) = (written, end) {
+        // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
+        store::memory().recent_commits.push(server::xid(), lsn);
+    }
+    visibility::end_commit();
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));
     id::after_commit(LAST_COMMIT.get(), spends_id);
 }

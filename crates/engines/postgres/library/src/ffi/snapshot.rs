@@ -1,0 +1,51 @@
+//! Calls about the snapshot of the running statement.
+
+use std::mem::zeroed;
+
+use super::{pg, server, sql};
+
+/// Whether it shows the commit of `xid`. It always shows 0. Can raise an error.
+pub fn shows(xid: u32) -> bool {
+    // SAFETY: the server calls a SQL function only with a snapshot.
+    unsafe { !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot()) }
+}
+
+/// Runs `wait`. On a standby, replay does not wait for the session meanwhile, provided that nothing will read from its snapshot.
+pub fn release_during<T>(wait: impl FnOnce() -> T) -> T {
+    if !server::is_in_recovery() || !is_unused() {
+        return wait();
+    }
+    // SAFETY: a process may clear its own `xmin` at any time. The lock is taken again as it was, and if `wait` raises an error,
+    // the end of the transaction finds none to release, which is allowed.
+    unsafe {
+        (*pg::MyProc).xmin = 0;
+        // Replay may have found the snapshot already. It then waits for the lock on the transaction's virtual ID.
+        let id =
+            pg::VirtualTransactionId { localTransactionId: (*pg::MyProc).fpLocalTransactionId, ..zeroed() };
+        pg::VirtualXactLockTableCleanup();
+        let result = wait();
+        pg::VirtualXactLockTableInsert(id);
+        result
+    }
+}
+
+/// Whether the client's whole statement is the running call of a Synod function, and its snapshot is the session's only one.
+fn is_unused() -> bool {
+    // SAFETY: the active portal's query and plan are alive while it runs. A target list holds target entries.
+    unsafe {
+        let Some(query) = pg::ActivePortal.as_ref().and_then(|portal| portal.queryDesc.as_ref()) else {
+            return false;
+        };
+        let (statement, plan) = (&*query.plannedstmt, &*(*query.plannedstmt).planTree);
+        let Some(column) = pg::only_item::<pg::TargetEntry>(plan.targetlist) else { return false };
+        pg::InvalidateCatalogSnapshot();
+        (*column).expr.cast() == sql::running_call()
+            && statement.relationOids.is_null()
+            && statement.subplans.is_null()
+            && plan.type_ == pg::T_Result
+            && plan.lefttree.is_null()
+            && pg::goes_to_client(query)
+            && pg::XactIsoLevel < pg::XACT_REPEATABLE_READ as i32
+            && pg::ThereAreNoPriorRegisteredSnapshots()
+    }
+}
