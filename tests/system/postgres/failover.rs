@@ -3,8 +3,8 @@
 use rustix::process::Signal;
 
 use super::payments::Payments;
-use super::support::{Session, setup, signal_server, start, start_with};
-use crate::support::{Cluster, log, store};
+use super::support::{Frozen, LONG_LEASE, Session, postmaster, setup, signal_server, start, start_with};
+use crate::support::{Cluster, Health, log, store};
 
 fn assert_nobody_was_rebuilt(cluster: &Cluster) {
     for member in cluster.members() {
@@ -93,4 +93,43 @@ async fn a_store_ends_what_is_left_of_its_last_server() {
     cluster.restart(store(replica)).await;
     assert!(session.try_run("SELECT 1").await.is_err());
     assert_eq!(Session::on(&cluster, replica).await.run("SELECT synod_role()").await, "replica");
+}
+
+/// The lease runs out as it does when the store freezes. It would take five periods if the watchdog had to end it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_renews_no_lease_for_a_frozen_server_or_a_frozen_postmaster() {
+    let cluster = start().await;
+    let payments = Payments::start(&cluster).await;
+    for with_children in [true, false] {
+        let old = cluster.wait_until_settled().await.primary.unwrap().get();
+        let parent = postmaster(&cluster, old);
+        let mut frozen = vec![Frozen::new(&parent).unwrap()];
+        if with_children {
+            let children = std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap();
+            frozen.extend(children.split_whitespace().filter_map(Frozen::new));
+        }
+        cluster.primary_other_than(old).await;
+        payments.wait_for_more(100).await;
+        assert!(!cluster.output(store(old)).contains("its engine does not respond"));
+    }
+    payments.check(&cluster).await;
+    assert_nobody_was_rebuilt(&cluster);
+}
+
+#[tokio::test]
+async fn a_primary_that_cannot_write_its_wal_is_not_healthy_and_is_replaced() {
+    let cluster = start_with(setup().set(LONG_LEASE), "wal_buffers = 64kB\nautovacuum = off").await;
+    let (old, writer) = (cluster.primary().await, Session::on_primary(&cluster).await);
+    writer.run("CREATE TABLE t (a int)").await;
+    let admin = Session::of_admin(&cluster, cluster.ports.router()).await;
+    let wal_writer = admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'").await;
+    writer.run("BEGIN").await;
+    // One of the two holds the lock for writing WAL, and the insertion of a record is unfinished.
+    let sql = "INSERT INTO t SELECT generate_series(1, 100000)";
+    let (_frozen, _) = writer.freeze_at_barrier(&cluster, sql, &[&wal_writer]).await;
+    tokio::spawn(async move { admin.try_run("CREATE TABLE waiting ()").await });
+    let report = cluster.wait_for("status to own up", |report| report.health != Health::Healthy).await;
+    assert!(report.primary.is_none_or(|primary| primary.get() == old), "{report:?}");
+    cluster.primary_other_than(old).await;
+    assert_eq!(Session::on_primary(&cluster).await.run("SELECT count(*) FROM t").await, "0");
 }

@@ -5,10 +5,11 @@
 //! - `barrier` lets only chosen WAL reach `pg_wal`. The server's own write-ahead rule then holds back all other files.
 //! - `gate` holds a session's messages until all that they could reveal is chosen.
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
+//! - `pulse` shows the store that the server is not frozen.
 //! - `store` is the link to the store process, with the waits that all of these use.
 //! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
 //!
-//! A server process has one thread, so state lies in thread-local cells. The server raises an error by jumping over the
+//! The server runs on one thread in each process, so state lies in thread-local cells. The server raises an error by jumping over the
 //! stack. So no cell is borrowed, and no value with a destructor is alive, across a call that can raise one.
 
 // It links only inside a server, so the system tests are its tests.
@@ -20,6 +21,7 @@ mod barrier;
 mod ffi;
 mod gate;
 mod planted;
+mod pulse;
 mod refusal;
 mod session;
 mod store;

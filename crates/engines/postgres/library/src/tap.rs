@@ -10,6 +10,7 @@ use std::time::Duration;
 use synod_postgres_shared::{Bell, Inheritance, Lsn};
 
 use crate::ffi::{process, server, wal};
+use crate::session::visibility;
 use crate::{planted, store};
 
 /// The pause before the tap looks again at a record that it needs, and that is still being copied into the buffers.
@@ -19,14 +20,19 @@ const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
-    let mut sent = Lsn(0);
+    let (mut sent, mut hidden) = (Lsn(0), None);
     loop {
-        memory.heartbeat.fetch_add(1, SeqCst);
+        // All requests wait for a chosen commit that its process does not show.
+        let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
+        let mut is_stuck = hidden.is_some() && hidden == was_hidden;
         let rings = memory.tap_bell.count();
         // Nobody wants anything before the promotion, until which the buffers are not in use.
         if memory.wanted.get() > sent {
             let from = sent.max(memory.fork.get());
-            sent = send(&socket, from, wal::finished().max(from));
+            let to = wal::finished().max(from);
+            // A record stays unfinished, and not because it waits for the log.
+            is_stuck |= to == from && memory.chosen() >= from;
+            sent = send(&socket, from, to);
             if sent == from {
                 store::vanish_if_over();
                 std::thread::sleep(INSERTION_PAUSE);
@@ -41,8 +47,13 @@ pub fn run() -> ! {
                 // The log is trimmed only up to what this member has flushed, and the server would leave the last few
                 // records unflushed if no commit is among them.
                 wal::flush_soon(sent);
+                // Processes that queue behind a stuck write of WAL ask for nothing.
+                if !server::is_in_recovery() && wal::finished() < wal::reserved() {
+                    memory.want(wal::reserved());
+                }
             }
         }
+        memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
         report_flush();
         end_fenced_sessions();
     }

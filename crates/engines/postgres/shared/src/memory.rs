@@ -30,8 +30,9 @@ pub struct Memory {
     /// Wakes the tap.
     pub tap_bell: Bell,
     tap_sleeps: AtomicU32,
-    /// Counts the tap's steps, which shows that the server is not frozen.
+    /// Counts the tap's steps, apart from those in which it finds a record or a commit stuck.
     pub heartbeat: AtomicU64,
+    has_pulse: AtomicU32,
     /// How far a primary's own `pg_wal` is durable.
     pub flushed: SharedLsn,
 
@@ -162,6 +163,16 @@ impl Memory {
     /// Whether [`end`](Self::end) has been called.
     pub fn is_over(&self) -> bool {
         self.is_over.load(SeqCst) != 0
+    }
+
+    /// Shows the store that the server is not frozen.
+    pub fn give_pulse(&self) {
+        self.has_pulse.store(1, SeqCst);
+    }
+
+    /// Whether the server has done that since the last call.
+    pub fn take_pulse(&self) -> bool {
+        self.has_pulse.swap(0, SeqCst) != 0
     }
 
     /// Has commits refused for lack of room, or ends that.

@@ -120,6 +120,10 @@ impl Engine for Postgres {
         self.instance().is_none_or(|it| it.is_responsive())
     }
 
+    fn has_pulse(&self) -> bool {
+        self.instance().is_none_or(|it| it.server.memory().take_pulse())
+    }
+
     fn promote(&self, epoch: Epoch, tip: Tip) -> (WalTerm, ()) {
         let instance = self.instance().expect("a store without rows reaches no position");
         (WalTerm::begin(instance.clone(), epoch, tip), ())

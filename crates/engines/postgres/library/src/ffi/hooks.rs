@@ -12,7 +12,7 @@ use super::{interposed, pg, process, socket, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, session, store, tap};
+use crate::{gate, pulse, session, store, tap};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -87,6 +87,7 @@ fn register_tap() -> Result<(), Refusal> {
 
 #[unsafe(no_mangle)]
 extern "C" fn synod_tap(_: pg::Datum) {
+    pulse::start();
     // SAFETY: every background worker begins so.
     unsafe { pg::BackgroundWorkerUnblockSignals() };
     tap::run()
