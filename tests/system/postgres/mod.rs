@@ -6,6 +6,7 @@ mod damage;
 mod escapes;
 mod failover;
 mod functions;
+mod gate;
 mod large_records;
 mod operations;
 mod payments;

@@ -53,20 +53,28 @@ pub fn wait_chosen(lsn: Lsn) {
     }
 }
 
-/// A request that a majority vouch for this server's epoch. Once one has, no later primary had acknowledged any commit
-/// when the request was made.
-#[must_use]
+/// One round in which a majority vouches for this server's epoch. Once it has, no later primary had acknowledged any commit
+/// when the round began.
+#[derive(Clone, Copy)]
 pub struct Confirmation(u64);
 
 impl Confirmation {
-    pub fn request() -> Self {
-        let number = memory().asked.fetch_add(1, SeqCst) + 1;
-        memory().asked_bell.ring(Bell::ALL);
-        Self(number)
+    /// The first that has not begun.
+    pub fn next() -> Self {
+        Self(memory().confirming.load(SeqCst) + 1)
+    }
+
+    /// Only the first session to ask for a round wakes the store.
+    pub fn request(self) {
+        if memory().asked.fetch_max(self.0, SeqCst) < self.0 {
+            memory().asked_bell.ring(Bell::ALL);
+        }
     }
 
     pub fn wait(self) {
-        wait_until(&memory().confirmed_bell, Bell::ALL, || memory().confirmed.load(SeqCst) >= self.0);
+        wait_until(&memory().confirmed_bell, Bell::channel(self.0), || {
+            memory().confirmed.load(SeqCst) >= self.0
+        });
     }
 }
 

@@ -19,6 +19,11 @@ impl Bell {
     /// Every channel.
     pub const ALL: NonZeroU32 = NonZeroU32::MAX;
 
+    /// One channel, which is shared by numbers that are 32 apart.
+    pub fn channel(number: u64) -> NonZeroU32 {
+        NonZeroU32::new(1 << (number % 32)).expect("one bit is set")
+    }
+
     /// How often it has rung. The count wraps.
     pub fn count(&self) -> u32 {
         self.0.load(SeqCst)

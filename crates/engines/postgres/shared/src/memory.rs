@@ -36,14 +36,21 @@ pub struct Memory {
     /// How far a primary's own `pg_wal` is durable.
     pub flushed: SharedLsn,
 
-    /// A session that needs a confirmation of the epoch draws the next number here.
+    /// The last round of confirming the epoch that a session needs. Rounds are numbered from 1, and do not overlap.
     pub asked: AtomicU64,
-    /// Wakes the store to get that confirmation.
+    /// Wakes the store to begin that round.
     pub asked_bell: Bell,
-    /// A majority has vouched for the epoch since this number was drawn.
+    /// The last round that has begun.
+    pub confirming: AtomicU64,
+    /// The last round in which a majority has vouched for the epoch.
     pub confirmed: AtomicU64,
-    /// Rings when `confirmed` moves.
+    /// Rings when `confirmed` moves, on that round's channel.
     pub confirmed_bell: Bell,
+
+    /// How many commits that change catalogs are under way.
+    pub catalog_writers: AtomicU32,
+    /// All earlier ones end by this.
+    pub catalogs_changed: SharedLsn,
 
     door: AtomicU64,
     is_over: AtomicU32,
@@ -135,7 +142,7 @@ impl Memory {
 
     /// The channel of [`chosen_bell`](Self::chosen_bell) that rings when `lsn` is reached.
     pub fn channel_of(lsn: Lsn) -> NonZeroU32 {
-        NonZeroU32::new(1 << (lsn.0 / PAGE_BYTES % 32)).expect("one bit is set")
+        Bell::channel(lsn.0 / PAGE_BYTES)
     }
 
     /// Has the tap send the WAL up to `lsn`.

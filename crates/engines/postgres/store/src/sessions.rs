@@ -91,6 +91,7 @@ fn confirm_reads(
             memory.asked_bell.wait(rings, Bell::ALL, IDLE_WAKE_EVERY);
             continue;
         }
+        memory.confirming.store(asked, SeqCst);
         let epoch = tasks.block_on(async {
             tokio::select! {
                 (_, epoch) = runtime.confirm_in_epoch() => Some(epoch),
@@ -101,7 +102,7 @@ fn confirm_reads(
             break;
         }
         memory.confirmed.store(asked, SeqCst);
-        memory.confirmed_bell.ring(Bell::ALL);
+        memory.confirmed_bell.ring(Bell::channel(asked));
     }
     Ok(())
 }

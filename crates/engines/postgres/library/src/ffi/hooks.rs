@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, Lsn, probe};
 
 use super::server::or_raise;
-use super::{interposed, pg, process, socket, wal};
+use super::{interposed, keyed, pg, process, socket, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -18,6 +18,7 @@ static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
+static mut NEXT_EXECUTOR_START: pg::ExecutorStart_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
 static mut NEXT_LOG: pg::emit_log_hook_type = None;
 
@@ -55,6 +56,7 @@ extern "C" fn _PG_init() {
         NEXT_STARTUP = (&raw mut pg::shmem_startup_hook).replace(Some(on_startup));
         NEXT_LOGIN = (&raw mut pg::ClientAuthentication_hook).replace(Some(on_login));
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
+        NEXT_EXECUTOR_START = (&raw mut pg::ExecutorStart_hook).replace(Some(on_executor_start));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
         let transactions = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_XACT_ID as usize);
@@ -155,10 +157,14 @@ unsafe extern "C" fn on_utility(
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,
         };
+        let is_about_transaction = (*node).type_ == pg::T_TransactionStmt;
         let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
         or_raise(statement::run_utility(utility, || {
             next(plan, text, is_read_only, context, parameters, environment, receiver, completion)
         }));
+        if !is_about_transaction {
+            gate::basis::see_all();
+        }
     }
 }
 
@@ -189,12 +195,21 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
     }
 }
 
+unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
+    // SAFETY: the arguments are passed on as they came, and the query is then set up.
+    unsafe {
+        { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
+        keyed::after_start(&*query);
+    }
+}
+
 unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
     // SAFETY: the query and its plan are alive until the standard function has run.
     unsafe {
         if (*query).operation != pg::CMD_SELECT || (*(*query).plannedstmt).hasModifyingCTE {
             statement::after_write();
         }
+        keyed::before_end(&*query);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
 }

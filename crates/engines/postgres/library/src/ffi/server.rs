@@ -62,6 +62,18 @@ pub fn keeps_snapshot() -> bool {
     unsafe { pg::IsTransactionBlock() && pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
 }
 
+/// Whether the open transaction has taken a snapshot that all its statements use.
+pub fn has_lasting_snapshot() -> bool {
+    // SAFETY: it is a plain variable.
+    keeps_snapshot() && unsafe { pg::FirstSnapshotSet }
+}
+
+/// Whether the open transaction, which is about to commit, has changed what other sessions keep in their caches of the catalogs.
+pub fn has_changed_catalogs() -> bool {
+    // SAFETY: the server makes the same call as it commits. The list is freed with the transaction.
+    unsafe { pg::xactGetCommittedInvalidationMessages(&mut std::ptr::null_mut(), &mut false) > 0 }
+}
+
 /// A value of `synchronous_commit`.
 #[derive(Clone, Copy)]
 pub struct CommitMode(c_int);

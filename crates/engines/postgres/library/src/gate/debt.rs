@@ -1,13 +1,37 @@
 //! What must happen before a session's messages may leave.
 //!
-//! All that decides how long an answer waits is here. Today any answer that could reveal something waits for all WAL so far,
-//! and for a confirmation of its own. [`Debt::pay`] is where it can learn to wait only for the commits that the answer
-//! rests on, and to reuse one confirmation for a whole transaction.
+//! A message that could reveal something waits for two things. The WAL that it rests on must be chosen, and a majority must
+//! confirm that no later primary had acknowledged anything when the request arrived. Unless [`basis`] knows better, a message
+//! rests on all WAL so far.
 
 use synod_postgres_shared::{Lsn, Slot};
 
+use super::basis;
 use crate::ffi::{server, wal};
+use crate::planted;
 use crate::store::{self, Confirmation};
+
+/// The tags that say nothing about rows. What a commit owes is added as its transaction ends.
+const TRANSACTION_TAGS: [&[u8]; 6] =
+    [b"BEGIN\0", b"START TRANSACTION\0", b"SAVEPOINT\0", b"RELEASE\0", b"ROLLBACK\0", b"COMMIT\0"];
+
+/// What a message could reveal, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reveals {
+    Nothing,
+    /// The catalogs, and rows that were found by their keys.
+    Basis,
+    Anything,
+}
+
+/// What has happened since the last message, or in it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Latest {
+    Commit,
+    KeyedRowFound,
+    KeyedRowSent,
+    Other,
+}
 
 /// The debt of the messages that are held.
 #[derive(Clone, Copy)]
@@ -15,46 +39,87 @@ pub struct Debt {
     /// Where the session's last commit ends. Once that is chosen, so is all that the session had seen before it. It also
     /// proves that the server was still the primary then.
     commit: Lsn,
-    /// Whether a message since that commit may reveal something.
-    has_read: bool,
-    /// Whether the commit was the last thing to happen, so that a command's tag can only be about that.
-    has_just_committed: bool,
+    /// The most that a message since that commit could reveal.
+    reveals: Reveals,
+    latest: Latest,
+    /// The first confirmation to begin after the client's last bytes arrived, until it has been used.
+    confirmation: Option<Confirmation>,
+    /// Whether the open transaction needs no further confirmation.
+    is_confirmed: bool,
 }
 
 impl Debt {
-    pub const NONE: Self = Self { commit: Lsn(0), has_read: false, has_just_committed: false };
+    pub const NONE: Self = Self {
+        commit: Lsn(0),
+        reveals: Reveals::Nothing,
+        latest: Latest::Other,
+        confirmation: None,
+        is_confirmed: false,
+    };
 
-    /// After a transaction that has ended with a commit record at `commit`, or without one.
-    pub fn after_transaction(self, commit: Option<Lsn>) -> Self {
-        match commit {
-            Some(commit) => Self { commit, has_read: false, has_just_committed: true },
-            None => Self { has_read: true, has_just_committed: false, ..self },
-        }
+    /// After bytes have come from the client.
+    pub fn after_receiving(self) -> Self {
+        Self { confirmation: Some(Confirmation::next()), ..self }
+    }
+
+    /// After a transaction whose commit record ends at `commit`.
+    pub fn after_commit(self, commit: Lsn) -> Self {
+        Self { commit, reveals: Reveals::Nothing, latest: Latest::Commit, is_confirmed: false, ..self }
+    }
+
+    /// After any other transaction. One that has been prepared, or has only sent a notification, still `has_effects`.
+    pub fn after_transaction(self, has_effects: bool) -> Self {
+        let reveals = if has_effects { Reveals::Anything } else { self.reveals };
+        Self { reveals, latest: Latest::Other, is_confirmed: false, ..self }
+    }
+
+    /// Before the server sends a row that it has found by its key.
+    pub fn before_keyed_row(self) -> Self {
+        Self { latest: Latest::KeyedRowFound, ..self }
     }
 
     /// After one more message.
     pub fn after_message(self, kind: u8, body: &[u8]) -> Self {
-        let is_harmless = match kind {
-            b'C' => self.has_just_committed || body == b"BEGIN\0" || is_vouched_for_by_commit(body),
+        let is_keyed_row = kind == b'D' && self.latest == Latest::KeyedRowFound;
+        let reveals = match kind {
+            b'C' if self.latest == Latest::Commit => Reveals::Nothing,
+            b'C' if TRANSACTION_TAGS.contains(&body) || is_vouched_for_by_commit(body) => Reveals::Nothing,
             // These say that a request was parsed, bound or closed, that it has no rows, and that the next may come.
-            b'1' | b'2' | b'3' | b'n' | b'Z' => true,
-            _ => false,
+            b'1' | b'2' | b'3' | b'n' | b'Z' => Reveals::Nothing,
+            // These describe columns and parameters.
+            b'T' | b't' => Reveals::Basis,
+            b'D' if is_keyed_row => Reveals::Basis,
+            b'C' if self.latest == Latest::KeyedRowSent && body == b"SELECT 1\0" => Reveals::Basis,
+            _ => Reveals::Anything,
         };
-        Self { has_read: self.has_read || !is_harmless, has_just_committed: false, ..self }
+        let latest = if is_keyed_row { Latest::KeyedRowSent } else { Latest::Other };
+        Self { reveals: self.reveals.max(reveals), latest, ..self }
     }
 
     /// Waits until the messages may leave a primary, and returns what is left. `slot` shows the store what it waits for.
-    pub fn pay(self, slot: Option<&Slot>) -> Self {
-        let confirmation = self.has_read.then(Confirmation::request);
-        let rests_on = if self.has_read { wal::reserved() } else { self.commit };
+    pub fn pay(mut self, slot: Option<&Slot>) -> Self {
+        let needs_confirmation =
+            self.reveals > Reveals::Nothing && !self.is_confirmed && !planted::is_on("no-confirmation");
+        let confirmation =
+            needs_confirmation.then(|| self.confirmation.take().unwrap_or_else(Confirmation::next));
+        confirmation.inspect(|it| it.request());
+        let basis = basis::settle();
+        let rests_on = match self.reveals {
+            Reveals::Nothing => self.commit,
+            Reveals::Basis => self.commit.max(basis),
+            Reveals::Anything => wal::reserved(),
+        };
         if let Some(slot) = slot {
             slot.answering.set(rests_on);
         }
         store::wait_chosen(rests_on);
         if let Some(confirmation) = confirmation {
             confirmation.wait();
+            // A transaction with one snapshot sees no later commit anyway. One that has changed or locked rows is confirmed
+            // again by its commit. Any other could go on reading from a deposed primary for ever.
+            self.is_confirmed = server::has_xid() || server::has_lasting_snapshot();
         }
-        Self { has_just_committed: self.has_just_committed, ..Self::NONE }
+        Self { commit: Lsn(0), reveals: Reveals::Nothing, ..self }
     }
 }
 

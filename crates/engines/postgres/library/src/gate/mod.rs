@@ -3,6 +3,7 @@
 //! Every message to a client passes here, so no setting, cancel or kind of statement gets around it. Commits themselves wait
 //! for nothing, and so their locks are gone before the wait for the log begins.
 
+pub mod basis;
 mod debt;
 
 use std::cell::Cell;
@@ -37,9 +38,21 @@ pub fn prove() -> Result<(), Refusal> {
     HAS_SEEN_PROBE.take().then_some(()).ok_or_else(|| Refusal::unfit("its messages bypass the gate"))
 }
 
-/// The session's transaction has ended, with a commit record that ends at `commit` or without one.
-pub fn note_transaction(commit: Option<Lsn>) {
-    DEBT.set(DEBT.get().after_transaction(commit));
+/// Bytes have come from the client.
+pub fn note_receiving() {
+    DEBT.set(DEBT.get().after_receiving());
+}
+
+/// The session's transaction has ended, with a commit record that ends at `commit`, or with other effects, or with none.
+pub fn note_transaction(commit: Option<Lsn>, has_effects: bool) {
+    basis::end_catalog_change();
+    let debt = DEBT.get();
+    DEBT.set(commit.map_or(debt.after_transaction(has_effects), |lsn| debt.after_commit(lsn)));
+}
+
+/// The next message is the row of a keyed statement.
+pub fn note_keyed_row() {
+    DEBT.set(DEBT.get().before_keyed_row());
 }
 
 /// Takes a message for the client.
@@ -53,7 +66,11 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     }
     match kind {
         b'Z' => session::end_request(),
-        b'E' => visibility::end_commit(),
+        b'E' => {
+            visibility::end_commit();
+            // The statement that has failed does not come to its end.
+            basis::see_all();
+        }
         _ => {}
     }
     let Some(mut held) = HELD.take() else { return Status::OK };

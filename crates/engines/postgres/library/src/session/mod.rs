@@ -53,6 +53,7 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
 /// Bytes have come from the client, and the server has not seen them yet.
 pub fn after_receiving() {
     HAS_RECEIVED.set(true);
+    gate::note_receiving();
     visibility::wait_for_commits(store::memory().chosen());
 }
 

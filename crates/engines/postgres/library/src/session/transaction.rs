@@ -60,6 +60,9 @@ pub fn before_commit() -> Result<(), Refusal> {
     if id::is_held() && is_clients_own() {
         id::name_commit()?;
     }
+    if server::has_changed_catalogs() {
+        gate::basis::begin_catalog_change();
+    }
     visibility::begin_commit();
     // The gate waits for the log instead, after the locks are gone.
     OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
@@ -105,7 +108,7 @@ pub fn after(end: End) {
     let (spends_id, finishes_prepared) = (SPENDS_ID.take(), FINISHES_PREPARED.take());
     DISCARDS.set(None);
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
-    gate::note_transaction(commit);
+    gate::note_transaction(commit, end != End::Aborted && (server::has_xid() || finishes_prepared));
     if end == End::Aborted {
         visibility::end_commit();
         return id::after_abort();

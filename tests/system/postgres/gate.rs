@@ -1,0 +1,100 @@
+//! The gate lets an answer go as soon as the commits that it rests on are chosen, and no sooner.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use super::support::{Session, setup, start_with};
+use crate::support::{PATIENCE, store, wait_until};
+
+/// How long a wrong answer gets to come.
+const TIME_TO_ESCAPE: Duration = Duration::from_secs(2);
+
+const TABLES: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int, kind int);
+    INSERT INTO t SELECT g, 0, g / 2 FROM generate_series(1, 5000) g; CREATE INDEX ON t (kind);
+    CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES (1, 1), (1, 2);
+    CREATE TABLE triggered (id int PRIMARY KEY, n int); INSERT INTO triggered VALUES (1, 0);
+    CREATE SEQUENCE s;
+    CREATE FUNCTION step() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.n = nextval('s'); RETURN NEW; END $$;
+    CREATE TRIGGER step BEFORE UPDATE ON triggered FOR EACH ROW EXECUTE FUNCTION step();
+    CREATE FUNCTION liar(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(n) FROM t); END $$";
+
+/// A session whose open transaction has an xid and a confirmation, so that only the log can hold its answers back.
+async fn confirmed(cluster: &crate::support::Cluster) -> Session {
+    let session = Session::on(cluster, cluster.primary().await).await;
+    session
+        .run("SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off")
+        .await;
+    session.run("BEGIN; SELECT pg_current_xact_id()").await;
+    session
+}
+
+/// Sends a commit that cannot be chosen, and returns once other sessions can see it.
+async fn commit_unchosen(session: Session, pid: &str) {
+    tokio::spawn(async move { session.try_run("COMMIT").await });
+    wait_until("the commit to wait at the gate", async || {
+        let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
+        read("cmdline").trim_end_matches(['\0', ' ']).ends_with("idle") && read("wchan").contains("futex")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
+    let cluster = start_with(setup(), "autovacuum = off").await;
+    let primary = cluster.primary().await;
+    Session::on_primary(&cluster).await.run(TABLES).await;
+    // The server keeps one commit LSN for 32 xids, which the rows must not share with the later commits.
+    let skip_xids = "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
+    Session::on_primary(&cluster).await.run(skip_xids).await;
+    let held = [
+        "SELECT n FROM t WHERE id = 1",
+        "SELECT n FROM t WHERE id = 2 FOR UPDATE",
+        "UPDATE t SET n = n + 1 WHERE id = 3; SELECT n FROM t WHERE id = 3",
+        "SELECT n FROM t WHERE id = 4",
+        "SELECT n FROM t WHERE id = 10",
+        "SELECT n FROM t WHERE id = 1 AND n = 0",
+        "SELECT n FROM t WHERE id IN (10, 11)",
+        "SELECT n FROM t WHERE kind = 5",
+        "SELECT b FROM pairs WHERE a = 1",
+        "SELECT nextval('s') FROM t WHERE id = 20",
+        "SELECT liar(1) FROM t WHERE id = 20",
+        "SELECT liar(n) FROM t WHERE id = 20",
+        "SELECT (SELECT n FROM t WHERE id = 1) FROM t WHERE id = 20",
+        "UPDATE t SET n = (SELECT n FROM t WHERE id = 1) WHERE id = 21; SELECT n FROM t WHERE id = 21",
+        "INSERT INTO t SELECT -1, n FROM t WHERE id = 1; SELECT n FROM t WHERE id = -1",
+        "UPDATE triggered SET n = 0 WHERE id = 1; SELECT n FROM triggered WHERE id = 1",
+        // Neither a new transaction nor one that only reads may use an earlier confirmation.
+        "ROLLBACK; SELECT n FROM t WHERE id = 20",
+    ];
+    let sessions = join_all(held.map(|_| confirmed(&cluster))).await;
+    let (writer, definer, free) = tokio::join!(confirmed(&cluster), confirmed(&cluster), confirmed(&cluster));
+    let reader = Session::on(&cluster, primary).await;
+    reader.run("BEGIN; SELECT n FROM t WHERE id = 20").await;
+    let changes =
+        "UPDATE t SET n = 7 WHERE id <= 3; DELETE FROM t WHERE id = 10; DELETE FROM pairs WHERE b = 2;
+        SAVEPOINT p; UPDATE t SET n = 7 WHERE id = 4; SELECT pg_backend_pid()";
+    let writer_pid = writer.run(changes).await;
+    let definer_pid = definer.run("CREATE DOMAIN unchosen AS int; SELECT pg_backend_pid()").await;
+
+    cluster.freeze(store(primary));
+    commit_unchosen(writer, &writer_pid).await;
+    let unaffected = async {
+        assert_eq!(free.run("SELECT n FROM t WHERE id = 30 FOR UPDATE").await, "0");
+        free.run("UPDATE t SET n = n + 5 WHERE id = 30").await;
+        let row = free.client.query_one("SELECT n FROM t WHERE id = $1", &[&30]).await.unwrap();
+        assert_eq!(row.get::<_, i32>(0), 5);
+    };
+    timeout(PATIENCE, unaffected).await.expect("a row that is chosen was held back");
+
+    let assert_held = async |session: &Session, sql: &str| {
+        let answer = timeout(TIME_TO_ESCAPE, session.try_run(sql)).await;
+        assert!(answer.is_err(), "`{sql}` got {answer:?}");
+    };
+    let attempts = sessions.iter().zip(held).chain([(&reader, "SELECT n FROM t WHERE id = 20")]);
+    join_all(attempts.map(|(session, sql)| assert_held(session, sql))).await;
+    commit_unchosen(definer, &definer_pid).await;
+    assert_held(&free, "SELECT n::unchosen FROM t WHERE id = 30").await;
+}
