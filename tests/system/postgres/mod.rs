@@ -13,3 +13,4 @@ mod payments;
 mod refusals;
 mod snapshots;
 pub mod support;
+mod turns;

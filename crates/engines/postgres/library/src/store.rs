@@ -78,7 +78,8 @@ impl Confirmation {
     }
 }
 
-fn wait_until(bell: &Bell, channels: NonZeroU32, is_done: impl Fn() -> bool) {
+/// Sleeps on `bell` until `is_done`.
+pub fn wait_until(bell: &Bell, channels: NonZeroU32, is_done: impl Fn() -> bool) {
     loop {
         let count = bell.count();
         if is_done() {

@@ -24,6 +24,7 @@ mod recent_commits;
 pub mod shrunk;
 mod slot;
 mod slot_set;
+mod turns;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};
@@ -35,6 +36,7 @@ pub use note::IdNote;
 pub use recent_commits::RecentCommits;
 pub use slot::{Fencing, Slot};
 pub use slot_set::SlotSet;
+pub use turns::Turns;
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
 pub const PROTOCOL: u32 = 2;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use synod_types::Epoch;
 
 use crate::lsn::SharedLsn;
-use crate::{Bell, Fencing, Lsn, PAGE_BYTES, RecentCommits, Slot, SlotSet};
+use crate::{Bell, Fencing, Lsn, PAGE_BYTES, RecentCommits, Slot, SlotSet, Turns};
 
 /// PostgreSQL never has more processes than this. Slots that are not used take no memory.
 pub(crate) const SLOTS: usize = 1 << 18;
@@ -71,6 +71,8 @@ pub struct Memory {
     pub has_fenced: AtomicU32,
     /// The processes whose commit may be in the WAL, and is not yet visible to others.
     pub committing: SlotSet,
+    /// The queue of writers.
+    pub turns: Turns,
     /// Where the latest commits are in the WAL.
     pub recent_commits: RecentCommits,
     slots_used: AtomicU32,

@@ -36,6 +36,8 @@ pub struct Slot {
     committed_by: SharedLsn,
     /// Where the WAL ended when the process last joined [`Memory::committing`].
     pub committing_from: SharedLsn,
+    /// The last ticket that the session has drawn for a turn.
+    pub ticket: AtomicU64,
     /// What must be chosen before the answer that the session is sending may leave, or 0 if it sends none.
     pub answering: SharedLsn,
 }

@@ -12,7 +12,7 @@ use super::{interposed, keyed, pg, process, socket, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, pulse, session, store, tap};
+use crate::{gate, pulse, session, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -47,6 +47,7 @@ extern "C" fn _PG_init() {
     }
     or_raise(store::attach());
     or_raise(interposed::prove());
+    super::server::define_settings();
     socket::install();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
@@ -90,6 +91,7 @@ fn register_tap() -> Result<(), Refusal> {
 #[unsafe(no_mangle)]
 extern "C" fn synod_tap(_: pg::Datum) {
     pulse::start();
+    turns::start_keeper();
     // SAFETY: every background worker begins so.
     unsafe { pg::BackgroundWorkerUnblockSignals() };
     tap::run()

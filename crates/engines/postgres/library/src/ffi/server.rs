@@ -6,6 +6,43 @@ use std::ptr::null;
 use super::{hooks, pg};
 use crate::refusal::Refusal;
 
+static mut TURNS: c_int = 14;
+
+/// Adds `synod.turns` to the server's settings. journal/postgres-speed.md says how its default was chosen.
+pub(super) fn define_settings() {
+    let (name, about) =
+        (c"synod.turns".as_ptr(), c"How many writers run at once. 0 means any number.".as_ptr());
+    // SAFETY: the texts and the variable are static, and the library is being preloaded.
+    unsafe {
+        pg::DefineCustomIntVariable(
+            name,
+            about,
+            null(),
+            &raw mut TURNS,
+            TURNS,
+            0,
+            1024,
+            pg::PGC_POSTMASTER,
+            0,
+            None,
+            None,
+            None,
+        );
+    }
+}
+
+/// The value of `synod.turns`.
+pub fn turn_count() -> u64 {
+    // SAFETY: it does not change once the server has started.
+    unsafe { TURNS as u64 }
+}
+
+/// Whether no transaction is open, not even one that has failed.
+pub fn is_between_transactions() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { !pg::IsTransactionOrTransactionBlock() }
+}
+
 /// Whether the server is a standby, or has not finished its promotion.
 pub fn is_in_recovery() -> bool {
     // SAFETY: it only reads shared memory, which exists before any hook can run.

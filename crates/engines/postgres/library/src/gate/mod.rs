@@ -15,7 +15,7 @@ use crate::ffi::socket::{self, Status};
 use crate::ffi::{process, server};
 use crate::refusal::Refusal;
 use crate::session::visibility;
-use crate::{planted, session, store};
+use crate::{planted, session, store, turns};
 
 /// A long result waits for the log each time that this much has gathered.
 const MOST_HELD_BYTES: usize = 1 << 20;
@@ -91,6 +91,7 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
     if !may_wait() {
         return Status::OK;
     }
+    turns::give_back();
     let Some(held) = HELD.take() else { return Status::OK };
     // A client that goes away can end the process from inside the socket's functions.
     let mut held = std::mem::ManuallyDrop::new(held);

@@ -15,7 +15,7 @@ use synod_postgres_shared::{Door, Lsn, Slot, probe};
 pub use self::id::end_request;
 use crate::ffi::server;
 use crate::refusal::{Refusal, SqlState};
-use crate::{gate, store};
+use crate::{gate, store, turns};
 
 const PROMOTION_POLL: Duration = Duration::from_millis(2);
 
@@ -55,6 +55,7 @@ pub fn after_receiving() {
     HAS_RECEIVED.set(true);
     gate::note_receiving();
     visibility::wait_for_commits(store::memory().chosen());
+    turns::take();
 }
 
 /// The end of a router's [`probe`].
@@ -87,6 +88,7 @@ fn own_slot() -> &'static Slot {
 
 /// The process is exiting, and will commit nothing more under an ID.
 pub fn leave() {
+    turns::give_back();
     if let Some(slot) = SLOT.get() {
         slot.pid.store(0, SeqCst);
         slot.answering.set(Lsn(0));

@@ -8,7 +8,7 @@ use super::{id, visibility};
 use crate::ffi::server::{self, CommitMode};
 use crate::ffi::wal;
 use crate::refusal::{Refusal, SqlState};
-use crate::{gate, store};
+use crate::{gate, store, turns};
 
 thread_local! {
     /// The session's own `synchronous_commit`, while a commit that will write a record is under way.
@@ -118,6 +118,7 @@ pub fn after(end: End) {
     if let (Some(lsn), End::Committed) = (written, end) {
         // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
         store::memory().recent_commits.push(server::xid(), lsn);
+        turns::note_commit();
     }
     visibility::end_commit();
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));

@@ -1,0 +1,80 @@
+//! Lets only a few writers run at once. Hundreds that wait for one busy row would spend most of their time waking each other.
+//!
+//! A session whose last request committed something takes a turn as its next request arrives, when it holds no snapshot and no
+//! lock. It gives the turn back as it answers, before it waits for the log. Readers never queue, nor does a transaction that is open.
+//! A turn that lasts is taken away and its request runs on, so slow or blocked requests keep nobody out.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crate::ffi::server;
+use crate::{session, store};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+const LOOK_WHILE_IDLE_EVERY: Duration = Duration::from_millis(50);
+/// A turn that waits for a lock is kept for so many looks, provided that others end meanwhile. Taking it away sooner would add
+/// to the very crowd that the turns are there to prevent.
+const MOST_LOOKS: u32 = 100;
+
+thread_local! {
+    static WANTS_TURN: Cell<bool> = const { Cell::new(false) };
+    static HAS_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The session has committed a change, so its next request will probably make one too.
+pub fn note_commit() {
+    WANTS_TURN.set(true);
+}
+
+/// Waits for a turn, if the request that has arrived needs one.
+pub fn take() {
+    let (turns, count) = (&store::memory().turns, server::turn_count());
+    let Some(slot) = session::slot() else { return };
+    if !WANTS_TURN.take() || HAS_TURN.get() || count == 0 || !server::is_between_transactions() {
+        return;
+    }
+    let ticket = turns.drawn.fetch_add(1, SeqCst);
+    let (bell, channel) = turns.bell_of(ticket);
+    store::wait_until(bell, channel, || ticket < turns.ended.load(SeqCst) + count);
+    slot.ticket.store(ticket, SeqCst);
+    turns.holders.insert(server::process_index());
+    HAS_TURN.set(true);
+}
+
+/// Gives back any turn that the session has.
+pub fn give_back() {
+    if HAS_TURN.take() {
+        store::memory().turns.end(server::process_index(), server::turn_count());
+    }
+}
+
+/// Starts the thread that takes lasting turns away. The server's signals must be blocked.
+pub fn start_keeper() {
+    let (memory, count) = (store::memory(), server::turn_count());
+    let (turns, mut ended, mut looks) = (&memory.turns, 0, HashMap::<u64, u32>::new());
+    std::thread::spawn(move || {
+        loop {
+            let do_others_end = turns.ended.load(SeqCst) > ended;
+            let earlier = std::mem::take(&mut looks);
+            let mut may_end_one = !do_others_end;
+            for index in turns.holders.iter() {
+                let ticket = memory.slots()[index].ticket.load(SeqCst);
+                let age = earlier.get(&ticket).copied().unwrap_or(0);
+                looks.insert(ticket, age + 1);
+                if age >= MOST_LOOKS
+                    || (age > 0 && (!server::waits_for_lock(index) || std::mem::take(&mut may_end_one)))
+                {
+                    turns.end(index, count);
+                }
+            }
+            ended = turns.ended.load(SeqCst);
+            std::thread::sleep(if do_others_end || turns.drawn.load(SeqCst) > ended {
+                LOOK_EVERY
+            } else {
+                LOOK_WHILE_IDLE_EVERY
+            });
+        }
+    });
+}

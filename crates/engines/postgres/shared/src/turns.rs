@@ -1,0 +1,39 @@
+//! A queue that lets a few sessions run at once, in the order of their arrival.
+
+use std::num::NonZeroU32;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::{Bell, SlotSet};
+
+const BELLS: u64 = 256;
+
+/// With `n` turns, ticket `t` may run once more than `t - n` turns have ended.
+#[repr(C, align(64))]
+pub struct Turns {
+    /// How many tickets have been drawn.
+    pub drawn: AtomicU64,
+    /// How many turns have ended.
+    pub ended: AtomicU64,
+    /// The sessions that have a turn.
+    pub holders: SlotSet,
+    bells: [Bell; BELLS as usize],
+}
+
+impl Turns {
+    /// The bell and the channel that wake the session with `ticket`, and hardly ever another.
+    pub fn bell_of(&self, ticket: u64) -> (&Bell, NonZeroU32) {
+        (&self.bells[(ticket % BELLS) as usize], Bell::channel(ticket / BELLS))
+    }
+
+    /// Ends the turn of the session in slot `index`, if it still has one of the `count` turns.
+    pub fn end(&self, index: usize, count: u64) {
+        if self.holders.remove(index) {
+            let next = self.ended.fetch_add(1, SeqCst) + count;
+            if next < self.drawn.load(SeqCst) {
+                let (bell, channel) = self.bell_of(next);
+                bell.ring(channel);
+            }
+        }
+    }
+}
