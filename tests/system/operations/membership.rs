@@ -10,7 +10,7 @@ fn voters(report: &ClusterReport) -> Vec<u8> {
     report.members.iter().filter(|member| member.voter).map(|member| member.id.get()).collect()
 }
 
-for_each_engine!(a_cluster_grows_to_five_replaces_its_primary_and_shrinks);
+for_each_engine!(a_cluster_grows_to_five_replaces_its_primary_and_shrinks, and_postgres);
 async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
@@ -30,7 +30,7 @@ async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks(engine: Engine
     payments.finish().await.check(&cluster).await;
 }
 
-for_each_engine!(changes_finish_though_the_primary_dies_midway);
+for_each_engine!(changes_finish_though_the_primary_dies_midway, and_postgres);
 async fn changes_finish_though_the_primary_dies_midway(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
@@ -63,7 +63,7 @@ async fn changes_finish_though_the_primary_dies_midway(engine: Engine) {
     payments.finish().await.check(&cluster).await;
 }
 
-for_each_engine!(a_removal_finishes_though_the_primary_dies_before_it_is_chosen);
+for_each_engine!(a_removal_finishes_though_the_primary_dies_before_it_is_chosen, and_postgres);
 async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen(engine: Engine) {
     for is_heard in [false, true] {
         // The lease outlasts the time that the order is given to reach the primary.
@@ -94,7 +94,7 @@ async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen(engine: 
     }
 }
 
-for_each_engine!(a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile);
+for_each_engine!(a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile, and_postgres);
 async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
@@ -125,7 +125,7 @@ async fn a_switchover_leaves_no_payment_in_doubt(engine: Engine) {
     assert_eq!(stored, [[ledger.acknowledged.len().to_string()]]);
 }
 
-for_each_engine!(every_member_restarts_in_turn_under_load);
+for_each_engine!(every_member_restarts_in_turn_under_load, and_postgres);
 async fn every_member_restarts_in_turn_under_load(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
@@ -140,7 +140,7 @@ async fn every_member_restarts_in_turn_under_load(engine: Engine) {
     payments.finish().await.check(&cluster).await;
 }
 
-for_each_engine!(force_says_what_may_be_lost_and_then_goes_on_with_one_member);
+for_each_engine!(force_says_what_may_be_lost_and_then_goes_on_with_one_member, and_postgres);
 async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let ledger = cluster.pay().await.finish().await;
@@ -158,7 +158,7 @@ async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member(engine: En
     assert_eq!(cluster.status().await.primary, None);
 
     cluster.synod("member force --fenced 2,3 --yes").await.ok();
-    cluster.write("CREATE DATABASE IF NOT EXISTS afterwards").await;
+    cluster.write(&(engine.create_database)("afterwards")).await;
     // Were their folders still part of the layout, `synod up` would start 2 and 3, which could form a second cluster.
     cluster.kill_member(1);
     cluster.synod("up").await.ok();
@@ -171,7 +171,7 @@ async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member(engine: En
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(force_restores_the_votes_of_members_that_came_back_empty);
+for_each_engine!(force_restores_the_votes_of_members_that_came_back_empty, and_postgres);
 async fn force_restores_the_votes_of_members_that_came_back_empty(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let ledger = cluster.pay().await.finish().await;
@@ -190,7 +190,7 @@ async fn force_restores_the_votes_of_members_that_came_back_empty(engine: Engine
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits);
+for_each_engine!(after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits, and_postgres);
 async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     cluster.write("CREATE TABLE synod.t (id INT PRIMARY KEY)").await;

@@ -12,7 +12,7 @@ async fn total(cluster: &Cluster, metric: &str) -> f64 {
     total
 }
 
-for_each_engine!(a_switchover_sees_every_sequenced_commit_through);
+for_each_engine!(a_switchover_sees_every_sequenced_commit_through, and_postgres);
 async fn a_switchover_sees_every_sequenced_commit_through(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay_with(32, 0).await;
@@ -29,7 +29,7 @@ async fn a_switchover_sees_every_sequenced_commit_through(engine: Engine) {
     assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
 }
 
-for_each_engine!(a_primary_hands_over_before_it_stops);
+for_each_engine!(a_primary_hands_over_before_it_stops, and_postgres);
 async fn a_primary_hands_over_before_it_stops(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay_with(32, 0).await;

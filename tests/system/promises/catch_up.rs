@@ -19,7 +19,7 @@ async fn with_a_member_far_behind(engine: Engine) -> (Cluster, Payments, u8) {
     (cluster, payments, behind)
 }
 
-for_each_engine!(a_member_far_behind_catches_up_from_the_log_of_a_follower);
+for_each_engine!(a_member_far_behind_catches_up_from_the_log_of_a_follower, and_postgres);
 async fn a_member_far_behind_catches_up_from_the_log_of_a_follower(engine: Engine) {
     let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let primary = cluster.primary().await;
@@ -37,7 +37,7 @@ async fn a_member_far_behind_catches_up_from_the_log_of_a_follower(engine: Engin
     }
 }
 
-for_each_engine!(a_member_far_behind_completes_the_majority_when_the_primary_dies);
+for_each_engine!(a_member_far_behind_completes_the_majority_when_the_primary_dies, and_postgres);
 async fn a_member_far_behind_completes_the_majority_when_the_primary_dies(engine: Engine) {
     let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let primary = cluster.primary().await;
@@ -54,7 +54,7 @@ async fn a_member_far_behind_completes_the_majority_when_the_primary_dies(engine
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(catching_up_outlives_the_death_of_either_end);
+for_each_engine!(catching_up_outlives_the_death_of_either_end, and_postgres);
 async fn catching_up_outlives_the_death_of_either_end(engine: Engine) {
     let (cluster, payments, behind) = with_a_member_far_behind(engine).await;
     let follower = 6 - cluster.primary().await - behind;

@@ -24,7 +24,7 @@ async fn fail_over(engine: Engine, harm: impl Fn(&Cluster, u8), repair: impl Asy
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(the_store_is_killed);
+for_each_engine!(the_store_is_killed, and_postgres);
 async fn the_store_is_killed(engine: Engine) {
     fail_over(
         engine,
@@ -34,43 +34,43 @@ async fn the_store_is_killed(engine: Engine) {
     .await;
 }
 
-for_each_engine!(the_log_node_is_killed);
+for_each_engine!(the_log_node_is_killed, and_postgres);
 async fn the_log_node_is_killed(engine: Engine) {
     fail_over(engine, |it, member| it.kill(log(member)), async |it, member| it.restart(log(member)).await)
         .await;
 }
 
-for_each_engine!(both_are_killed);
+for_each_engine!(both_are_killed, and_postgres);
 async fn both_are_killed(engine: Engine) {
     fail_over(engine, Cluster::kill_member, Cluster::restart_member).await;
 }
 
-for_each_engine!(the_store_is_frozen);
+for_each_engine!(the_store_is_frozen, and_postgres);
 async fn the_store_is_frozen(engine: Engine) {
     fail_over(engine, |it, member| it.freeze(store(member)), async |it, member| it.wake(store(member))).await;
 }
 
-for_each_engine!(the_log_node_is_frozen);
+for_each_engine!(the_log_node_is_frozen, and_postgres);
 async fn the_log_node_is_frozen(engine: Engine) {
     fail_over(engine, |it, member| it.freeze(log(member)), async |it, member| it.wake(log(member))).await;
 }
 
-for_each_engine!(both_are_frozen);
+for_each_engine!(both_are_frozen, and_postgres);
 async fn both_are_frozen(engine: Engine) {
     fail_over(engine, Cluster::freeze_member, async |it, member| it.wake_member(member)).await;
 }
 
-for_each_engine!(the_store_is_cut_off_from_its_log_node);
+for_each_engine!(the_store_is_cut_off_from_its_log_node, and_postgres);
 async fn the_store_is_cut_off_from_its_log_node(engine: Engine) {
     fail_over(engine, |it, member| it.link(Link::Own(member)).cut(), async |it, _| it.heal()).await;
 }
 
-for_each_engine!(the_member_is_cut_off_from_the_others);
+for_each_engine!(the_member_is_cut_off_from_the_others, and_postgres);
 async fn the_member_is_cut_off_from_the_others(engine: Engine) {
     fail_over(engine, Cluster::isolate, async |it, _| it.heal()).await;
 }
 
-for_each_engine!(every_process_is_killed_at_once);
+for_each_engine!(every_process_is_killed_at_once, and_postgres);
 async fn every_process_is_killed_at_once(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;

@@ -17,7 +17,8 @@ async fn with_a_counter(setup: Setup) -> Cluster {
 
 /// Sets the counter, and gives the position of that commit.
 async fn set(cluster: &Cluster, n: u64) -> u64 {
-    let sql = format!("UPDATE synod.counter SET n = {n} WHERE id = 1; SELECT synod_last_commit()");
+    let sql =
+        format!("BEGIN; UPDATE synod.counter SET n = {n} WHERE id = 1; COMMIT; SELECT synod_last_commit()");
     cluster.write(&sql).await.text()[0][0].parse().unwrap()
 }
 
@@ -32,6 +33,17 @@ async fn read(engine: Engine, session: &mut Connection) -> Result<(u64, u64), Op
         "the session state reports another position"
     );
     Ok((n, position))
+}
+
+/// Asserts that a read shows `n`, which the last commit has set, and reports that commit's position.
+#[track_caller]
+fn assert_shows(engine: Engine, read: Result<(u64, u64), Option<u16>>, n: u64, committed: u64) {
+    let (shown, position) = read.unwrap();
+    assert!(shown == n && is_position_of(engine, position, committed), "{read:?} after {n} at {committed}");
+}
+
+fn is_position_of(engine: Engine, position: u64, last_commit: u64) -> bool {
+    position == last_commit || (position > last_commit && !engine.logs_only_commits)
 }
 
 async fn status(cluster: &Cluster, member: u8, txn: &str) -> String {
@@ -68,7 +80,7 @@ async fn every_member_holds_the_same_transactions_in_the_same_order(engine: Engi
     assert!(ledger.acknowledged.iter().all(|id| paid.contains(id)));
 }
 
-for_each_engine!(a_strong_read_on_any_member_sees_the_commit_just_acknowledged);
+for_each_engine!(a_strong_read_on_any_member_sees_the_commit_just_acknowledged, and_postgres);
 async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged(engine: Engine) {
     let cluster = with_a_counter(engine.cluster(3)).await;
     let mut sessions = Vec::new();
@@ -80,7 +92,7 @@ async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged(engine: E
     let mut writer = cluster.connect_primary().await;
     for n in 1..=600 {
         let committed = engine.commit(&mut writer, &format!("UPDATE counter SET n = {n} WHERE id = 1")).await;
-        assert_eq!(read(engine, &mut sessions[n as usize % 3]).await, Ok((n, committed)));
+        assert_shows(engine, read(engine, &mut sessions[n as usize % 3]).await, n, committed);
     }
 }
 
@@ -94,7 +106,7 @@ async fn a_session_that_will_not_wait_can_still_read_on_the_primary() {
     }
 }
 
-for_each_engine!(a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read);
+for_each_engine!(a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read, and_postgres);
 async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read(engine: Engine) {
     let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let former = cluster.primary().await;
@@ -111,18 +123,16 @@ async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read(engine:
     assert!(answer.is_err(), "it answered {answer:?}");
 }
 
-for_each_engine!(a_read_with_a_minimum_position_waits_or_is_refused);
+for_each_engine!(a_read_with_a_minimum_position_waits_or_is_refused, and_postgres);
 async fn a_read_with_a_minimum_position_waits_or_is_refused(engine: Engine) {
     let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let replica = cluster.others(cluster.primary().await)[0];
     let mut session = cluster.connect_for_local_reads(replica).await;
     cluster.isolate(replica);
     let committed = set(&cluster, 1).await;
-    assert_eq!(
-        read(engine, &mut session).await,
-        Ok((0, committed - 1)),
-        "a plain read is stale, and says so"
-    );
+    let (n, position) = read(engine, &mut session).await.unwrap();
+    let is_before = position < committed && (position + 1 == committed || !engine.logs_only_commits);
+    assert!(n == 0 && is_before, "a plain read is stale, and says so: {n} at {position}, before {committed}");
     wait_until("the replica to own up", async || {
         cluster.get(store(replica), "/health/replica").await.0 == 503
     })
@@ -137,18 +147,22 @@ async fn a_read_with_a_minimum_position_waits_or_is_refused(engine: Engine) {
     };
     assert_eq!(read_within(Duration::from_millis(100)).await, Err(Some(1205)));
     let (answer, ()) = tokio::join!(read_within(PATIENCE), async { cluster.heal() });
-    assert_eq!(answer, Ok((1, committed)));
+    assert_shows(engine, answer, 1, committed);
 }
 
-for_each_engine!(a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again);
+for_each_engine!(a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again, and_postgres);
 async fn a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again(engine: Engine) {
     // Nothing is flushed, so a kill takes the rows back to the start. So does the log node's loss.
     let cluster = with_a_counter(engine.cluster(3).proxied().set("store.flush_interval=1h")).await;
     let replica = cluster.others(cluster.primary().await)[0];
     let committed = set(&cluster, 7).await;
     let mut session = cluster.connect_for_local_reads(replica).await;
-    wait_until("the replica to show it", async || read(engine, &mut session).await == Ok((7, committed)))
-        .await;
+    wait_until("the replica to show it", async || {
+        read(engine, &mut session)
+            .await
+            .is_ok_and(|(n, position)| n == 7 && is_position_of(engine, position, committed))
+    })
+    .await;
 
     cluster.isolate(replica);
     cluster.restart_member(replica).await;
@@ -157,10 +171,15 @@ async fn a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_ag
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     cluster.heal();
-    assert_eq!(read(engine, &mut cluster.connect_for_local_reads(replica).await).await, Ok((7, committed)));
+    assert_shows(
+        engine,
+        read(engine, &mut cluster.connect_for_local_reads(replica).await).await,
+        7,
+        committed,
+    );
 }
 
-for_each_engine!(a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good);
+for_each_engine!(a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good, and_postgres);
 async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good(engine: Engine) {
     let cluster = with_a_counter(engine.cluster(3).proxied()).await;
     let former = cluster.primary().await;
@@ -193,7 +212,7 @@ async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good
     }
 }
 
-for_each_engine!(asking_about_an_open_transaction_aborts_it_for_good);
+for_each_engine!(asking_about_an_open_transaction_aborts_it_for_good, and_postgres);
 async fn asking_about_an_open_transaction_aborts_it_for_good(engine: Engine) {
     let cluster = with_a_counter(engine.cluster(3)).await;
     let primary = cluster.primary().await;

@@ -10,7 +10,9 @@ use synod_cluster::network::{Links, Proxy};
 use synod_config::{Config, Ports};
 use synod_types::MemberId;
 
-use super::{BINARY, DATABASE, Home, Link, PASSWORD, Process, USER, eventually, log, store, wait_until};
+use super::{
+    BINARY, DATABASE, Engine, Home, Link, PASSWORD, Process, USER, eventually, log, store, wait_until,
+};
 
 /// Small enough for many clusters to share a small machine.
 const MODEST: [&str; 3] = ["store.memory=64MiB", "store.threads=2", "log.segment_size=4MiB"];
@@ -68,7 +70,9 @@ impl Setup {
         let processes = self.setup.create(home.path(), synod_cluster::Ports(home.port())).unwrap();
         let links =
             if self.is_proxied { Links::insert(&processes.folder).unwrap() } else { Links::default() };
-        Cluster::new(home, processes, links, self.may_differ)
+        let mut cluster = Cluster::new(home, processes, links, self.may_differ);
+        cluster.needs_bridge = cluster.engine(1).name == Engine::POSTGRES.name;
+        cluster
     }
 
     /// Starts only the log nodes, and returns once they listen.
@@ -84,7 +88,7 @@ impl Setup {
     pub async fn start(self) -> Cluster {
         let cluster = self.create();
         cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
-        cluster.write(&format!("CREATE DATABASE IF NOT EXISTS {DATABASE}")).await;
+        cluster.write(&(cluster.engine(1).create_database)(DATABASE)).await;
         cluster.wait_until_settled().await;
         cluster
     }
@@ -98,6 +102,8 @@ pub struct Cluster {
     pub ports: Ports,
     /// See [`Setup::expecting_differences`].
     pub may_differ: bool,
+    /// Whether a MySQL client reaches it only through a bridge.
+    pub(super) needs_bridge: bool,
     processes: Processes,
     links: Links,
     _home: Home,
@@ -119,7 +125,7 @@ impl Cluster {
 
     fn new(home: Home, processes: Processes, links: Links, may_differ: bool) -> Self {
         let (folder, ports) = (Folder::new(&processes.folder.0), Ports(home.port()));
-        Self { folder, ports, processes, links, may_differ, _home: home }
+        Self { folder, ports, processes, links, may_differ, needs_bridge: false, _home: home }
     }
 
     /// Three members and a router, ready for writes.

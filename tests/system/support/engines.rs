@@ -13,11 +13,14 @@ use synod_mysql_protocol::client::Connection;
 
 use super::{Cluster, Setup};
 
-/// Makes a test `NAME::ENGINE` for each engine, from an `async fn NAME(engine: Engine)` beside it.
+/// Makes a test `NAME::ENGINE` for each engine, from an `async fn NAME(engine: Engine)` beside it. PostgreSQL is included only with
+/// `and_postgres`, because many tests rest on rows in the log or on MySQL's errors.
 macro_rules! for_each_engine {
     ($test:ident) => {
-        // The one list of engines.
         $crate::support::for_each_engine!($test: rowstore = ROW_STORE, mariadb = MARIADB);
+    };
+    ($test:ident, and_postgres) => {
+        $crate::support::for_each_engine!($test: rowstore = ROW_STORE, mariadb = MARIADB, postgres = POSTGRES);
     };
     ($test:ident: $($name:ident = $engine:ident),+) => {
         mod $test {
@@ -37,6 +40,10 @@ pub(crate) use for_each_engine;
 pub struct Engine {
     /// As `--engine` takes it.
     pub name: &'static str,
+    /// Makes what a table's name is qualified with, unless it exists.
+    pub create_database: fn(&str) -> String,
+    /// Whether each position is a client's commit. Otherwise the server adds entries of its own between them.
+    pub logs_only_commits: bool,
     /// Makes a session on a replica see every acknowledged commit.
     pub read_latest: &'static str,
     /// The least that a session can ask for, and still see every acknowledged commit.
@@ -67,6 +74,8 @@ impl Engine {
     /// Synod's own stand-in.
     pub const ROW_STORE: Self = Self {
         name: "rowstore",
+        create_database: |name| format!("CREATE DATABASE IF NOT EXISTS {name}"),
+        logs_only_commits: true,
         read_latest: "SET synod_read = 'latest'",
         least_strong_read: "SET synod_read = 'latest'",
         read_local: None,
@@ -86,6 +95,8 @@ impl Engine {
     /// MariaDB, whose reads are strong by default.
     pub const MARIADB: Self = Self {
         name: "mariadb",
+        create_database: |name| format!("CREATE DATABASE IF NOT EXISTS {name}"),
+        logs_only_commits: true,
         read_latest: "DO 0",
         least_strong_read: "SET wsrep_sync_wait = 1",
         read_local: Some("SET wsrep_sync_wait = 0"),
@@ -98,6 +109,25 @@ impl Engine {
         admits_while_recovering: true,
         distrusts_copies: true,
         leaves_requests_unread: true,
+    };
+
+    /// PostgreSQL, through a [bridge](super::bridge). What the tests call a database is a schema there.
+    pub const POSTGRES: Self = Self {
+        name: "postgres",
+        create_database: |name| {
+            format!(
+                "DO $$ BEGIN CREATE SCHEMA {name}; CREATE DOMAIN {name}.longtext AS text; \
+                 EXCEPTION WHEN duplicate_schema THEN END $$"
+            )
+        },
+        logs_only_commits: false,
+        read_latest: super::bridge::LATEST,
+        least_strong_read: super::bridge::LATEST,
+        read_local: None,
+        limit_waits: |_| "RESET lock_timeout".into(),
+        admits_while_recovering: false,
+        distrusts_copies: false,
+        ..Self::MARIADB
     };
 
     /// Begins the set-up of a cluster with that many members.
@@ -119,7 +149,10 @@ impl Cluster {
     /// What a member runs.
     pub fn engine(&self, member: u8) -> Engine {
         let name = self.config(member).engine.to_string();
-        [Engine::ROW_STORE, Engine::MARIADB].into_iter().find(|engine| engine.name == name).unwrap()
+        [Engine::ROW_STORE, Engine::MARIADB, Engine::POSTGRES]
+            .into_iter()
+            .find(|engine| engine.name == name)
+            .unwrap()
     }
 
     /// A session on a replica that reads whatever that member has.

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::bridge::bridge_to;
 use super::{
     Cluster, ClusterReport, DATABASE, Health, PASSWORD, Process, Run, USER, eventually, synod, wait_until,
 };
@@ -99,12 +100,17 @@ impl Cluster {
 
     /// How to log in to one member.
     pub fn options(&self, member: u8) -> Options {
-        Options::new(self.ports.sql(MemberId::new(member)), USER, PASSWORD).database(DATABASE)
+        self.options_for(self.ports.sql(MemberId::new(member)))
     }
 
     /// How to log in to the primary, through the router.
     pub fn router_options(&self) -> Options {
-        Options::new(self.ports.router(), USER, PASSWORD).database(DATABASE)
+        self.options_for(self.ports.router())
+    }
+
+    fn options_for(&self, server: SocketAddr) -> Options {
+        let address = if self.needs_bridge { bridge_to(server, self.ports.router()) } else { server };
+        Options::new(address, USER, PASSWORD).database(DATABASE)
     }
 
     /// A session on one member, once it serves.

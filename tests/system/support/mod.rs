@@ -14,6 +14,7 @@
 //! Every wait has a generous limit and then panics. Dropping a cluster kills its processes and, if
 //! the test failed, prints the end of their messages. `SYNOD_TEST_KEEP=1` keeps its folder.
 
+mod bridge;
 mod cluster;
 mod engines;
 mod force;

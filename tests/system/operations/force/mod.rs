@@ -6,6 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use rand::distr::{Alphanumeric, SampleString};
 use synod_types::{Outcome, Position, TxnId};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -76,7 +77,7 @@ fn diverged(cluster: &Cluster, process: Process) -> Vec<PathBuf> {
     files_in(&cluster.data(process)).into_iter().filter(is_diverged).collect()
 }
 
-for_each_engine!(the_runbook_recovers_a_lost_majority_on_a_trimmed_log);
+for_each_engine!(the_runbook_recovers_a_lost_majority_on_a_trimmed_log, and_postgres);
 /// Follows "A lost majority" in docs/operating/force.md, step by step.
 async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
     let (cluster, ledger) = with_a_trimmed_log(engine).await;
@@ -99,7 +100,8 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
     cluster.force("--yes").await.ok();
     let new = commit(&cluster, 3).await;
     // The log moves on so far that member 2's rows can no longer be compared with it.
-    let fill = format!("UPDATE synod.t SET memo = '{}' WHERE id = 3", "m".repeat(MEMO_BYTES));
+    let memo = Alphanumeric.sample_string(&mut rand::rng(), MEMO_BYTES);
+    let fill = format!("UPDATE synod.t SET memo = '{memo}' WHERE id = 3");
     let returning_at = cluster.client(3).status().await.unwrap().chosen.0 + 500;
     for turn in 0..600 {
         cluster.write(&format!("{fill}; UPDATE synod.t SET memo = '{turn}' WHERE id = 3")).await;
@@ -138,7 +140,7 @@ async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log(engine: Engine) {
     }
 }
 
-for_each_engine!(force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy);
+for_each_engine!(force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy, and_postgres);
 async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy(engine: Engine) {
     let (cluster, ledger) = with_a_trimmed_log(engine).await;
     cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
@@ -153,7 +155,7 @@ async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy(engine
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log);
+for_each_engine!(a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log, and_postgres);
 async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     cluster.write(TABLE).await;
@@ -178,7 +180,7 @@ async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forc
     }
 }
 
-for_each_engine!(force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet);
+for_each_engine!(force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet, and_postgres);
 async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet(engine: Engine) {
     let cluster = engine.cluster(3).set("log.segment_size=256KiB").start().await;
     let payments = cluster.pay_with(1, MEMO_BYTES).await;
@@ -192,7 +194,7 @@ async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet(
     cluster.force("--yes").await.fails(1, "could never serve");
 }
 
-for_each_engine!(force_names_a_refused_transaction_that_it_would_commit);
+for_each_engine!(force_names_a_refused_transaction_that_it_would_commit, and_postgres);
 async fn force_names_a_refused_transaction_that_it_would_commit(engine: Engine) {
     // The lease outlasts the time that the commit takes to reach the primary's own log.
     let cluster = engine.cluster(3).set("lease=3s").proxied().start().await;
@@ -214,7 +216,7 @@ async fn force_names_a_refused_transaction_that_it_would_commit(engine: Engine) 
     assert_eq!(rows(&cluster, primary).await, ["1"]);
 }
 
-for_each_engine!(force_ends_the_wait_of_members_that_have_rebooted);
+for_each_engine!(force_ends_the_wait_of_members_that_have_rebooted, and_postgres);
 async fn force_ends_the_wait_of_members_that_have_rebooted(engine: Engine) {
     // Two of three are a majority, and yet each waits for the third.
     for size in [5, 3] {
@@ -233,7 +235,7 @@ async fn force_ends_the_wait_of_members_that_have_rebooted(engine: Engine) {
     }
 }
 
-for_each_engine!(a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again);
+for_each_engine!(a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again, and_postgres);
 /// Without TLS the first recovery revokes nothing, so that the operator can still reach the members that it gave up.
 async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again(engine: Engine) {
     let cluster = engine.cluster(3).no_tls().start().await;
@@ -287,7 +289,7 @@ async fn link_without_entries(target: String) -> String {
     address
 }
 
-for_each_engine!(a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes);
+for_each_engine!(a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes, and_postgres);
 async fn a_survivor_whose_store_was_catching_up_with_lost_commits_takes_writes(engine: Engine) {
     let cluster = engine.cluster(3).no_tls().start().await;
     cluster.write(TABLE).await;
