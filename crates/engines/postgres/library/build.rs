@@ -8,7 +8,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/skey.h
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h optimizer/optimizer.h storage/sinval.h \
-    utils/rel.h utils/guc.h";
+    utils/rel.h utils/guc.h catalog/storage.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -30,7 +30,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTableState HeapTupleTableSlot \
     TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
     contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
-    DefineCustomIntVariable IsTransactionOrTransactionBlock";
+    DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");

@@ -111,6 +111,12 @@ pub fn has_changed_catalogs() -> bool {
     unsafe { pg::xactGetCommittedInvalidationMessages(&mut std::ptr::null_mut(), &mut false) > 0 }
 }
 
+/// Whether the commit of the open transaction will remove the files of a table or an index.
+pub fn drops_files() -> bool {
+    // SAFETY: as above.
+    unsafe { pg::smgrGetPendingDeletes(true, &mut std::ptr::null_mut()) > 0 }
+}
+
 /// A value of `synchronous_commit`.
 #[derive(Clone, Copy)]
 pub struct CommitMode(c_int);

@@ -85,7 +85,8 @@ fn check_may_commit() -> Result<(), Refusal> {
     if super::has_outlived_its_role() {
         return Err(Refusal::fatal(SqlState::TERMINATED, "this member's role has changed; connect again"));
     }
-    if store::memory().is_disk_full() {
+    // Dropping a table is how room is made.
+    if store::memory().is_disk_full() && !server::drops_files() {
         return Err(Refusal::error(SqlState::DISK_FULL, "a member's disk is full, so nothing was committed"));
     }
     Ok(())
