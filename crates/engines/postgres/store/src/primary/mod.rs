@@ -16,6 +16,10 @@ use self::sequencer::Sequencer;
 use crate::instance::Instance;
 use crate::wal::Timeline;
 
+/// How long a deposed primary's sessions wait to hear which commits were chosen. Then they lose their connections, so that
+/// the clients of a member that is cut off do not wait for ever.
+const WAIT_FOR_VERDICTS: Duration = Duration::from_secs(3);
+
 /// The runtime's side of a term. The server is started again once this is dropped, since its memory may hold changes that
 /// will never be chosen.
 pub struct WalTerm(Arc<Shared>);
@@ -105,7 +109,13 @@ impl Term for WalTerm {
     }
 
     fn depose(&self) {
-        self.change(|sequencer| sequencer.is_deposed = true);
+        if !self.change(|sequencer| std::mem::replace(&mut sequencer.is_deposed, true)) {
+            self.0.instance.spawn("last answers", |instance| {
+                std::thread::sleep(WAIT_FOR_VERDICTS);
+                instance.server.memory().end();
+                Ok(())
+            });
+        }
     }
 
     /// The sessions that wait for the rest hear nothing, and lose their connections.
