@@ -145,6 +145,9 @@ stories: build ## Play the faults that have one known right answer, and their co
 	$(if $(filter mariadb,$(ENGINE)),@scripts/packages mariadb)
 	cargo build --release --package synod-faults
 	$(STORIES) --seed 1
-	$(STORIES) --seed 2 --races
 	$(STORIES) --seed 1 --harmless
+# The races use MySQL's own SQL.
+ifneq ($(ENGINE),postgres)
+	$(STORIES) --seed 2 --races
 	$(STORIES) --seed 1 --harmless --races
+endif

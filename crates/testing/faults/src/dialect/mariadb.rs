@@ -127,6 +127,7 @@ impl Dialect for MariaDb {
             confirms_at_begin: true,
             fails_rest_of_transaction: false,
             // It reads a session's next request only when it has answered the last.
+            explains_refusals: true,
             leaves_requests_unread: true,
             // It aborts the victim's transaction, which mostly reaches a lock wait before the kill itself does.
             kill_may_roll_back: true,

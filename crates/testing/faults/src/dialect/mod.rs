@@ -129,6 +129,9 @@ pub struct Behaviour {
     pub confirms_at_begin: bool,
     /// Whether the statements that follow a rollback by the server fail too, instead of each committing alone.
     pub fails_rest_of_transaction: bool,
+    /// Whether a commit that cannot be decided gets an error with its ID, and a replica's refusal of a write names the primary.
+    /// Otherwise the first loses its connection, and the second has the server's own words.
+    pub explains_refusals: bool,
     /// Whether a deposed primary may close a session with requests unread. It has then committed none of them.
     pub leaves_requests_unread: bool,
     /// Whether a request that `KILL QUERY` stops in a lock wait may end as a deadlock's victim does.

@@ -30,7 +30,7 @@ pub(super) fn connect(
     let mut config = Config::new();
     config.user(&target.user).password(&target.password).dbname(DATABASE);
     if extras.is_in_database {
-        config.options(format!("-c search_path={}", target.database));
+        config.options(format!("-c search_path={},public", target.database));
     }
     let socket = TcpStream::connect_timeout(&address, patience).map_err(lost)?;
     socket.set_nodelay(true).and_then(|()| socket.set_nonblocking(true)).map_err(lost)?;
@@ -136,9 +136,19 @@ fn lost(why: impl ToString) -> Failure {
     Failure::Lost(why.to_string())
 }
 
+/// In the words of MySQL's client library, by which the stories tell a closed connection from a garbled or a late answer.
+fn closed(why: impl std::fmt::Display) -> Failure {
+    lost(format!("IO error: {why}"))
+}
+
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Self {
-        error.as_db_error().map_or_else(|| lost(&error), |it| failure_of(it.code().code(), it.message()))
+        let is_of_socket = std::error::Error::source(&error).is_some_and(|it| it.is::<io::Error>());
+        match error.as_db_error() {
+            Some(error) => failure_of(error.code().code(), error.message()),
+            None if error.is_closed() || is_of_socket => closed(error),
+            None => lost(error),
+        }
     }
 }
 
@@ -147,6 +157,7 @@ fn failure_of(state: &str, message: &str) -> Failure {
     let number = match state {
         "25006" => NOT_PRIMARY,
         "23505" => DUPLICATE_KEY,
+        "42P01" => 1146,
         "40P01" => 1213,
         "40001" => 1020,
         "55P03" => 1205,
@@ -155,7 +166,7 @@ fn failure_of(state: &str, message: &str) -> Failure {
         "53100" | "53300" | "57P03" => BUSY,
         "57P01" if message.contains("somebody has asked for its outcome") => SESSION_CLOSED,
         // The server is closing the connection, which says nothing of a commit.
-        "57P01" | "57P02" => return lost(message),
+        "57P01" | "57P02" => return closed(message),
         _ => 0,
     };
     Failure::Error(number, format!("{state} {message}"))

@@ -118,6 +118,7 @@ impl Dialect for Postgres {
             confirms_at_begin: false,
             // They do fail, but the `COMMIT` that follows them is answered with the tag `ROLLBACK`, and with no error.
             fails_rest_of_transaction: false,
+            explains_refusals: false,
             leaves_requests_unread: true,
             kill_may_roll_back: false,
             deadline_error: pgwire::CANCELLED,

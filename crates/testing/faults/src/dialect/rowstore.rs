@@ -97,6 +97,7 @@ impl Dialect for RowStore {
             sessions_choose_freshness: true,
             confirms_at_begin: false,
             fails_rest_of_transaction: true,
+            explains_refusals: true,
             leaves_requests_unread: false,
             kill_may_roll_back: false,
             deadline_error: 3024,

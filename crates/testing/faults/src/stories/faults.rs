@@ -4,14 +4,15 @@ use std::io::ErrorKind;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use synod_cluster::{Member, Position};
+use synod_cluster::{Member, Position, wait_until};
 
 use super::client::{Answer, CLOSED, Client, ROUTER};
 use super::stage::{LEASE, Stage};
+use crate::workload::HEALTH_PATIENCE;
 use crate::workload::session::{BUSY, Extras, NOT_PRIMARY, SESSION_CLOSED, UNKNOWN_OUTCOME};
 
 /// How long sessions ask to wait for the log.
@@ -43,7 +44,12 @@ pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     record.require_effect("no commit is acknowledged without a majority", !commit.is_ok(), &commit);
     let is_refused = commit.error == Some(NOT_PRIMARY);
     let names_id = commit.error == Some(UNKNOWN_OUTCOME) && commit.message.contains(&payment.id);
-    record.require_effect("1180 has the ID", is_refused || names_id, &commit);
+    match dialect.behaviour().explains_refusals {
+        true => record.require_effect("1180 has the ID", is_refused || names_id, &commit),
+        false => {
+            record.require_effect("an undecided commit gets no word", commit.error == Some(CLOSED), &commit)
+        }
+    }
     record.require_effect("no strong read without a majority", !reads.iter().any(Answer::is_ok), &reads);
     let on_time =
         reads.iter().chain([&commit]).all(|answer| answer.took <= dialect.limited_wait(WAIT) + SLACK);
@@ -94,9 +100,12 @@ pub fn primary_frozen(stage: &Stage, _: &mut StdRng) -> Result<()> {
     let only_new = healthy == [new] && new != old;
     record.require_effect("only the new primary is healthy as one", only_new, (old, new, healthy));
     let refusal = stage.client(replicas[0])?.ask("INSERT INTO marks VALUES (0)");
-    let names_primary =
-        refusal.error == Some(NOT_PRIMARY) && refusal.message.contains(&format!("member {new}"));
-    record.require("1290 names the primary", names_primary, refusal);
+    let names_primary = refusal.message.contains(&format!("member {new}"));
+    let is_refused = refusal.error == Some(NOT_PRIMARY);
+    match stage.dialect().behaviour().explains_refusals {
+        true => record.require("1290 names the primary", is_refused && names_primary, refusal),
+        false => record.require("a replica refuses a write", is_refused, refusal),
+    }
     Ok(())
 }
 
@@ -170,13 +179,38 @@ pub fn started_at_once(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     Ok(())
 }
 
+/// This runs once the load has stopped. Under load, a read may wait for a commit that will never be chosen, and so be held back
+/// even if nothing confirms that its member is still the primary.
+pub fn idle_primary_deposed(stage: &Stage) -> Result<()> {
+    const READ: &str = "SELECT id FROM marks WHERE id = -1";
+    let (old, _) = stage.heal()?;
+    let mut reader = stage.client(old)?;
+    reader.value("INSERT INTO marks VALUES (-1)")?;
+    reader.value(READ)?;
+
+    // A server that is a process of its own runs on.
+    let frozen = stage.freeze(&[old])?;
+    let delete =
+        || stage.client(ROUTER).is_ok_and(|mut it| it.ask("DELETE FROM marks WHERE id = -1").is_ok());
+    ensure!(wait_until(HEALTH_PATIENCE, Duration::from_millis(100), delete), "no other member took over");
+    let read = std::thread::scope(|scope| {
+        let read = scope.spawn(|| reader.ask(READ));
+        sleep(SLACK);
+        drop(frozen);
+        read.join().expect("asking does not panic")
+    });
+    stage.record.require("a deposed primary serves no stale read", read.rows.is_empty(), read);
+    Ok(())
+}
+
 /// This takes promises back, so it runs last, once the load has been checked.
 pub fn majority_lost(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     let record = &stage.record;
     stage.heal()?;
     let key = new_key(rng);
-    let insert = format!("INSERT INTO marks VALUES ({key}); SELECT synod_last_commit()");
-    let position: Position = stage.client(ROUTER)?.value(&insert)?.parse()?;
+    let mut client = stage.client(ROUTER)?;
+    client.value(&format!("INSERT INTO marks VALUES ({key})"))?;
+    let position: Position = client.value("SELECT synod_last_commit()")?.parse()?;
     stage.on_each("SELECT COUNT(*) FROM marks")?;
     stage.erase(&draw_majority(stage, &stage.members(), rng))?;
     let started = stage.run(&["up"])?;

@@ -96,6 +96,7 @@ fn play_watched(stage: &Stage, programme: &Programme, dir: &Path) -> Result<()> 
             scope.spawn(move || positions::watch(stage, member, stopped));
         }
         play_under_load(stage, programme, &dir.join("load.out"), &mut rng)?;
+        faults::idle_primary_deposed(stage)?;
         faults::majority_lost(stage, &mut rng)?;
         verify(stage)
     })

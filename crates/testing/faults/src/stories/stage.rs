@@ -176,7 +176,14 @@ impl Stage {
 
     /// Each member's answer, as of every acknowledged commit.
     pub fn on_each(&self, sql: &str) -> Result<Vec<Answer>> {
-        let sql = format!("{}; {sql}", self.dialect().read_latest());
+        let catch_up = match self.dialect().behaviour().sessions_choose_freshness {
+            true => self.dialect().read_latest().into(),
+            false => {
+                let latest = self.client(None)?.value("SELECT synod_position()")?;
+                self.dialect().read_from(latest.parse()?, ANSWER_PATIENCE)
+            }
+        };
+        let sql = format!("{catch_up}; {sql}");
         self.members().into_iter().map(|member| Ok(self.client(member)?.ask(&sql))).collect()
     }
 
