@@ -2390,6 +2390,14 @@ value from its WAL. For the same reason the server itself refuses `wal_level = m
 
 **`failover-waits-for-many-indexes.py`** is removed, since [its transaction](bugs/failover-waits-for-many-indexes.md) is now refused when it is slow. Played once each way, it showed a gap of over 12 s without the limit, and 1041 with it.
 `mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long` tries both sides of that limit. It times no failover, and nothing plays the case of cold pages, which is still open.
+## The general tests and the stories on PostgreSQL
+
+Three requests change on every engine. On PostgreSQL one request is one transaction, so the last story sends its insert and `synod_last_commit()` apart, and `reads::set` has a `BEGIN` and a `COMMIT`.
+The runbook test of force fills the log with random letters in place of as many `m`, which PostgreSQL compressed. The rest applies only to PostgreSQL:
+
+- `promises::reads` requires a read to report exactly the position of the last commit. PostgreSQL adds entries of its own to the log, so there it may report a later one. `postgres::snapshots` checks that it is before the next commit.
+- The stories require a commit without a majority to get 1290, or 1180 with its ID. On PostgreSQL it must lose its connection, within the same time. A replica's refusal of a write need not name the primary there.
+- PostgreSQL's replicas have no strong reads, so both kinds of test wait there for a position that the primary has given.
 
 *Check: pending*
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*
