@@ -124,17 +124,9 @@ After a switchover, the members' dumps differed only in sequences: the old prima
 
 ## Next steps
 
-1. **Faults.** Longer runs of [the fault harness](postgres-faults.md), the outside check, and forced recovery. The refusal of commits on a
-   full disk, the restart after one, a rebuild after a failure in redo, and the reload on SIGHUP have no test. Fuzz the cutter.
-2. **The gate should wait less.** `gate/debt.rs` decides every wait. An answer should wait only for the commits that it can rest on, and a transaction needs at most one
-   confirmation. In the prototype, a payment of nine round trips with `FOR UPDATE` ran at under half the rate of quorum commit.
-3. **Admission.** The prototype let about 14 transactions run at once, which more than doubled the rate over 1,000 connections. Nothing here has been tuned or benchmarked.
-4. **Backup and restore** are [done](postgres-operations.md).
-5. **Comparison and scrub** are done too.
-6. **Adoption** likewise.
-7. **Frozen servers.** The tap's heartbeat ends a term only after five seconds, and says nothing of the postmaster or of a stuck insertion. A copy of a running member's files is not detected either.
-8. **A replica can show a commit a moment before the primary does,** since it can be chosen before its own process has made it visible. Its client has no answer yet then. The tap cannot
-   hold such a commit back, because some commits flush before they show. A snapshot on the primary would have to wait for them.
-9. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A way to lower `max_connections`. A TLS key for the server alone. The Debian package, with a library for each
-   version. `synod load`. A probe that costs no process. A cancel that passes a full router. `synod_position()` exact for a snapshot. `CREATE DATABASE` with an explicit `OID`
-   on a primary that is being deposed can leave files that a later database of that number would meet.
+1. **Faults.** Longer runs of [the fault harness](postgres-faults.md), and its races. A rebuild after a failure in redo and the reload on SIGHUP have no test. Fuzz the cutter.
+2. **Speed.** [Its entry](postgres-speed.md) says what is missing.
+3. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A TLS key for the server alone. A probe that costs no process. A cancel that passes a full router.
+   Strong reads on replicas. Noticing a copy of a running member's files.
+
+Backups, the comparison and adoption have [an entry of their own](postgres-operations.md).

@@ -1,0 +1,64 @@
+# Making PostgreSQL faster
+
+## The problem
+
+[The engine](postgres.md) lets go of its locks before it waits for the log, so a busy account should not cost a round for each payment. Two things undid that.
+
+- With 1,000 connections, hundreds of sessions wait for the same row, and spend their time waking each other.
+- A payment that reads `FOR UPDATE` in round trips waited for all WAL and for a confirmation at each read, while it held the busy row. Quorum commit holds it for one round, and this held it for up to three.
+
+## Turns
+
+A session whose last request committed takes one of 14 turns as its next request arrives, and gives it back before it waits for the log.
+
+The prototype took the turn at `BEGIN`, which misses a function call and any single statement. A hook in the executor would wait with a snapshot and table locks, which holds up pruning and can deadlock with a schema change.
+The library already sees requests [arrive](bugs/postgres-replica-shows-a-commit-first.md), when a session holds nothing. It cannot read their text there, so it goes by the last request.
+
+A turn that lasts 1 to 2 ms is taken away, so slow requests keep nobody out. A holder that waits for a lock keeps its turn while others end, because taking it would add to the crowd. That rule is reasoned, and was not measured against a simpler one.
+The costs: requests that each take longer than that are let in at 7,000 to 14,000 a second at most, and a cancel that comes while its request is queued is lost.
+
+| Turns | Payments a second, as SQL in one request | As one function call |
+|---|--:|--:|
+| None | 3,874 | 3,932 |
+| 8 | 8,742 | 11,102 |
+| 14 | 8,939 | 11,410 |
+| 24 | 8,039 | 10,550 |
+
+These are double-entry Zipf payments in a closed loop over 1,000 connections, from `bench/postgres`. Each is **one run of 4 s** on 32 quiet cores of the slower kind of machine. With 64 connections the rate was 11,103.
+
+**The goals were missed.** They are 12,000 a second at a p99 of 10 ms, and 20,000 with one call. On that machine 8,000 a second had a p50 of 3.9 ms and a p99 of 197 ms, after only one second of warm-up. The tail was not traced.
+No run lost a lease while its 1,000 clients logged in.
+
+## What an answer rests on
+
+| Option | Verdict |
+|---|---|
+| The last commit to each table that was read | Every payment writes the accounts, so it would gain nothing |
+| The LSNs of the pages that were read | No hook sees them, and a page's LSN is before its writer's commit |
+| Let a writing transaction read unchosen rows, since its commit vouches for them | A client would hear of balances that may never exist |
+| The commit that wrote the row, if the statement found one row by a unique key | Chosen |
+
+No other statement can be judged by its rows, since a row that is missing may be missing because of an unchosen commit. The server keeps the LSN of recent commits, one for 32 xids.
+A commit that changes catalogs counts for every answer. A session's own row rests on all that the session has seen, so a keyed `UPDATE` is followed too: pgbench reads the row that it has just changed.
+
+Two wrong guesses were caught by `postgres::gate`:
+
+- **A hint bit does not prove that the commit is flushed.** The server also sets it if the page is newer than the commit. The first version trusted it, and the test read an unchosen balance.
+- A query's portal is no longer active when the query ends. So every keyed `SELECT` was counted as having seen everything, and gained nothing.
+
+## Confirmations
+
+A request notes the number of the next round as it arrives, so a round that runs while it waits for a lock counts. Only the first session to need a round wakes the store, and a round wakes only its own sessions.
+The tags of `COMMIT`, `ROLLBACK` and savepoints need none.
+
+A transaction needs only one once it has an xid or a lasting snapshot. One confirmation for *every* transaction was rejected: many drivers leave a `READ COMMITTED` transaction open while they poll, and would read from a deposed primary for ever.
+
+## Round trips
+
+These come from the same runs, **before the second wrong guess was fixed,** so they show the confirmations alone. The host took 10 to 26 s of processor time from each stock run, so those are too low.
+
+| Closed loop | Synod | Stock quorum commit |
+|---|--:|--:|
+| Round trips with `FOR UPDATE`, 8 and 32 connections | 947 and 988 | 574 and 905 |
+| pgbench's TPC-B at scale 10, 8 and 64 clients | 1,937 and 6,821 | 1,049 and 1,582 |
+| Strong point reads, 64 connections | 38,765 | 32,436 |
