@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use super::support::{Session, setup, start_with};
+use super::support::{LONG_LEASE, Session, setup, start_with};
 use crate::support::{PATIENCE, store, wait_until};
 
 /// How long a wrong answer gets to come.
@@ -22,8 +22,8 @@ const TABLES: &str = "
     CREATE FUNCTION liar(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(n) FROM t); END $$";
 
 /// A session whose open transaction has an xid and a confirmation, so that only the log can hold its answers back.
-async fn confirmed(cluster: &crate::support::Cluster) -> Session {
-    let session = Session::on(cluster, cluster.primary().await).await;
+async fn confirmed(cluster: &crate::support::Cluster, primary: u8) -> Session {
+    let session = Session::on(cluster, primary).await;
     session
         .run("SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off")
         .await;
@@ -43,8 +43,7 @@ async fn commit_unchosen(session: Session, pid: &str) {
 
 #[tokio::test]
 async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
-    let cluster = start_with(setup(), "autovacuum = off").await;
-    let primary = cluster.primary().await;
+    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
     Session::on_primary(&cluster).await.run(TABLES).await;
     // The server keeps one commit LSN for 32 xids, which the rows must not share with the later commits.
     let skip_xids = "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
@@ -69,10 +68,15 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
         // Neither a new transaction nor one that only reads may use an earlier confirmation.
         "ROLLBACK; SELECT n FROM t WHERE id = 20",
     ];
-    let sessions = join_all(held.map(|_| confirmed(&cluster))).await;
-    let (writer, definer, free) = tokio::join!(confirmed(&cluster), confirmed(&cluster), confirmed(&cluster));
+    let primary = cluster.primary().await;
+    let sessions = join_all(held.map(|_| confirmed(&cluster, primary))).await;
+    let (writer, definer, free) = tokio::join!(
+        confirmed(&cluster, primary),
+        confirmed(&cluster, primary),
+        confirmed(&cluster, primary)
+    );
     let reader = Session::on(&cluster, primary).await;
-    reader.run("BEGIN; SELECT n FROM t WHERE id = 20").await;
+    assert_eq!(reader.run("BEGIN; SELECT synod_role()").await, "primary");
     let changes =
         "UPDATE t SET n = 7 WHERE id <= 3; DELETE FROM t WHERE id = 10; DELETE FROM pairs WHERE b = 2;
         SAVEPOINT p; UPDATE t SET n = 7 WHERE id = 4; SELECT pg_backend_pid()";
