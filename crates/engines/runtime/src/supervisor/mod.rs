@@ -167,7 +167,10 @@ impl<E: Engine> Supervisor<E> {
                     tracing::info!("starting the engine again: {why}");
                     self.state.withdraw();
                     carryover.forget_engine();
-                    self.reopen().await?;
+                    tokio::select! {
+                        engine = self.restart_with_room() => self.state.replace_engine(engine?),
+                        () = self.state.stop_requested() => return Ok(()),
+                    }
                 }
                 Err(Interruption::Fault(Fault::Mismatch { position, why, is_of_void_change })) => {
                     self.object(&mut carryover, position, why, is_of_void_change).await?;

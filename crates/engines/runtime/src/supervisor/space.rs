@@ -54,6 +54,19 @@ impl<E: Engine> Supervisor<E> {
         }
     }
 
+    /// Closes an engine and opens it again. Either step can be the first to find the disk full.
+    pub(super) async fn restart_with_room(&self) -> Result<E, Error> {
+        let engine = self.state.engine();
+        let _ = blocking(move || engine.close()).await;
+        match self.files.reopen().await? {
+            Some(engine) => Ok(engine),
+            None => {
+                tracing::warn!("the disk is full; serving nothing until it has room");
+                self.reopen_with_room().await
+            }
+        }
+    }
+
     pub(super) fn has_room(&self) -> bool {
         self.measure_disk().is_none_or(DiskSpace::allows_catching_up)
     }
