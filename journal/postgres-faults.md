@@ -62,7 +62,10 @@ Seed 12 damaged other files the second time, so only the bug's own test shows th
 | `returning-primary`, and the other scenarios | Not run |
 
 The first try of `stale-primary` broke off: logging 1,000 sessions in took so long that the first met the limit on idle transactions. That limit is now raised for it.
-The stories and the SQL fuzzer do not run on this engine. The stories expect MySQL's errors and `synod load`, and the fuzzer has no grammar.
+With the sixth bug fixed, the variant that freezes the store held, with 222,474 lookups. The other was stopped before its verdict.
+The stories held in one round on three members. The races and the SQL fuzzer do not run on this engine.
+
+A story now reads from a deposed primary after the load has stopped. **It still missed the planted `no-confirmation`,** probably because its read waits for WAL that vacuum has written. `postgres::gate` checks such a read.
 
 ## What was found
 
@@ -71,13 +74,11 @@ The stories and the SQL fuzzer do not run on this engine. The stories expect MyS
 3. **[A damaged page was never repaired](bugs/postgres-damaged-page.md).** Fixed for pages that are read. A file that is cut short still loses rows in silence.
 4. **An unused ID read `committed`,** if its session had a temporary table. Found by reading, and fixed.
 5. **Any user could stop all writes** by asking for debug messages. Found by reading, and fixed. Status said healthy throughout, and would again after a deadlock of that kind.
-6. **A lookup on a busy replica can be cancelled with 40001.** This is open, and is why `stale-primary` fails. The statement holds a snapshot while the function waits, and replay cancels whatever conflicts with it.
-   The same must hold for `synod_wait`. The answer is not wrong, but the harness requires a healthy member to give one. A fix must wait with no snapshot, as a procedure or a setting could.
-7. **A replica can call a commit `committed` before the primary shows it.** This was found by reading, and is open. The checker takes such an answer for an acknowledgement, so a run can fail on it. None has.
+6. **[A lookup on a busy replica could be cancelled with 40001](bugs/postgres-lookups-cancelled-by-replay.md),** which is why `stale-primary` failed.
+7. **[A replica could call a commit `committed` before the primary showed it](bugs/postgres-replica-shows-a-commit-first.md).** Found by reading, and fixed.
 8. **A replica's session went on answering after its store had died,** if the postmaster was frozen. `a_store_ends_what_is_left_of_its_last_server` failed on that in four runs of five on busy cores.
    A standby now checks that its store is alive before each answer, at the cost of one `poll`.
 9. **An unused ID read `committed` after `DISCARD ALL`,** if the session had a temporary table, so a pool's reset confirmed a payment that was never sent. It was found by reading the fix of the fourth, and a test failed on it.
-   The ID is now given up once that statement has succeeded. Giving it up beforehand would be wrong: inside a block the statement fails, and a savepoint lets the payment go on.
-   `DISCARD TEMP` has the same fault, by reading, and is open. It can share a transaction with a payment, so the ID cannot simply be given up.
+   `DISCARD TEMP` had the same fault, and [one fix](bugs/postgres-id-names-a-discard.md) now covers both.
 
 **The damaged files of CI's two seeds prove little.** In four runs, each one of a store's lay in a template database, which no client reads. A truncated table of the payments would fail the run.
