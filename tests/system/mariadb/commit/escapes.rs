@@ -246,7 +246,7 @@ impl Siege {
 
 #[tokio::test]
 async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_comes_back_warm() {
-    let siege = besiege("innodb_max_dirty_pages_pct = 0", None, true).await;
+    let siege = besiege("", None, true).await;
     siege.check().await;
     for name in ["commit", "autocommit", "next commit", "local read", "locked read", "no rows", "duplicate"] {
         assert_eq!(siege.errors.get(name), Some(&1290), "{name}");
@@ -258,10 +258,18 @@ async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_co
     assert!(pages.lines().any(|page| page.starts_with(&space)), "the table's pages are not listed");
 }
 
-/// With this method InnoDB never syncs its redo log, and writes a page as soon as the write of its redo has returned.
+/// With this method InnoDB takes a write of its redo log for a sync. So the write must wait, and here the commit with it.
 #[tokio::test]
-async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing_with_o_dsync() {
-    let siege = besiege("innodb_max_dirty_pages_pct = 0\ninnodb_flush_method = O_DSYNC", None, false).await;
+async fn a_commit_that_waits_for_the_fence_inside_innodb_loses_its_connection_in_time() {
+    let siege =
+        besiege("innodb_flush_method = O_DSYNC\ninnodb_flush_log_at_trx_commit = 1", None, false).await;
+    siege.check().await;
+    assert_eq!(siege.errors.get("commit"), None);
+}
+
+#[tokio::test]
+async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing() {
+    let siege = besiege("", None, false).await;
     siege.check().await;
     assert_eq!([siege.errors.get("commit"), siege.errors.get("next commit")], [Some(&1180); 2]);
 }

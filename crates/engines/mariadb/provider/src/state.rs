@@ -107,6 +107,7 @@ impl ProviderState {
             order: &self.order,
             wakers: &self.wakers,
             start_over: || commit::way_back::begin(Self::get()),
+            sessions: &self.sessions,
             victims: &self.victims,
             queue: &self.queue,
             schema: &self.schema,

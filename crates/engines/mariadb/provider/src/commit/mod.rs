@@ -34,6 +34,7 @@ use crate::commit::victims::Victims;
 use crate::maintenance::sql_thread::SqlThread;
 use crate::park::Wakers;
 use crate::schema::Schema;
+use crate::session::shared::Sessions;
 use crate::standing::Standing;
 
 /// The parts of the provider that a term's sequencer works with.
@@ -42,6 +43,7 @@ pub struct Parts {
     pub wakers: &'static Wakers,
     /// Begins the [`way_back`].
     pub start_over: fn(),
+    pub sessions: &'static Sessions,
     pub victims: &'static Victims,
     /// Gets the records that no session commits.
     pub queue: &'static Queue,

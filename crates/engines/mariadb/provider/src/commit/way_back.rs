@@ -14,7 +14,7 @@ use crate::state::ProviderState;
 
 const WHY: &str = "InnoDB has committed transactions that the log is not known to have chosen";
 /// A session that takes longer than this to answer waits for InnoDB, and that for the fence.
-const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
+pub const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 const TIME_TO_LIST_PAGES: Duration = Duration::from_secs(5);
 
 /// Stops the member from serving, and has the server restarted. It does not block.

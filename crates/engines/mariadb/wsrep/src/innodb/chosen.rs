@@ -1,4 +1,4 @@
-//! Makes sure that a chosen transaction commits in InnoDB, or that the process ends.
+//! Makes sure that a transaction in the log's hands commits in InnoDB, or that the process ends.
 //!
 //! The server can still fail one, as it does when it cannot sync `tc.log`. It then has InnoDB roll back, and InnoDB leaves the
 //! commit order just as it does after a commit. So the provider hears of a rollback before it begins, while the rows are

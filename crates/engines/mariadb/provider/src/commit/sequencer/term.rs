@@ -11,7 +11,9 @@ use synod_types::{Batch, CommitClock, Position, TxnId};
 
 use crate::commit::sequencer::{MAX_QUEUED_BYTES, Pending, Sequencer, Verdict};
 use crate::commit::turn::HAS_BATCH;
+use crate::commit::way_back::TIME_TO_ANSWER;
 use crate::park::WAIT;
+use crate::session::shared::Session;
 
 /// The runtime's side of a [`Sequencer`].
 pub struct MariaDbTerm(pub Arc<Sequencer>);
@@ -81,9 +83,13 @@ impl Term for MariaDbTerm {
         let sequencer = Arc::downgrade(&self.0);
         self.0.parts.tasks.spawn(async move {
             tokio::time::sleep(WAIT).await;
-            sequencer
-                .upgrade()
-                .map(|sequencer| sequencer.dismiss(&sequencer.telling.lock(), Verdict::Unknown))
+            let Some(sequencer) = sequencer.upgrade() else { return };
+            sequencer.dismiss(&sequencer.telling.lock(), Verdict::Unknown);
+            // A commit can be stuck inside InnoDB, behind a sync that waits for the fence. Only a restart frees its client.
+            tokio::time::sleep(TIME_TO_ANSWER).await;
+            if !sequencer.parts.sessions.matching(Session::is_owed_answer).is_empty() {
+                sequencer.end(Verdict::Unknown);
+            }
         });
     }
 
