@@ -2371,6 +2371,7 @@ That showed a second race, in 39 of 480 runs on a crowded machine. The table was
 InnoDB now has those rows, and the answer is held back. So the test demands that the read is still unanswered after 400 ms, and that every row which it gets in the end is committed.
 
 **`commits::sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover`** no longer looks for the message that the committer's thread is off, since there is no such thread. Its faults and its check of the ledger are as before.
+`first_steps::the_example_of_mariadbs_settings_takes_effect` has lost the same assertion. The unit tests of lending and of counting hot rows went with that code.
 
 *Check: pending*
 ### Tests that need a change to hold up all writes now say `LOCK = EXCLUSIVE`
