@@ -76,8 +76,8 @@ struct Siege {
 }
 
 /// Cuts a primary off while it commits, and returns once its clients have been answered or dropped.
-async fn besiege(options: &str, planted: Option<&str>, heals: bool) -> Siege {
-    let cluster = start(options, planted).await;
+async fn besiege(planted: Option<&str>, heals: bool) -> Siege {
+    let cluster = start("", planted).await;
     let old = cluster.primary().await;
     let prepared = async |sql| {
         let mut session = cluster.connect(old).await;
@@ -115,6 +115,9 @@ async fn besiege(options: &str, planted: Option<&str>, heals: bool) -> Siege {
         attempts.spawn(hear(name, session));
     }
     let new = cluster.primary_other_than(old).await;
+    if heals {
+        cluster.heal();
+    }
     // These get the positions of the doomed commits.
     cluster
         .connect(new)
@@ -122,9 +125,6 @@ async fn besiege(options: &str, planted: Option<&str>, heals: bool) -> Siege {
         .query("UPDATE t SET n = n + 10 WHERE id = 1; ".repeat(3).trim())
         .await
         .unwrap();
-    if heals {
-        cluster.heal();
-    }
     let mut siege = Siege { cluster, old, answered: BTreeSet::new(), errors: BTreeMap::new() };
     for (name, heard) in attempts.join_all().await {
         match heard {
@@ -246,7 +246,7 @@ impl Siege {
 
 #[tokio::test]
 async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_comes_back_warm() {
-    let siege = besiege("", None, true).await;
+    let siege = besiege(None, true).await;
     siege.check().await;
     for name in ["commit", "autocommit", "next commit", "local read", "locked read", "no rows", "duplicate"] {
         assert_eq!(siege.errors.get(name), Some(&1290), "{name}");
@@ -261,22 +261,31 @@ async fn a_deposed_primary_refuses_its_early_commits_shows_them_to_nobody_and_co
 /// With this method InnoDB takes a write of its redo log for a sync. So the write must wait, and here the commit with it.
 #[tokio::test]
 async fn a_commit_that_waits_for_the_fence_inside_innodb_loses_its_connection_in_time() {
-    let siege =
-        besiege("innodb_flush_method = O_DSYNC\ninnodb_flush_log_at_trx_commit = 1", None, false).await;
-    siege.check().await;
-    assert_eq!(siege.errors.get("commit"), None);
+    let cluster = start("innodb_flush_method = O_DSYNC\ninnodb_flush_log_at_trx_commit = 1", None).await;
+    let old = cluster.primary().await;
+    let mut session = cluster.connect(old).await;
+    session.query("CREATE TABLE t (id INT PRIMARY KEY); BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.isolate(old);
+    let answer =
+        tokio::time::timeout(crate::support::PATIENCE, session.query("COMMIT")).await.expect("the wait ends");
+    assert_eq!(answer.unwrap_err().code(), None);
+    cluster.primary_other_than(old).await;
+    cluster.heal();
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(old).await, "SELECT COUNT(*) FROM t").await, "0");
+    assert!(!cluster.output(store(old)).contains("diverged"));
 }
 
 #[tokio::test]
 async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing() {
-    let siege = besiege("", None, false).await;
+    let siege = besiege(None, false).await;
     siege.check().await;
     assert_eq!([siege.errors.get("commit"), siege.errors.get("next commit")], [Some(&1180); 2]);
 }
 
 #[tokio::test]
 async fn without_the_gate_clients_see_rows_that_are_never_chosen() {
-    let siege = besiege("", Some("no-gate"), false).await;
+    let siege = besiege(Some("no-gate"), false).await;
     let names = ATTEMPTS.iter().chain(&STOCK_ATTEMPTS).map(|[name, ..]| *name);
     let readers = names.filter(|name| !["autocommit", "next commit", "outfile", "dumpfile"].contains(name));
     assert_eq!((&siege.answered, siege.exported()), (&readers.collect(), 0));
@@ -284,7 +293,7 @@ async fn without_the_gate_clients_see_rows_that_are_never_chosen() {
 
 #[tokio::test]
 async fn without_the_fence_rows_that_are_never_chosen_reach_the_disk() {
-    let siege = besiege("", Some("no-fence"), false).await;
+    let siege = besiege(Some("no-fence"), false).await;
     assert_eq!(siege.exported(), 2);
     siege.cluster.wait_for_output(store(siege.old), "diverged").await;
 }

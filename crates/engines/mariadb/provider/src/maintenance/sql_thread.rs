@@ -171,7 +171,7 @@ impl Rounds {
         for session in self.provider.sessions.matching(|session| session.is_over()) {
             let since = known.get(&session.connection).copied().unwrap_or_else(Instant::now);
             // A request that has committed may go on to hold locks for ever. A lost connection tells its client nothing false.
-            let is_spared = session.is_owed_answer() && !session.is_evicted();
+            let is_spared = (session.is_owed_answer() || session.is_at_gate()) && !session.is_evicted();
             if is_spared || (session.is_busy() && since.elapsed() < GRACE) {
                 self.closing.insert(session.connection, since);
             } else if sql.query(&format!("KILL CONNECTION {}", session.connection)).is_err() {
