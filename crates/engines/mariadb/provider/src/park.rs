@@ -1,13 +1,13 @@
 //! Lets the server's threads, which block, wait for the same things as the runtime's tasks.
 
-use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
 pub const WAIT: Duration = Duration::from_secs(5);
@@ -50,44 +50,23 @@ pub fn spin_for<T>(lock: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
     }
 }
 
-/// Threads that wake others, for one that has no time for that. In a virtual machine each wake-up costs tens of microseconds.
-pub struct Wakers(Arc<(Mutex<VecDeque<Waker>>, Condvar)>);
+/// A thread that wakes others, for one that has no time for that.
+pub struct Wakers(Sender<Vec<Waker>>);
 
 impl Wakers {
-    const THREADS: usize = 4;
-    /// A thread that finds more than this left gets another to help.
-    const BACKLOG: usize = 6;
-
     pub fn start() -> std::io::Result<Self> {
-        let this = Self(Arc::default());
-        for _ in 0..Self::THREADS {
-            let shared = Self(this.0.clone());
-            thread::Builder::new().name("synod-wake".into()).spawn(move || shared.work())?;
-        }
-        Ok(this)
+        let (sender, receiver) = channel::<Vec<Waker>>();
+        thread::Builder::new()
+            .name("synod-wake".into())
+            .spawn(move || receiver.iter().flatten().for_each(Waker::wake))?;
+        Ok(Self(sender))
     }
 
     pub fn wake(&self, wakers: Vec<Waker>) {
-        let (queue, has_work) = &*self.0;
-        // To wake a thread for so few would cost about as much.
-        if wakers.len() <= 2 {
-            return wakers.into_iter().for_each(Waker::wake);
-        }
-        queue.lock().extend(wakers);
-        has_work.notify_one();
-    }
-
-    fn work(&self) {
-        let (queue, has_work) = &*self.0;
-        loop {
-            let mut queue = queue.lock();
-            has_work.wait_while(&mut queue, |queue| queue.is_empty());
-            let (next, left) = (queue.pop_front(), queue.len());
-            drop(queue);
-            if left > Self::BACKLOG {
-                has_work.notify_one();
-            }
-            next.into_iter().for_each(Waker::wake);
+        match wakers.len() {
+            // To wake the thread would cost about as much.
+            ..=2 => wakers.into_iter().for_each(Waker::wake),
+            _ => self.0.send(wakers).expect("the thread never ends"),
         }
     }
 }
