@@ -52,11 +52,6 @@ pub fn admit(thread: &Thread, step: Locking) {
     });
 }
 
-/// Whether another transaction waits for a row of this thread's.
-pub fn is_urgent() -> bool {
-    OWN.with_borrow(|own| own.runner.is_urgent())
-}
-
 /// The session is about to wait for the log or for its client.
 pub fn give_up_permit() {
     OWN.with_borrow_mut(|own| own.permit = None);

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use wsrep::Thread;
 
 use crate::commit::order::Order;
-use crate::park::RECHECK_PERIOD;
+use crate::park::{RECHECK_PERIOD, spin_for};
 use crate::process::Process;
 use crate::reads::snapshots::Snapshots;
 
@@ -43,18 +43,7 @@ pub struct Turn {
 impl Turn {
     /// Takes it, unless the session should first look whether it has been killed.
     pub fn try_take() -> Option<Self> {
-        use std::sync::atomic::Ordering::Relaxed;
-        static URGENT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-        let (began, is_urgent, mut lock) = (std::time::Instant::now(), crate::admission::is_urgent(), None);
-        URGENT.fetch_add(is_urgent.into(), Relaxed);
-        while lock.is_none() && began.elapsed().as_micros() < 500 {
-            if !TURN.is_locked() && (is_urgent || URGENT.load(Relaxed) == 0) {
-                lock = TURN.try_lock();
-            }
-            std::hint::spin_loop();
-        }
-        URGENT.fetch_sub(is_urgent.into(), Relaxed);
-        let lock = lock.or_else(|| TURN.try_lock_for(RECHECK_PERIOD))?;
+        let lock = spin_for(&TURN).or_else(|| TURN.try_lock_for(RECHECK_PERIOD))?;
         Some(Self { lock: Some(lock), begins_batch: false })
     }
 }

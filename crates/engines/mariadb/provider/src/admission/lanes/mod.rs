@@ -102,12 +102,6 @@ impl Default for Runner {
     }
 }
 
-impl Runner {
-    pub fn is_urgent(&self) -> bool {
-        self.handle.is_urgent()
-    }
-}
-
 impl Handle {
     fn is(self: &Arc<Self>, other: &Arc<Self>) -> bool {
         Arc::ptr_eq(self, other)
