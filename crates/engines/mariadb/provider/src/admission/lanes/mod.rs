@@ -31,7 +31,7 @@ const BUCKETS: usize = 4096;
 const MAX_ROWS: usize = 16;
 
 /// The longest that a waiter spins. It does not begin if the row is usually held for longer.
-const SPIN: Duration = Duration::from_micros(1500);
+const SPIN: Duration = Duration::from_micros(500);
 
 /// So many at the front of a queue may spin. A thread can take as long to wake as a holder takes to commit.
 const AWAKE: usize = 2;
