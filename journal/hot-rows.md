@@ -1,44 +1,104 @@
-# Hot rows: when locks go, and who runs the transaction
+# Hot rows on MariaDB: queues by row, outside InnoDB
 
-Both trade-offs were built behind switches (1bdbd7e, 1e37cb7), measured in one binary (db08cf4), and removed (85928e4).
+With early commit, a row is locked only while its transaction runs. The hottest account is in 18% of the double-entry Zipf payments,
+so 30,000 a second leave each of its holders **182 µs, hand-over included**, and 20,000 leave 275.
 
-All figures are `transfer.lua` in one round trip, 1,000,000 accounts, three members and sysbench (its compiler off) on a
-32-core machine that was heavily shared; the runs had priority. Three alternating runs of 3 s; thousands of commits a
-second, with p99 in ms.
+**The aim was 20,000 at a p99 of 10 ms, and it was missed: the cluster held 8,000 for 60 s, at 7.6 ms.** With the inserts first it held
+11,000 for 25 s, at 8.4 ms. Neither came from a search, but 10,000 and 12,000 both failed.
 
-| | Zipf, 256 clients | one hot account, 128 clients |
-|---|---|---|
-| **Row locks across threads, released at sequencing** | 65.6 (9), 51.0 (11), 52.8 (12) | 21.6 (19), 20.6 (12), 20.0 (16) |
-| The same, held until chosen | 5.0 (670), 4.4 (878), 4.9 (817) | 0.7 (272), 0.8 (236), 0.6 (303) |
-| A single writer, released at sequencing | 28.4 (15), 23.6 (17), 21.6 (76) | 30.6 (7), 24.3 (11), 21.0 (12) |
+Unless it says otherwise, a figure is one run of 2 or 3 s, in a closed loop of 256 connections. Three members and the client shared 32 virtual cores of an
+AMD EPYC of family 25, with `bench/peers/innodb.cnf`. Every payment was checked. Equal runs differ by about 4%. A star marks a sitting in which the host took two to five cores.
+a7bce0e6 has the switches.
 
-One run on each of three 8-core virtual machines agreed: Zipf 20.2-32.9 against 5.8-6.2 held and 15.6-25.7 on one writer.
-There, on uniform keys, holding locks cost nothing (25.6-33.8 against 14.8-36.3), and the single writer made 14.8-22.1.
+## The roofline
 
-**Release at sequencing** is worth 10 times on Zipf and 30 times on one row. Held locks allow one commit of a row for each
-round of the log, which is about where the peers are. Its price is the rule that replies wait for what they rest on
-([store-locks.md](store-locks.md)).
+| | payments a second |
+|---|--:|
+| One plain server, which syncs each commit and has no replicas: 16, 32 and 256 connections | 9,603, 12,633, 10,126 |
+| **Synod**, in four runs | 10,082 to 10,517 |
+| The plain server with the inserts first, on 32 connections | 16,818 |
+| **Synod** with the inserts first. Before replicas regrouped their rows, it made 11,940 | 15,850 |
 
-**The single writer** got each parsed `BEGIN ... COMMIT` query, and planned and ran it on one thread, through the same row
-table, where it then never waited. It *wins* on one hot row, by 5 to 40%, and halves everything else, since one thread
-takes 35 to 45 µs for a payment on this machine. A leaner one, given finished plans and taking no locks, would do better;
-we did not build it. It would still stop for every row that is not in memory, and interactive transactions would still
-need the locks. So the locks stay, and the work went into shortening the time for which they are held.
+So on this machine Synod makes four fifths or more of what a server makes alone. The hottest row is held for 440 µs, and 85 more pass until
+the next holder has found it. With the inserts first those are 250 and 85. A commit's turn lasts 21 µs, and the hot holder waits about 20 for it.
 
-## Handing over, or spinning
+The rest is the server's own work on three or four statements. Confined to one core, with no conflicts, the primary takes 429 µs for a payment, and spread over 32 cores it takes
+670 to 800. A prototype held the row for 163 µs on a newer processor. This code has not been measured on a quiet machine of that kind.
 
-We changed our mind twice. The first version handed a freed lock to the first waiter. That leaves the row idle until the
-scheduler reaches that task. The alternative (d9b8b8d) spins for up to 30 µs where that has lately paid, and lets a running
-transaction overtake a sleeping one, once.
+## Lanes
 
-| one hot account, thousands/s | hand over | spin |
-|---|---|---|
-| the quietest 8-core VM, everything on it (1e37cb7, db08cf4) | 34.4, 40.7 | 31.9, 31.5 |
-| three 8-core VMs, everything on each (03a44cb, eadbcf7) | 23.6, 28.5, 34.8 | 20.9, 22.7, 33.2 |
-| those VMs, SQL and store only, 7 threads | 31-44 | 38-66 |
-| the shared 32 cores | 24.3, 24.5, 22.1 | 25.9, 25.8, 27.6 |
-| the same, Zipf | 47.9, 49.4, 41.2 | 54.4, 54.5, 55.0 |
+Early commit alone made 6,742. Offered 8,000 over 1,000 connections it fell to 5,218, and the commit's turn grew from 21 to 72 µs. We take that to be InnoDB's
+work on the long queue of the row that it releases. It also hands the row to a sleeping thread.
 
-The first row made us go back (03a44cb). But there the client and three members had eight cores between them, so a
-spinning thread took its time from something useful. With a core to spare, spinning won every pair, in a cluster at 18 to 33% more CPU
-on the primary for the hot account and none for Zipf. A member normally has its own machine, so it stays (3278434).
+The prototype read each request's text, and admitted it to all of its rows at once. That serves only one shape of SQL. [The lanes](../crates/engines/mariadb/provider/src/admission/lanes/mod.rs)
+use only the key that the handler is asked for. The price is that a waiter may hold other rows. So whoever has a wanted row goes first, which keeps the hottest
+row from waiting in a cooler one's queue. The two designs were not run side by side. With 85 µs of 525 between holders, text has little left to gain there.
+
+| | without lanes | with |
+|---|--:|--:|
+| One request | 6,742 | 10,254 |
+| One request, 8,000 offered over 1,000 connections | 5,218 | 8,000, at a p99 of 6.6 ms |
+| One `CALL`, 128 connections | 9,538 | 11,782 |
+| Prepared statements, a round trip each, 128 connections | 3,834 | 3,883 |
+| Round trips with `FOR UPDATE`, 128 connections | 1,338 | 1,446 |
+| Transfers to one account, 64 connections* | 2,544 | 2,892 |
+| Uniform and prepared, where the first has no permits either* | 10,609 | 10,377 |
+| All on 8 cores; all on 4 | 5,534; 2,315 | 6,874; 2,838 |
+
+Round trips gain next to nothing, since the row then waits for the client. After `FOR UPDATE` it also waits at the gate, for a round of the log.
+
+**Overload.** Offered 21,000 a second over 1,000 connections for 8 s, the cluster made 9,694, which is 93% of the 10,479 just before. In another sitting it made 10,700 of 20,000, against 10,254. It never failed over.
+
+### Each part by itself
+
+| | a second | the primary's µs | |
+|---|--:|--:|---|
+| No lanes; the same with 12 permits in place of 32 | 6,742; 8,606 | 781; 704 | |
+| Lanes in which every waiter sleeps | 9,273 | 674 | |
+| Two waiters spin for up to 500 µs, and yield meanwhile | 10,254 | 782 | The yields were over a tenth of the profile |
+| **They spin without yielding** | 10,799 | 790 | Kept |
+| One spins, and yields | 10,694 | 692 | As good here. Two stay for holds that are shorter than a wake-up, which is only reasoned |
+| The urgent do not go first | 10,492 | 736 | The same rate, but 2,175 waits moved to InnoDB in place of 1,339 |
+| 12 permits; 8 | 10,014; 10,603 | 767; 772 | See below |
+| Spinning for 1,500 µs* | 8,961 against 9,162 | 969 against 804 | It lost (a09ec70b). Prepared statements gained 5% for 19% more CPU |
+| Spinning on 8 cores; on 4 | 6,574; 2,810 | | Sleeping made 6,874 and 2,838, so nobody spins below 11 cores |
+
+With the inserts first, 12 or 16 permits were ahead of 32 by 3% and by 18%*, and at 11,000 a second they had a p99 of 7.1 ms against 8.4. 32 stay, since a transaction keeps its permit while it reads from disk, and that was not measured.
+
+### Why it is only advice
+
+No detector of deadlocks sees a lane, so three rules move a wait into InnoDB. Each has a test that hangs or fails without it.
+
+- A transaction with a wanted row never sleeps. That covers every circle among rows that were locked by key.
+- Nobody sleeps behind a holder of the baton who has not got the row. The waiter may have locked that row already, through another index or a foreign key.
+- A waiter gives up if the row stands still for 50 ms. That limit doubles up to 200 ms while the queue moves, and a whole wait lasts a second at most.
+  It was 20 ms at first, and hiccups of about that length then sent 340 waiters into InnoDB in one run of 8 s.
+
+So a deadlock that runs through a gap or a foreign key can be found up to 0.4 s late, a `KILL` can be noticed 0.2 s late, and `innodb_lock_wait_timeout` can run a second over.
+
+## Wrong guesses
+
+| We thought | What came of it |
+|---|---|
+| Our hooks are much of the hold | On two crowded cores our library was 13% of the primary's samples, the runtime and the spinning included. No hook had more than 0.25%, and the search for versioned columns was not among our first 40 functions. Nothing was cut |
+| The hot holder waits for the commit's turn | Letting it go first made 10,149 and 10,323, and lost 6% on 8 cores (committed, and reverted) |
+| The one thread that wakes chosen commits is full | It was under a fifth busy. Four threads (committed and reverted) made 10,548 against 10,289 with the inserts first*. Two other pairs favoured four by 14 and 19%, but so did the stolen time |
+| Cold cores are the cost, so a few polling threads should run all requests | As a stand-in, sessions were confined to 12, 8 and 4 cores: 11,798, 9,784 to 10,301, and 6,386. A sixth at best did not justify running whole statements on borrowed stacks, so such threads were not built |
+| Halted virtual cores are the cost | A busy loop of the lowest priority on every core cut the rate to 771. We did not find out why, and the build still yielded as it spun |
+| The server's options matter | `innodb_sync_spin_loops = 200` made 10,310. No table statistics and no table locks made 10,771. One purge thread, no recalculation and huge pages for `malloc` made 11,210. The two gains are small, and change more than speed, so the defaults stay |
+
+**Moving the inserts ahead inside the provider was not built.** It can gain no more than `--inserts-first` does, which is a half in a closed loop. No client may be able to tell, so after any error or warning it would have to
+roll back and run the request again as it came, under the same ID. The manual recommends that order instead.
+
+## The tail
+
+At 8,000 a second for 60 s, most seconds had a p99 of 6 to 8 ms, and two had 45 and 47. A build that was not kept timed each change of a row, each growth of a file and each `fdatasync` of the primary's.
+
+- **It is not the sync after a file's growth,** as it was for the prototype. On the quiet host no such call took 4 ms. Leaving the sync out made a p99 of 7.4 ms against 7.1.
+  Putting it off would also be unsafe: InnoDB may count it as the sync of pages that it wrote earlier, and reuse their doublewrite copies.
+- After the warm-up no change of a row took over 7 ms, and none took 4 ms in a bad second.
+- One bad second came after about 200,000 payments in each of four runs, at two rates, with a p99 of 45 to 136 ms. **Its cause is unknown.** The log's third segment ends near there, but the others ended unnoticed.
+
+## Payment numbers
+
+Each thread of `synod load` still numbers its own payments. In an open loop the numbers rise with time anyway, for every system, so a shared counter would change only the closed loop.
