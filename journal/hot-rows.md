@@ -81,8 +81,8 @@ So a deadlock that runs through a gap or a foreign key can be found up to 0.4 s 
 | We thought | What came of it |
 |---|---|
 | Our hooks are much of the hold | On two crowded cores our library was 13% of the primary's samples, the runtime and the spinning included. No hook had more than 0.25%, and the search for versioned columns was not among our first 40 functions. Nothing was cut |
-| The hot holder waits for the commit's turn | Letting it go first made 10,149 and 10,323, and lost 6% on 8 cores (committed, and reverted) |
-| The one thread that wakes chosen commits is full | It was under a fifth busy. Four threads (committed and reverted) made 10,548 against 10,289 with the inserts first*. Two other pairs favoured four by 14 and 19%, but so did the stolen time |
+| The hot holder waits for the commit's turn | Letting it go first made 10,149 and 10,323, and lost 6% on 8 cores (38752049) |
+| The one thread that wakes chosen commits is full | It was under a fifth busy. Four threads (10ee132b) made 10,548 against 10,289 with the inserts first*. Two other pairs favoured four by 14 and 19%, but so did the stolen time |
 | Cold cores are the cost, so a few polling threads should run all requests | As a stand-in, sessions were confined to 12, 8 and 4 cores: 11,798, 9,784 to 10,301, and 6,386. A sixth at best did not justify running whole statements on borrowed stacks, so such threads were not built |
 | Halted virtual cores are the cost | A busy loop of the lowest priority on every core cut the rate to 771. We did not find out why, and the build still yielded as it spun |
 | The server's options matter | `innodb_sync_spin_loops = 200` made 10,310. No table statistics and no table locks made 10,771. One purge thread, no recalculation and huge pages for `malloc` made 11,210. The two gains are small, and change more than speed, so the defaults stay |
