@@ -2402,3 +2402,10 @@ The runbook test of force fills the log with random letters in place of as many 
 
 *Check: pending*
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*
+
+### The SQL fuzzer knows that a deposed MariaDB primary may restart
+
+Seed 77102 failed only because a primary that was cut off warned that it restarts its server, which early commit does by design. That one warning is now explained, and only
+in the output of a store that has also said that it is no longer primary. The members' rows are compared as before.
+
+*Check: pending*
