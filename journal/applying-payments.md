@@ -40,10 +40,19 @@ so the earlier job could then wait for the later one for ever (reasoned, not pro
 | no foreign keys: a second, and µs of CPU each | 19,900, 54 | 46,500, 40 |
 | four foreign keys, with three secondary indexes | 13,100, 92 | 41,100, 71 |
 
-At 71 µs four appliers cannot reach 60,000, so the default is now up to eight.
+Then each part was switched on in turn, on 32 quiet cores from which the host took nothing. Each figure is one run, over 144,810 payments without foreign keys and 95,687 with them.
+
+| Payments a second, and µs of CPU each | no foreign keys | foreign keys |
+|---|--:|--:|
+| No regrouping | 12,941, 91 | 9,251, 123 |
+| Regrouped, with nothing early | 26,757, 46 | |
+| Early inserts too | 48,293, 47 | |
+| Early updates too, but every child is checked | | 15,592, 78 |
+| All of it, on four appliers | 80,189, 53 | 57,293, 71 |
+| On eight, which is now the default where there are the cores | 99,270, 78 | 87,461, 83 |
 
 The prototype's steps, each on top of the last and without foreign keys, took 20,400 a second to 30,300 with one statement for each job, to 32,200 with its rows sorted by table, and to 66,500 with early inserts.
-Commit 8b86a3d5 can switch each part of the finished code, by a letter in `SYNOD_APPLY`: `o` for no regrouping, `w` for nothing early, `u` for no early updates, `c` to check every child, `m` for jobs of 256, and `8` for eight appliers.
+Commit 8b86a3d5 can switch each part of the finished code, by a letter in `SYNOD_APPLY`: `o` for no regrouping, `w` for nothing early, `u` for no early updates, `c` to check every child, `m` for jobs of 256 (not measured), and `8` for eight appliers.
 
 ## What went wrong
 

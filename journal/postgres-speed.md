@@ -62,3 +62,14 @@ These come from the same runs, **before the second wrong guess was fixed,** so t
 | Round trips with `FOR UPDATE`, 8 and 32 connections | 947 and 988 | 574 and 905 |
 | pgbench's TPC-B at scale 10, 8 and 64 clients | 1,937 and 6,821 | 1,049 and 1,582 |
 | Strong point reads, 64 connections | 38,765 | 32,436 |
+
+**That table flattered us.** With the fix, on a host that took under 0.2 s from any run, stock was ahead in every row. These are three alternating runs of 3 s at a4fbf2c4:
+
+| Closed loop | Synod | Stock quorum commit | Ratio of medians |
+|---|--:|--:|--:|
+| Round trips with `FOR UPDATE`, 8 connections | 1,238, 1,350, 1,481 | 1,705, 1,843, 1,806 | 0.75 |
+| The same, 32 connections | 1,314, 1,276, 1,461 | 1,673, 1,650, 1,796 | 0.79 |
+| pgbench's TPC-B, 8 clients | 2,076, 2,104, 2,208 | 2,583, 2,577, 2,786 | 0.81 |
+| Point reads on 64 connections, of which only ours are strong | 32,085, 33,149, 36,068 | 46,683, 45,152, 46,909 | 0.71 |
+
+So round trips miss their goal too, which is to be no slower. The step from about 970 to 1,330 is probably the keyed gate's gain, but the two figures are from different sittings.
