@@ -2409,3 +2409,19 @@ Seed 77102 failed only because a primary that was cut off warned that it restart
 in the output of a store that has also said that it is no longer primary. The members' rows are compared as before.
 
 *Check: pending*
+## The applier's deadlock, now that rows are regrouped
+
+`an_applier_that_loses_a_deadlock_to_a_reader_tries_again` needs an applier that holds one table while it waits for the next. Its three inserts are now [regrouped](applying-payments.md) into one statement,
+which opens its tables together. So the applier lost no deadlock, and the test waited in vain.
+
+The test now plays its scene twice, and each must bring a new deadlock. The first transaction also changes a key in each table, and so is applied as it was logged. The second does that in two tables only.
+It is regrouped, and loses after its early part has inserted a row. The assertions and limits are the same. *Check: pending*
+
+## A removal of a file is one crash point in MariaDB, and was two
+
+Synod's library now comes before the tests' shim in `LD_PRELOAD` (d4e019eb). Before, the server's `unlink` passed the shim's `unlink`, then the library's, and then the shim's `unlinkat`.
+Both of the shim's counted as crash points. Now only the last does. No test's code has changed.
+
+No file was removed between those two points, so a kill at either left the same files. The shim still sees each removal, each renaming, and the sync of the folder after them.
+So a sweep that tries every point, and the harness's random kills, reach the same states as before. A sweep with a stride, as in `schema::power_cuts` and `schema::last_copy`,
+tries the same share of the points, but other ones after the first removal. Any change in the number of syncs does that too. We judge the tests to be as strict as they were. This comes from reading the code. *Check: pending*

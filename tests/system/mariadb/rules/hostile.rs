@@ -342,28 +342,36 @@ async fn an_applier_that_loses_a_deadlock_to_a_reader_tries_again() {
         cluster.write(&format!("CREATE TABLE {table} (id INT AUTO_INCREMENT PRIMARY KEY)")).await;
     }
     let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
-    // The applier holds `c` and waits for `b`, while the reader takes `a` and waits for `c`. On a slow machine the gate may
-    // be closed for holding up the log before the reader is there.
-    wait_until("a deadlock", async || {
-        let (mut gate, mut reader) = (cluster.connect(replica).await, cluster.connect(replica).await);
-        let _ = gate.query("LOCK TABLES b READ").await;
-        cluster.write("BEGIN; INSERT c VALUES (); INSERT b VALUES (); INSERT a VALUES (); COMMIT").await;
-        let wait_for_waiters = async |count: &str| {
-            for _ in 0..20 {
-                if waiters(&cluster, replica).await == count {
-                    break;
+    let deadlocks = || cluster.output(store(replica)).matches("Deadlock found").count();
+    // A change of a key keeps a table's statements as they were logged, so that the applier opens the tables one by one.
+    let in_order = |table| format!("INSERT {table} VALUES (); UPDATE {table} SET id = -id WHERE id > 0");
+    // The first transaction is applied as it was logged, and the second is regrouped.
+    for first in [in_order("c"), "INSERT c VALUES ()".into()] {
+        let transaction = format!("BEGIN; {first}; {}; {}; COMMIT", in_order("b"), in_order("a"));
+        let before = deadlocks();
+        // The applier holds `c` and waits for `b`, while the reader takes `a` and waits for `c`. On a slow machine the gate may
+        // be closed for holding up the log before the reader is there.
+        wait_until("a deadlock", async || {
+            let (mut gate, mut reader) = (cluster.connect(replica).await, cluster.connect(replica).await);
+            let _ = gate.query("LOCK TABLES b READ").await;
+            cluster.write(&transaction).await;
+            let wait_for_waiters = async |count: &str| {
+                for _ in 0..20 {
+                    if waiters(&cluster, replica).await == count {
+                        break;
+                    }
                 }
-            }
-        };
-        wait_for_waiters("1").await;
-        reader.send("SET wsrep_sync_wait = 0; LOCK TABLES a READ, c READ; UNLOCK TABLES");
-        let _ = reader.flush().await;
-        wait_for_waiters("2").await;
-        let _ = gate.query("UNLOCK TABLES").await;
-        cluster.wait_until_settled().await;
-        cluster.output(store(replica)).contains("Deadlock found")
-    })
-    .await;
+            };
+            wait_for_waiters("1").await;
+            reader.send("SET wsrep_sync_wait = 0; LOCK TABLES a READ, c READ; UNLOCK TABLES");
+            let _ = reader.flush().await;
+            wait_for_waiters("2").await;
+            let _ = gate.query("UNLOCK TABLES").await;
+            cluster.wait_until_settled().await;
+            deadlocks() > before
+        })
+        .await;
+    }
     assert_members_agree(&cluster).await;
     assert!(!cluster.output(store(replica)).contains("cannot apply"), "the replica has restarted");
 }
