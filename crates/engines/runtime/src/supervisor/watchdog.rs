@@ -15,10 +15,6 @@ use tokio::task::JoinHandle;
 const STUCK_AFTER_PERIODS: u32 = 5;
 const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 
-/// If the pipeline itself has lately stood still, the cores are crowded, and any other thread may do so for seconds. Each
-/// part then gets this many times as long.
-const CROWD_ALLOWANCE: u32 = 6;
-
 /// What the pipeline sees at one tick.
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
@@ -54,6 +50,8 @@ pub(super) struct Watchdog {
     probe: JoinHandle<()>,
     log_node: Streak,
     commits: Streak,
+    /// Without a commit, whether or not any waits.
+    lull: Streak,
     appends: Streak,
     disk: Streak,
     threads: Streak,
@@ -71,6 +69,7 @@ impl Watchdog {
             sessions,
             log_node: Streak::default(),
             commits: Streak::default(),
+            lull: Streak::default(),
             appends: Streak::default(),
             disk: Streak::default(),
             threads: Streak::default(),
@@ -80,33 +79,45 @@ impl Watchdog {
 
     pub fn check(&mut self, now: Observation) -> Option<Stall> {
         let before = self.before.replace(now).unwrap_or(now);
-        // A long step is a pause of the whole process, which is not to be blamed on one of its parts.
-        let step = (now.at - before.at).min(self.period / 4);
+        let gap = now.at - before.at;
+        let step = gap.min(self.period / 4);
+        // For this long the pipeline itself has stood still, and seen nothing.
+        let blind = gap - step;
         let appends_move = now.chosen >= now.sent || now.chosen > before.chosen;
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
         let is_any_waiting = now.sequenced > now.applied || !disk_moves || !now.is_responsive;
         self.commits.count(is_any_waiting && now.applied == before.applied, step);
-        if step == self.period / 4 {
+        if !blind.is_zero() {
             self.stood_still_at = Some(now.at);
         }
         // The view is cleared only after two silent periods. Half a period more leaves time to reconnect.
         if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
             return Some(Stall::LogNodeSilent);
         }
-        let is_crowded = self.stood_still_at.is_some_and(|at| now.at - at < STUCK_AFTER_AT_LEAST);
-        let step = if is_crowded { step / CROWD_ALLOWANCE } else { step };
         // Probing at every tick would wake an idle store's threads for nothing, so it is done once a period.
-        let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
+        let threads_move = self.threads.0 + blind >= self.period && self.probe.is_finished();
         if threads_move {
             self.probe = self.sessions.spawn(async {});
         }
+        // Whatever has moved may have stopped again as soon as the pipeline looked away.
+        let still_for = |streak: &mut Streak, has_moved: bool| {
+            streak.0 = if has_moved { blind } else { streak.0 + gap };
+            if has_moved { Duration::ZERO } else { streak.0 }
+        };
         let streaks = [
-            (self.appends.count(!appends_move, step), "its appends do not get through"),
-            (self.disk.count(!disk_moves, step), "its disk is stuck"),
-            (self.threads.count(!threads_move, step), "its SQL threads are stuck"),
-            (self.engine.count(!now.is_responsive, step), "its engine does not respond"),
+            (still_for(&mut self.appends, appends_move), "its appends do not get through"),
+            (still_for(&mut self.disk, disk_moves), "its disk is stuck"),
+            (still_for(&mut self.threads, threads_move), "its SQL threads are stuck"),
+            (still_for(&mut self.engine, now.is_responsive), "its engine does not respond"),
         ];
         let limit = (self.period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
+        // On crowded cores any thread may stand still for seconds. That is excused only while clients are served.
+        let is_crowded = self.stood_still_at.is_some_and(|at| now.at - at < limit);
+        let is_serving = still_for(&mut self.lull, now.applied > before.applied) <= limit;
+        // After a long pause of the whole process, its parts get until the next tick.
+        if (is_crowded && is_serving) || gap > limit {
+            return None;
+        }
         streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Stall::Stuck(what))
     }
 
@@ -170,17 +181,41 @@ mod tests {
         assert_eq!(watch(false, |tick| at(9000, 1000 + tick / 40, tick / 40)), None);
     }
 
-    #[test]
-    fn a_part_gets_longer_while_the_pipeline_keeps_standing_still() {
+    /// The second in which a stall is found, if the pipeline ticks only at these tenths of a second.
+    fn watch_crowded(
+        mut ticks: impl Iterator<Item = u64>,
+        observation: impl Fn(u64) -> Observation,
+    ) -> Option<u64> {
         let sessions = Builder::new_current_thread().build().unwrap();
-        let (mut watchdog, began) =
-            (Watchdog::new(Duration::from_secs(1), sessions.handle().clone()), Instant::now());
-        let mut ticks = (0..1000).filter(|tick| !(1..5).contains(&(tick % 30)));
-        let found_at = ticks.find(|tick| {
-            let at_tick = began + Duration::from_millis(100 * tick);
-            watchdog.check(Observation { at: at_tick, ..at(8, 8, 7) }).is_some()
-        });
-        assert_eq!(found_at.map(|tick| tick / 10), Some(32));
+        let mut watchdog = Watchdog::new(Duration::from_secs(1), sessions.handle().clone());
+        let began = Instant::now();
+        ticks.find_map(|tick| {
+            sessions.block_on(tokio::task::yield_now());
+            let at = began + Duration::from_millis(100 * tick);
+            watchdog.check(Observation { at, ..observation(tick) }).map(|_| tick / 10)
+        })
+    }
+
+    #[test]
+    fn crowded_cores_do_not_delay_the_end_of_a_term_that_commits_nothing() {
+        let now_and_then = (0..1000).filter(|tick| !(1..5).contains(&(tick % 30)));
+        assert_eq!(watch_crowded(now_and_then, |_| at(8, 8, 7)), Some(5));
+        assert_eq!(watch_crowded((0..1000).step_by(20), |_| at(8, 8, 7)), Some(6));
+        // The disk has stopped just after the first tick, so the second still sees it advance.
+        let after_a_gap = [0].into_iter().chain(69..1000);
+        assert_eq!(watch_crowded(after_a_gap, |tick| at(8, 7 + tick.min(1), tick.min(1))), Some(7));
+    }
+
+    #[test]
+    fn crowded_cores_end_no_term_that_is_idle_or_still_commits() {
+        assert_eq!(watch_crowded((0..1000).filter(|tick| tick % 54 < 6), |_| at(7, 7, 7)), None);
+        let unresponsive = |tick| Observation { is_responsive: false, ..at(tick, tick, 0) };
+        assert_eq!(watch_crowded((0..1000).step_by(20), unresponsive), None);
+    }
+
+    #[test]
+    fn a_pause_of_the_whole_process_is_not_blamed_on_a_part() {
+        assert_eq!(watch_crowded([0, 1, 300].into_iter(), |_| at(8, 7, 7)), None);
     }
 
     #[test]

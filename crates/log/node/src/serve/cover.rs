@@ -4,21 +4,28 @@
 //! seconds, for a core or for a lock whose holder has none. A failover would not help, since the sessions follow the lease.
 //!
 //! This process is not in that crowd. So it renews in the store's place, while it sees the store have hundreds of threads
-//! and use CPU. One that is frozen or deadlocked uses none. See `journal/crowded-cores.md`.
+//! and use CPU. One that is frozen or deadlocked uses none. One whose commit path alone is stuck looks just like a crowded one,
+//! so the cover ends in time for a failover within ten seconds. See `journal/crowded-cores.md`.
 
 use std::time::Duration;
 
 use synod_client::{ProcessId, ProcessState};
+use synod_paxos::Time;
+use synod_types::Position;
 use tokio::time::sleep;
 
 use crate::node::Shared;
 
 const LEAST_THREADS: u64 = 200;
 
-/// A store that has not renewed for this long is taken to be stuck, unless as many threads as make a crowd have waited
-/// for a core meanwhile. Even then there is a limit.
-const STUCK_AFTER: Duration = Duration::from_secs(8);
-const LONGEST_COVER: Duration = Duration::from_secs(60);
+/// A lease that this node renews has run out this long after the last commit. That leaves three seconds for the takeover.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(7);
+
+/// A store that renews has not been stuck for longer than this, or its own watchdog would have ended its term.
+const NOTICED_WITHIN: Duration = Duration::from_secs(5);
+
+/// For this long after its last commit, routers' complaints do not count against a crowded store. They need three seconds more.
+const EXCUSED_FOR: Duration = Duration::from_secs(4);
 
 /// An idle primary renews ten times in a period, so one that has not since the last look is late.
 const LOOKS_PER_PERIOD: u32 = 8;
@@ -27,41 +34,41 @@ const LOOKS_PER_PERIOD: u32 = 8;
 pub async fn run(node: Shared, process: ProcessId) {
     let (interval, me) = (node.config.lease / LOOKS_PER_PERIOD, node.config.member);
     let (mut views, mut before) = (node.look(|node, _| node.view.subscribe()), None);
-    let mut crowd_seen_at = Duration::ZERO;
+    let mut last_commit = (Position(0), Time::ZERO);
     while views.wait_for(|view| view.primary == Some(me)).await.is_ok() {
         sleep(interval).await;
-        let late_in = node.look(|node, now| {
-            let store = node.store.as_ref()?;
-            let is_stuck = now >= store.renewed_at.max(crowd_seen_at) + STUCK_AFTER;
-            store
-                .lease()
-                .filter(|_| !is_stuck && (interval..LONGEST_COVER).contains(&(now - store.renewed_at)))
+        let late = node.look(|node, now| {
+            let chosen = node.core.base().tip.position;
+            if chosen != last_commit.0 {
+                last_commit = (chosen, now);
+            }
+            let store = node.store.as_ref().filter(|store| now >= store.renewed_at + interval)?;
+            Some((store.lease()?, last_known_well(last_commit.1, store.renewed_at)))
         });
-        let Some(epoch) = late_in else {
+        let Some((epoch, well_at)) = late else {
             before = None;
             continue;
         };
-        if runnable_threads() >= Some(LEAST_THREADS) {
-            crowd_seen_at = node.look(|_, now| now);
-        }
         // The kernel may have to wait for the store's own locks.
         let state = node.background.spawn_blocking(move || process.state()).await.ok().flatten();
         if std::mem::replace(&mut before, state)
             .zip(state)
             .is_some_and(|(before, now)| is_crowded(before, now))
         {
-            // This fails if the lease has ended meanwhile, and it then stays so.
-            let _ = node.update(|node, now| {
-                node.store.iter_mut().for_each(|store| store.crowded_until = now + STUCK_AFTER);
-                node.core.renew(now, epoch)
+            node.update(|node, now| {
+                if now + node.core.config().lease <= well_at + LONGEST_OUTAGE {
+                    node.store.iter_mut().for_each(|store| store.crowded_until = well_at + EXCUSED_FOR);
+                    // This fails if the lease has ended meanwhile, and it then stays so.
+                    let _ = node.core.renew(now, epoch);
+                }
             });
         }
     }
 }
 
-/// On the whole machine, since a count for one process takes a read for each of its threads.
-fn runnable_threads() -> Option<u64> {
-    std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse().ok()
+/// The earliest time at which an outage can have begun. A store without commits may just have been idle.
+fn last_known_well(committed_at: Time, renewed_at: Time) -> Time {
+    committed_at.clamp(renewed_at.saturating_sub(NOTICED_WITHIN), renewed_at)
 }
 
 fn is_crowded(before: ProcessState, now: ProcessState) -> bool {
@@ -71,6 +78,13 @@ fn is_crowded(before: ProcessState, now: ProcessState) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_outage_counts_from_the_last_commit_unless_the_store_has_long_been_idle() {
+        let well_at =
+            |committed_at| last_known_well(Time::from_secs(committed_at), Time::from_secs(60)).as_secs();
+        assert_eq!([0, 58, 61].map(well_at), [55, 58, 60]);
+    }
 
     #[test]
     fn only_a_store_with_many_threads_that_runs_is_covered() {
