@@ -19,7 +19,7 @@ pub(super) fn advice(votes: usize, members: &[MemberReport]) -> Vec<String> {
         let reasons: Vec<String> = others.map(why_not_ready).collect();
         lines.push(format!(
             "No member could take over: {}. If the primary fails now, writes stop until one is ready.",
-            reasons.join("; ")
+            if reasons.is_empty() { "there is no other full member".into() } else { reasons.join("; ") }
         ));
     }
     if members.iter().any(|member| member.is_paced && member.holdup.is_none()) {

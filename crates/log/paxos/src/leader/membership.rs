@@ -84,15 +84,18 @@ struct Due {
 }
 
 impl Due {
-    /// A removal gives up a copy by choice, so a whole majority of those who stay must hold one. Beside log-only
-    /// members that would take every store, so there it asks only for what the invariant needs.
-    fn removal(next: Membership) -> Self {
-        let voters = next.voters().count();
-        Self {
-            copies: if next.has_log_only() { voters.div_ceil(2) } else { voters / 2 + 1 },
-            next,
-            event: None,
-        }
+    /// A removal gives up a copy by choice, so a whole majority of those who stay must hold one. Beside log-only members
+    /// that could take more stores than there are. There it asks for what the invariant needs and, if a store goes, for more
+    /// copies than there are log-only members.
+    fn removal(current: &Membership, member: MemberId) -> Self {
+        let next = current.removing(member);
+        let (voters, log_only) = (next.voters().count(), next.of_kind(MemberKind::LogOnly).count());
+        let copies = match log_only {
+            0 => voters / 2 + 1,
+            _ if current.kind(member).has_store() => voters.div_ceil(2).max(log_only + 1),
+            _ => voters.div_ceil(2),
+        };
+        Self { copies, next, event: None }
     }
 
     /// Moving a vote is a repair, so it asks only for what the invariant needs: one copy more than
@@ -179,7 +182,7 @@ impl Leader {
         }
         match change {
             Change::Remove(id) if next.voters().ne(current.voters()) => {
-                let due = Due::removal(next);
+                let due = Due::removal(current, id);
                 let copies = self.copies(local, now, &due.next, due.copies);
                 self.removal = Some((id, now + local.config.lease));
                 match copies {
@@ -249,7 +252,7 @@ impl Leader {
 
     fn due_changes(&self, local: &Local, now: Time) -> impl Iterator<Item = Due> {
         let current = local.log.membership();
-        let removal = self.removal.map(|(member, _)| Due::removal(current.removing(member)));
+        let removal = self.removal.map(|(member, _)| Due::removal(current, member));
         // A log-only member may have been added since the removal was asked for.
         let removal = removal
             .filter(|due| due.next.has_enough_stores() || spare_stores(&due.next) >= spare_stores(current));

@@ -77,7 +77,10 @@ impl World {
             self.empty_machine(member, generation)?;
         }
         self.heal(&self.members());
-        recovery.give_up.iter().try_for_each(|&member| self.add_again(member))?;
+        // A log-only member is refused until the full ones would outnumber its kind.
+        let mut given_up = recovery.give_up.clone();
+        given_up.sort_by_key(|&member| !self.machine(member).kind.has_store());
+        given_up.into_iter().try_for_each(|member| self.add_again(member))?;
         self.counts.forces += 1;
         Ok(true)
     }
