@@ -187,6 +187,20 @@ async fn a_replica_that_has_lost_its_build_runs_the_whole_statement() {
     cluster.synod("verify").await.ok();
 }
 
+#[tokio::test]
+async fn a_build_does_not_wait_for_a_standby() {
+    let cluster = mariadb(2).options(&["--lease", "5s", "--standbys", "1"]).start().await;
+    let mut session = cluster.connect_primary().await;
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t SELECT seq, seq FROM seq_1_to_1000";
+    session.query(format!("{PATIENT}; {table}")).await.unwrap();
+    cluster.wait_until_settled().await;
+    cluster.freeze(log(3));
+    let change = session.query("ALTER TABLE t ADD UNIQUE (v), FORCE");
+    tokio::time::timeout(PATIENCE, change).await.expect("it waits for the standby").unwrap();
+    cluster.wake(log(3));
+    assert!(definition(&cluster, 3, "t").await.contains("UNIQUE"));
+}
+
 /// `pt-online-schema-change` sends this after it has swapped the parent. If it were undone, the key would stay on the old table.
 #[tokio::test]
 async fn a_large_copy_that_replaces_a_foreign_key_does_not_give_way_to_writers() {
