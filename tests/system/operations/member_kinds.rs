@@ -49,6 +49,30 @@ async fn members_of_each_kind_can_be_added_but_no_majority_may_lack_a_store() {
     assert_eq!(kinds, [(4, MemberKind::Standby, false), (5, MemberKind::LogOnly, true)]);
 }
 
+#[tokio::test]
+async fn a_full_member_that_has_never_started_does_not_stand_in_for_one_of_two_stores() {
+    let cluster = Cluster::of(2).options(&["--log-only", "1"]).start().await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    cluster.synod("member add --no-start").await.ok();
+    cluster.synod(&format!("member remove {} --wait 2s", 3 - primary)).await.fails(1, "cop");
+}
+
+#[tokio::test]
+async fn a_log_only_member_that_is_forced_to_go_on_alone_gives_a_newcomer_its_whole_log() {
+    let cluster = Cluster::of(2).options(&["--log-only", "1"]).start().await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    cluster.kill_member(3 - primary);
+    let payments = cluster.pay_with(1, 0).await;
+    payments.wait_for_more(10).await;
+    let ledger = payments.finish().await;
+    cluster.kill_member(primary);
+
+    cluster.force("--yes").await.ok();
+    cluster.replace_given_up(1).await;
+    cluster.wait_for("a warning", |it| it.advice.concat().contains("there is no other full member")).await;
+    ledger.check_member(&cluster, 1).await;
+}
+
 for_each_engine!(a_standby_is_promoted_by_force_and_the_stranded_payments_are_listed);
 async fn a_standby_is_promoted_by_force_and_the_stranded_payments_are_listed(engine: Engine) {
     let cluster = engine.cluster(2).options(&["--standbys", "1"]).start().await;
@@ -85,4 +109,27 @@ async fn a_standby_is_promoted_by_force_and_the_stranded_payments_are_listed(eng
     // A server may have logged something of its own since the first listing.
     assert!(lost.len() >= 9 && stranded.starts_with(&lost), "{lost:?} are lost, and {stranded:?} listed");
     assert!(stranded.iter().all(|id| !now.contains(id)));
+}
+
+#[tokio::test]
+async fn a_hole_in_an_old_log_hides_no_stranded_payment_before_it() {
+    let cluster = Cluster::of(1).options(&["--standbys", "1"]).set("log.segment_size=64KiB").start().await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(2);
+    let payments = cluster.pay_with(1, 16 << 10).await;
+    payments.wait_for_more(30).await;
+    payments.finish().await;
+    cluster.kill_member(1);
+    cluster.restart(log(2)).await;
+    cluster.spawn(store(2));
+    cluster.force("--yes").await.ok();
+    let command = format!("member stranded {}/m1/synod.toml", cluster.folder);
+    let all = cluster.synod(&command).await.ok();
+
+    let files = cluster.data(log(1)).read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let newest = files.filter(|path| path.extension().is_some_and(|it| it == "seg")).max();
+    std::fs::remove_file(newest.unwrap()).unwrap();
+    let run = cluster.synod(&command).await;
+    assert!(run.stdout.lines().take(20).eq(all.lines().take(20)) && run.stdout.len() < all.len());
+    run.fails(1, "trimmed or damaged");
 }

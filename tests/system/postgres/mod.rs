@@ -9,6 +9,7 @@ mod full_disk;
 mod functions;
 mod gate;
 mod large_records;
+mod member_kinds;
 mod operations;
 mod payments;
 mod refusals;

@@ -34,6 +34,13 @@ impl Remains {
         self.log.is_end_certain()
     }
 
+    /// The last position before the hole at which [`read`](Self::read) has found nothing.
+    pub fn before_hole(&self, position: Position) -> Position {
+        let holes = self.log.segments().holes();
+        let hole = holes.iter().find(|hole| hole.after.key < position.0 && position.0 <= hole.through.key);
+        Position(hole.map_or(position.0 - 1, |hole| hole.after.key))
+    }
+
     /// About so many `bytes` of entries, from the one that holds the transaction at `position`. None if that is trimmed or damaged.
     pub fn read(&self, position: Position, bytes: usize) -> io::Result<Vec<Entry>> {
         match self.log.segments().reader().read(Seek::Key(position.0), u64::MAX, bytes)? {

@@ -39,7 +39,9 @@ pub async fn run(args: Args) -> Result<()> {
     let outline = remote.insist(TIMEOUT, async |log| log.outline().await).await?;
     let (after, is_whole) = last_shared(&old, &outline, config.founded_at.unwrap_or_default())?;
     let (mut describer, mut out) = (driver(config.engine).describer(), io::stdout().lock());
+    let (member, mut count) = (config.member, 0);
     visit(&old, after.next()..=old.end(), |txn| {
+        count += 1;
         let mut description = describer.describe(txn)?;
         if let Description::Needs(others) = description {
             visit(&old, others, |other| describer.learn(other))?;
@@ -53,7 +55,6 @@ pub async fn run(args: Args) -> Result<()> {
         };
         Ok(writeln!(out, "{line}")?)
     })?;
-    let (member, count) = (config.member, old.end().since(after));
     ensure!(
         is_whole && old.is_end_certain(),
         "member {member}'s log is trimmed or damaged, so more than these {count} may be stranded: try another member's"
@@ -73,18 +74,23 @@ fn open(config: &Config) -> Result<Remains> {
         .with_context(|| format!("cannot read {}; its log node must be stopped", dir.display()))
 }
 
-/// Walks back to the last transaction that the cluster has too. It also says whether it has got there, and has not met a hole.
+/// Walks back, past any hole, to the position before the first readable transaction that the cluster lacks. It also says
+/// whether it has met no hole.
 fn last_shared(old: &Remains, outline: &Outline, founded_at: Position) -> Result<(Position, bool)> {
-    let mut position = old.end();
+    let (mut position, mut after, mut is_whole) = (old.end(), old.end(), true);
     while position > founded_at {
         let entries = old.read(position, 1)?;
-        let Some(batch) = entries.iter().find_map(Entry::batch) else { return Ok((position, false)) };
+        let Some(batch) = entries.iter().find_map(Entry::batch) else {
+            (position, is_whole) = (old.before_hole(position), false);
+            continue;
+        };
         match last_of(batch.epoch(), outline)? {
-            Some(last) if last > batch.after().position => return Ok((position.min(last), true)),
-            _ => position = batch.after().position,
+            Some(last) if last >= position => break,
+            Some(last) if last > batch.after().position => return Ok((last, is_whole)),
+            _ => (position, after) = (batch.after().position, batch.after().position),
         }
     }
-    Ok((position, true))
+    Ok((after, is_whole))
 }
 
 /// The last position that `epoch` has in the cluster's log, if it has any.
