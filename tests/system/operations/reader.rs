@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value as Json;
-use synod_mysql_protocol::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options, Tls};
 
 use crate::support::*;
 
@@ -62,4 +62,23 @@ async fn the_readers_port_gives_strong_reads_on_replicas_and_else_the_primary(en
         Err(_) => false,
     })
     .await;
+}
+
+for_each_engine!(reads_stay_strong_over_tls_after_a_reset_and_after_a_return_to_the_default);
+async fn reads_stay_strong_over_tls_after_a_reset_and_after_a_return_to_the_default(engine: Engine) {
+    let cluster = engine.cluster(2).proxied().options(&["--lease", "3s"]).start().await;
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    let tls = Tls::trusting(&std::fs::read(cluster.config(1).tls.unwrap().ca).unwrap()).unwrap();
+    let options = Options::new(cluster.ports.reader(), USER, PASSWORD).database(DATABASE).tls(tls);
+    let (name, weak) =
+        if engine.name == "mariadb" { ("wsrep_sync_wait", "0") } else { ("synod_read", "'local'") };
+    let (fresh, mut reset, mut restored) =
+        (on_a_replica(&options).await, on_a_replica(&options).await, on_a_replica(&options).await);
+    reset.query(format!("SELECT id FROM t; SET {name} = {weak}")).await.unwrap();
+    reset.reset().await.unwrap();
+    restored.query(format!("SET {name} = {weak}; SET {name} = DEFAULT")).await.unwrap();
+
+    cluster.isolate(1);
+    let read = async |mut session: Connection| session.query("SELECT id FROM t").await.is_ok();
+    assert_eq!(tokio::join!(read(fresh), read(reset), read(restored)), (false, false, false));
 }

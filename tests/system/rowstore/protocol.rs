@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use synod_mysql_protocol::client::{Connection, Error, Options, Tls};
 use synod_mysql_protocol::{
-    AuthSwitch, Done, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Outbox, ServerError, Stream,
-    Value, capability, command,
+    AuthSwitch, Challenge, Done, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Outbox,
+    ServerError, Stream, Value, capability, command,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -44,13 +44,15 @@ pub struct Raw {
     stream: Stream,
     inbox: Inbox,
     outbox: Outbox,
+    challenge: Option<Challenge>,
 }
 
 impl Raw {
     pub async fn connect(options: &Options) -> (Self, Greeting) {
         let stream = Stream::Plain(TcpStream::connect(&options.address).await.unwrap());
-        let mut raw = Self { stream, inbox: Inbox::new(1 << 20), outbox: Outbox::default() };
+        let mut raw = Self { stream, inbox: Inbox::new(1 << 20), outbox: Outbox::default(), challenge: None };
         let greeting = Greeting::decode(&raw.receive().await.unwrap()).unwrap();
+        raw.challenge = Some(greeting.challenge);
         (raw, greeting)
     }
 
@@ -94,6 +96,7 @@ impl Raw {
         let request =
             [&[command::CHANGE_USER], USER.as_bytes(), b"\0\0", DATABASE.as_bytes(), b"\0"].concat();
         let AuthSwitch(challenge) = AuthSwitch::decode(&self.request(&request).await?).unwrap();
+        assert_eq!(Some(challenge), self.challenge, "MariaDB's client library would answer the greeting's");
         self.reply(&challenge.proof(password)).await
     }
 }

@@ -249,7 +249,7 @@ impl Connection {
         self.session.reset();
         self.statements.clear();
         if self.capabilities & capability::PLUGIN_AUTH != 0 {
-            // Asks again with a fresh challenge: clients disagree on which old one to answer.
+            // Asks again, since some clients have not kept the challenge.
             login.method.clear();
         }
         self.session = self.client.log_in(&mut self.link, login, None).await?;

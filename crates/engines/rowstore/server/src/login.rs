@@ -84,10 +84,9 @@ impl Client {
         if self.shared.require_tls && !tls {
             return Err(errors::tls_required().into());
         }
-        let mut challenge = self.challenge;
         if login.method != NATIVE_PASSWORD {
-            challenge = Challenge::random();
-            link.outbox.packet(|out| AuthSwitch(challenge).encode(out));
+            // In a change of user, MariaDB's client library answers the greeting's challenge, whichever it is sent.
+            link.outbox.packet(|out| AuthSwitch(self.challenge).encode(out));
             link.flush().await?;
             login.proof = link.receive().await?.payload.into();
         }
@@ -96,7 +95,7 @@ impl Client {
         let attempt = self.shared.denials.attempt(&login.user, self.host, link.stream.socket()).await;
         drop(prolonged);
         let attempt = attempt.ok_or(End::Gone)?;
-        let Some(access) = self.authenticate(&login, challenge) else {
+        let Some(access) = self.authenticate(&login) else {
             self.shared.denials.deny(&login.user, self.host).await;
             return Err(errors::access_denied(&login.user, self.host, !login.proof.is_empty()).into());
         };
@@ -124,14 +123,14 @@ impl Client {
     }
 
     /// What the client may do, if it knows the password.
-    fn authenticate(&self, login: &Login, challenge: Challenge) -> Option<Access> {
+    fn authenticate(&self, login: &Login) -> Option<Access> {
         if self.shared.users.is_empty() {
             return Some(Access::Admin);
         }
         let user = self.shared.users.iter().find(|user| user.name == login.user);
         // An unknown name costs the same work as a known one.
         let proved =
-            challenge.is_answered_by(&login.proof, user.map_or([0; 20], |user| user.password_hash.0));
+            self.challenge.is_answered_by(&login.proof, user.map_or([0; 20], |user| user.password_hash.0));
         user.filter(|_| proved).map(|user| user.access)
     }
 }
