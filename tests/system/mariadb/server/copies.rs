@@ -123,7 +123,8 @@ async fn donors_without_room_for_a_copy_stream_their_rows_and_a_broken_stream_st
     std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
     for donor in cluster.others(member) {
         let ballast = std::fs::File::create(cluster.data(store(donor)).join("engine/ballast")).unwrap();
-        ballast.set_len(15 << 40).unwrap();
+        let disk = rustix::fs::fstatvfs(&ballast).unwrap();
+        ballast.set_len(disk.f_blocks * disk.f_frsize).unwrap();
         cluster.link(Link::Store(member, donor)).cut_replies_after(2 << 20);
     }
     cluster.spawn(store(member));

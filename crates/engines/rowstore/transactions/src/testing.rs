@@ -114,9 +114,17 @@ pub fn tamper(dir: &Path, database: &str, table: &str) -> serde_json::Value {
     table.to_json(&altered)
 }
 
-/// A temporary folder whose files can leave the page cache, as they cannot if `/tmp` is in memory.
-pub fn folder_on_disk() -> TempDir {
-    TempDir::new_in("/var/tmp").expect("a temporary folder")
+/// A temporary folder whose files can leave the page cache and be read directly, as they cannot if `/tmp` is in memory.
+/// If this machine has none, it says that the test is skipped.
+pub fn folder_on_disk() -> Option<TempDir> {
+    let dir = TempDir::new_in("/var/tmp").expect("a temporary folder");
+    let kind = rustix::fs::statfs(dir.path()).expect("the folder exists").f_type;
+    let suitable = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
+    if !suitable.contains(&kind) {
+        eprintln!("SKIPPED: /var/tmp is not on ext4, XFS or Btrfs");
+        return None;
+    }
+    Some(dir)
 }
 
 /// Drops the files in `dir` from the page cache, so that reading them goes to the disk.

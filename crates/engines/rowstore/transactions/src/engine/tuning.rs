@@ -54,7 +54,7 @@ fn buffer_bytes(options: &Options) -> usize {
 
 /// Every file should stay open, since opening one takes several reads. But each pins the top of its index and its filter in
 /// the block cache, so a small cache allows fewer.
-fn open_files(options: &Options) -> usize {
+pub(super) fn open_files(options: &Options) -> usize {
     options.open_files.min((options.block_cache_bytes() / PINNED_BYTES_PER_FILE).max(MIN_OPEN_FILES))
 }
 

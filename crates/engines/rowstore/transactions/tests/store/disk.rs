@@ -59,22 +59,22 @@ async fn a_checkpoint_opens_cold_with_every_row_and_takes_writes() {
 }
 
 /// A store with the rows of `path`, whose file is open but in no cache.
-async fn cold_copy(path: &Path) -> (Store, TempDir) {
-    let dir = testing::folder_on_disk();
+async fn cold_copy(path: &Path) -> Option<(Store, TempDir)> {
+    let dir = testing::folder_on_disk()?;
     for file in fs::read_dir(path).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), dir.path().join(file.file_name())).unwrap();
     }
     let store = open(dir.path()).unwrap();
     Accounts::of(&store).get(&mut store.begin(), 1).await.unwrap();
     testing::forget_cached_pages(dir.path());
-    (store, dir)
+    Some((store, dir))
 }
 
 #[tokio::test]
 async fn warming_cold_rows_loses_no_update_and_leaves_no_lock() {
     const PAYERS: i64 = 8;
     let (_dir, path) = stored_bank().await;
-    let (store, _dir) = cold_copy(&path).await;
+    let Some((store, _dir)) = cold_copy(&path).await else { return };
     let (accounts, term) = (Accounts::of(&store), store.promote(Epoch(21)));
     let pairs = || (1..ROWS / 2).step_by(500).map(|id| [id, ROWS - id]);
     let pay = async |payer| {
@@ -102,9 +102,10 @@ async fn warming_cold_rows_loses_no_update_and_leaves_no_lock() {
 async fn a_replica_finds_a_wrong_row_among_those_that_it_reads_from_disk() {
     for step in [1999, 7] {
         let (_dir, path) = stored_bank().await;
-        let ((primary, _first), (sound, _second)) = (cold_copy(&path).await, cold_copy(&path).await);
+        let Some((primary, _first)) = cold_copy(&path).await else { return };
+        let (sound, _second) = cold_copy(&path).await.unwrap();
         testing::tamper(&path, "bank", "accounts");
-        let (tampered, third) = cold_copy(&path).await;
+        let (tampered, third) = cold_copy(&path).await.unwrap();
         tampered.close().unwrap();
         let tampered = open(third.path()).unwrap();
         testing::forget_cached_pages(third.path());
