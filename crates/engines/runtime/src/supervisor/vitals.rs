@@ -142,7 +142,7 @@ impl Probes {
         report(&self.reporter, Symptom::Cpu, self.cpu_wait);
     }
 
-    /// Works without a break for a tenth of one interval, and reports how much of the whole it would have lost at that pace.
+    /// Works without a break for a tenth of one interval, and reports how long that had to wait for a core.
     ///
     /// A replica has less to do than its primary, and so waits less on cores that are just as crowded. This shows what it
     /// would get in the place of a primary that is starved.
@@ -151,7 +151,7 @@ impl Probes {
         let done_at = thread_time() + interval / 10;
         while thread_time() < done_at {}
         let took = began.elapsed();
-        let lost = interval.mul_f64(took.saturating_sub(interval / 10).div_duration_f64(took));
+        let lost = took.saturating_sub(interval / 10);
         sleep(interval.saturating_sub(took));
         report(&self.reporter, Symptom::Cpu, lost.max(began.elapsed().saturating_sub(interval)));
     }

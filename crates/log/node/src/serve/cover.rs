@@ -45,15 +45,18 @@ pub async fn run(node: Shared, process: ProcessId) {
             let store = node.store.as_ref().filter(|store| now >= store.renewed_at + interval)?;
             Some((store.lease()?, last_known_well(last_commit.1, store.renewed_at)))
         });
-        let Some((epoch, well_at)) = late else {
+        if late.is_none() && !node.look(|node, _| node.core.is_starved()) {
             before = None;
             continue;
-        };
+        }
         // The kernel may have to wait for the store's own locks.
         let state = node.background.spawn_blocking(move || process.state()).await.ok().flatten();
-        if std::mem::replace(&mut before, state)
-            .zip(state)
-            .is_some_and(|(before, now)| is_crowded(before, now))
+        node.update(|node, _| {
+            node.core.set_store_crowded(state.is_some_and(|it| it.threads >= LEAST_THREADS))
+        });
+        let states = std::mem::replace(&mut before, state).zip(state);
+        if let Some((epoch, well_at)) = late
+            && states.is_some_and(|(before, now)| is_crowded(before, now))
         {
             node.update(|node, now| {
                 if now + node.core.config().lease <= well_at + LONGEST_OUTAGE {

@@ -79,6 +79,8 @@ pub(crate) struct Health {
     meters: [DelayMeter; Symptom::ALL.len()],
     probation: Option<Probation>,
     trials: Option<Trials>,
+    /// Whether the local store had hundreds of threads when it was last looked at.
+    pub is_store_crowded: bool,
     /// The sick members, according to the last heartbeat.
     pub sick: Vec<(MemberId, Symptom)>,
 }
@@ -102,6 +104,16 @@ impl Core {
     /// The local store has waited this long for its CPU or its disk, and may be waiting still.
     pub fn handle_store_delay(&mut self, now: Time, symptom: Symptom, waited: Duration) {
         self.local.health.record(now, &self.local.config, symptom, waited);
+    }
+
+    /// Says whether the local store has so many threads that they may be what it waits for.
+    pub fn set_store_crowded(&mut self, is_crowded: bool) {
+        self.local.health.is_store_crowded = is_crowded;
+    }
+
+    /// Whether this node leads, and waits for its CPU.
+    pub fn is_starved(&self) -> bool {
+        self.leading().is_some_and(|leader| leader.starved_since.is_some())
     }
 
     /// Whether the leader waits for its CPU, so that the local store should show how it would fare under load.

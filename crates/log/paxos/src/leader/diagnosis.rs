@@ -77,8 +77,12 @@ impl Leader {
             self.starved_since.is_some_and(|since| now >= since + 2 * local.config.late_after());
         let delay =
             self.usual_delay(local, now).filter(|it| it.symptom != Symptom::Cpu || have_stores_rehearsed)?;
+        // A crowd of sessions follows the lease, and would starve any successor that waits for a core at all.
+        let needs_free_core = delay.symptom == Symptom::Cpu && local.health.is_store_crowded;
         let is_better = |peer: &Progress| {
-            peer.vitals.probation != Some(delay.symptom) && peer.would_do_better(delay, now, &local.config)
+            peer.vitals.probation != Some(delay.symptom)
+                && peer.would_do_better(delay, now, &local.config)
+                && (!needs_free_core || peer.vitals.occasional.is_zero())
         };
         self.is_true_of_a_majority(local, now, is_better).then_some(delay)
     }

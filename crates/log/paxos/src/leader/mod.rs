@@ -49,7 +49,7 @@ pub(crate) struct Leader {
     handover_by: Option<Time>,
     rehearsals: Rehearsals,
     /// When this leader first waited for its CPU, during the present rehearsals.
-    starved_since: Option<Time>,
+    pub starved_since: Option<Time>,
     /// Since when some follower has reached a voter that this leader does not hear.
     deaf_since: Option<Time>,
     /// The voters that the next heartbeat names as unheard. Only periodic ones do, since strong reads send thousands.
