@@ -63,3 +63,8 @@ Warming does not touch those inserts, which have no `BEGIN`. So the last two fig
 
 **This is twice the floor's CPU, and misses the aim of 40,000.** The runs began with empty caches, two seconds before they were measured, and the bytes include compaction's.
 Next to try are skipping the last filter only for a row that is expected to exist, and keeping blocks of rows out of the primary's block cache, where they answer under 3% of misses.
+
+## On other machines
+
+The tests of direct reads pass on XFS, and on Btrfs with and without compression. With `/var/tmp` in memory three failed, since nothing there is ever cold. They now skip themselves on any file system but those and ext4.
+The test of 15,000 open files failed under a limit of 4,096 descriptors. It now checks the setting, and opens only as many as the machine allows.

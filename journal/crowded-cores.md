@@ -45,3 +45,8 @@ so beside a primary that committed nothing, silence passed for a free core. Neit
 The price is that a starved primary stays if its peers have no free core either, even if they are less crowded.
 
 A probe's sync also seemed slow when its thread got no core, so no sync is timed just after an interval in which the probe was short of CPU.
+
+## What was changed afterwards
+
+Two of these choices broke other promises. The cover and the watchdog's allowance [let a stuck store keep its lease for a minute](bugs/stuck-crowded-store-keeps-its-lease.md), and now end in time for a failover.
+The demand for a free core [kept starved primaries in place](bugs/starved-primary-stays-beside-busy-peers.md), and now holds only for a store with 200 threads.

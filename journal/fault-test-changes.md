@@ -2425,3 +2425,14 @@ Both of the shim's counted as crash points. Now only the last does. No test's co
 No file was removed between those two points, so a kill at either left the same files. The shim still sees each removal, each renaming, and the sync of the folder after them.
 So a sweep that tries every point, and the harness's random kills, reach the same states as before. A sweep with a stride, as in `schema::power_cuts` and `schema::last_copy`,
 tries the same share of the points, but other ones after the first removal. Any change in the number of syncs does that too. We judge the tests to be as strict as they were. This comes from reading the code. *Check: pending*
+## Log-only members and standbys
+
+**`wait_until_settled`** no longer waits for a log-only member to apply the log. **The simulator** leaves standbys out of its majorities, and expects no rows of a log-only member.
+**`strangers.rs`** attaches with the new field `process: None`, and the harness claims its ports by UDP.
+
+*Check: passed.* Each exception depends on a kind of member that no earlier test or seed has, and no limit or assertion has changed for the others. The count of copies still tries every majority against its files.
+
+**After a force, the simulator's operator adds full members before log-only ones.** Seed 280000002636 asked for a second log-only member beside two full ones, which is refused by design, and called that no progress.
+All members must still join. Seeds without log-only members keep their order.
+
+**`donors_without_room_for_a_copy_...`** has a sparse file as large as its disk, in place of 15 TiB. **The cold reads' tests** [fit themselves to the machine](cold-reads.md#on-other-machines). *Check: pending*

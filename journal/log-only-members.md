@@ -24,3 +24,16 @@ Four and two that lose two disks at once still wait until an operator adds a mem
 with writes going on and no successor.
 
 The simulator's seeds from 2.8 x 10^11 on draw five layouts. After every step it tries every majority against the real files, and checks that no standby votes or is the primary.
+
+## A second look
+
+It found that [one of two stores could be removed](bugs/one-of-two-stores-is-removed.md), that [a build waited for a standby](bugs/build-waits-for-a-standby.md), and that
+[a hole hid stranded transactions](bugs/hole-hides-stranded-transactions.md). These held:
+
+- The simulator catches `LogOnlyHasFlushed` at its third seed. It passes 12,000 mixed seeds, once its operator adds full members first after a force.
+- A log-only member that is forced to go on alone, with a whole log, gives every payment to a new full member.
+- On PostgreSQL, a commit that only the primary and a log-only voter had outlasts the primary, and a standby is promoted.
+- A switchover to a standby or to a log-only member is refused. `member prefer` accepts both, and the lease stays.
+- `member stranded` is right on a copy, and on a log that is trimmed before the fork. It fails on an empty folder, and on a missing, short or damaged file.
+
+The two relaxed rules for votes, the survey without standbys and the wait for level 4 were only read.

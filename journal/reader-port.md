@@ -22,3 +22,6 @@ Whoever could forge the mark gains only stronger reads. An older row store would
 **PostgreSQL** has no strong reads on a replica, so its readers get the primary. That is right, and spreads nothing.
 
 **The port** is the first plus 10. Our tests had held that very port as their claim to a block, and now hold a UDP port.
+
+**Checked afterwards,** on both engines: reads stay strong over TLS, after a reset and after `SET ... = DEFAULT`, which a test now holds. After a change of user, with TLS and without, the variable was seen to be strong.
+That first took [a fix](bugs/change-of-user-is-denied.md) on the row store.
