@@ -196,7 +196,7 @@ async fn a_build_does_not_wait_for_a_standby() {
     cluster.wait_until_settled().await;
     cluster.freeze(log(3));
     let change = session.query("ALTER TABLE t ADD UNIQUE (v), FORCE");
-    tokio::time::timeout(PATIENCE, change).await.expect("it waits for the standby").unwrap();
+    tokio::time::timeout(PATIENCE / 2, change).await.expect("it waits for the standby").unwrap();
     cluster.wake(log(3));
     assert!(definition(&cluster, 3, "t").await.contains("UNIQUE"));
 }
