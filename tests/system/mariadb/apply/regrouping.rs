@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::mariadb::commit::write_sets::assert_agreement;
 use crate::mariadb::{ask, behind_the_logs_back, mariadb};
+use crate::operations::backup::Place;
 use crate::support::{Cluster, store};
 
 const SCHEMA: &str = "CREATE TABLE currency (code CHAR(3) PRIMARY KEY, rate INT);
@@ -108,4 +109,30 @@ async fn a_replica_that_lacks_a_parent_takes_no_child_of_it() {
     cluster.wait_for_output(store(replica), "a foreign key constraint fails").await;
     cluster.wait_until_settled().await;
     cluster.synod("verify").await.ok();
+}
+
+/// An undo record must fit a page. That of the first update has the four prefixes, and that of the second has `v`.
+#[tokio::test]
+async fn updates_that_are_too_large_to_merge_stop_no_replica_and_no_restore() {
+    let (cluster, place) = (mariadb(3).start().await, Place::folder());
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, a BLOB, b BLOB, c BLOB, d BLOB, v VARBINARY(7000),
+            KEY (a(3000)), KEY (b(3000)), KEY (c(3000)), KEY (d(3000)));
+        SET @long = REPEAT('x', 9000); INSERT t VALUES (1, @long, @long, @long, @long, REPEAT('v', 7000))";
+    cluster.write(table).await;
+    place.back_up(&cluster).await;
+    cluster
+        .write("BEGIN; UPDATE t SET a = 'a'; UPDATE t SET v = 'v'; INSERT t (id) VALUES (2); COMMIT")
+        .await;
+    cluster.write("UPDATE t SET a = 'b', v = 'w' WHERE id = 2").await;
+    let _archiver = place.follow(&cluster).await;
+    place.catch_up(&cluster).await;
+    let restored = place.restore(1, "").await;
+    for cluster in [&cluster, &restored] {
+        cluster.wait_until_settled().await;
+        for member in cluster.members() {
+            let rows = "SELECT GROUP_CONCAT(a, v ORDER BY id) FROM t";
+            assert_eq!(ask(&mut cluster.connect(member).await, rows).await, "av,bw");
+            assert!(!cluster.output(store(member)).contains("does not fit"), "member {member} has stopped");
+        }
+    }
 }

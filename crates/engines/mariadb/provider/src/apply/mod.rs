@@ -44,9 +44,21 @@ pub struct Parts<'a> {
 /// What the applier is about to commit. The server's calls name only the last position.
 enum Turn {
     /// Write sets that follow `previous`.
-    WriteSets { previous: Position, tip: Tip },
+    WriteSets { previous: Position, tip: Tip, is_regrouped: bool },
+    /// Write sets that have been rolled back, and will be applied again.
+    Withdrawn { has_left_order: bool },
     /// Something that the caller has waited for, and will show to readers, itself. It ends with this error.
     Alone(Vec<u8>),
+}
+
+/// How the events of a job are arranged.
+#[derive(Clone, Copy)]
+enum Form {
+    AsLogged,
+    /// `pause` has an offset in them, and the position that is waited for there.
+    Regrouped {
+        pause: Option<(usize, Position)>,
+    },
 }
 
 thread_local! {
@@ -83,29 +95,35 @@ pub fn gtid(tip: Tip) -> Gtid {
 /// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
 /// same. That would hide the gap for ever, so such a thread never gets in, unless it stores nothing and tries again.
 pub fn enter(parts: &Parts, thread: &Thread, position: Position) {
-    TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
-        Turn::WriteSets { .. } if IS_VICTIM.get() => {
+    let mut turn = TURN.take().expect("only what is chosen enters the commit order");
+    match turn {
+        Turn::WriteSets { is_regrouped, .. }
+            if IS_VICTIM.get() || (is_regrouped && !thread.is_committing() && !HAS_MET_DAMAGE.get()) =>
+        {
+            turn = Turn::Withdrawn { has_left_order: false };
             assert!(!thread.is_committing(), "the victim of a deadlock rolls back");
             thread.withhold_position();
             // The server's `wsrep_dump_rbr_buf_with_header` has left the events in its working directory.
             let _ = std::fs::remove_file(format!("GRA_{}_{position}_v2.log", thread.connection()));
         }
         Turn::WriteSets { previous, .. } => {
-            parts.order.wait_for_turn(*previous);
+            parts.order.wait_for_turn(previous);
             if !thread.is_committing() || before_images::difference().is_some() {
-                cannot_apply(parts, *previous, position);
+                cannot_apply(parts, previous, position);
             }
             assert!(!wsrep::has_missed_pause(), "the server has applied rows before their turn");
             parts.turns.before_commit();
         }
+        Turn::Withdrawn { .. } => unreachable!("an attempt enters the commit order once"),
         Turn::Alone(_) => {}
-    });
+    }
+    TURN.set(Some(turn));
 }
 
 pub fn leave(turns: Turns, position: Position, error: &[u8]) {
     match TURN.take().expect("it has entered the commit order") {
-        Turn::WriteSets { .. } if IS_VICTIM.get() => {}
-        Turn::WriteSets { previous, tip } => {
+        Turn::Withdrawn { .. } => TURN.set(Some(Turn::Withdrawn { has_left_order: true })),
+        Turn::WriteSets { previous, tip, .. } => {
             assert_eq!(tip.position, position, "a thread commits what it was given");
             turns.after_commit(previous, tip);
         }
@@ -150,7 +168,9 @@ fn apply_write_sets(parts: &Parts, applier: &Applier, job: Job, flags: Flags) {
         job.place.and_then(|it| it.regroup(parts.order, parts.catalog, write_sets, needed))
     {
         let pause = (!late.is_empty()).then_some((early.len(), needed));
-        return apply_as_one(parts, applier, entries, flags, &[early, late].concat(), pause);
+        if apply_as_one(parts, applier, entries, flags, &[early, late].concat(), Form::Regrouped { pause }) {
+            return;
+        }
     }
     block_on(parts.order.reached(needed));
     let mut rest = entries;
@@ -166,7 +186,7 @@ fn apply_write_sets(parts: &Parts, applier: &Applier, job: Job, flags: Flags) {
         for entry in &merged[1..] {
             events.to_mut().extend_from_slice(write_set(entry).1);
         }
-        apply_as_one(parts, applier, merged, flags, &events, None);
+        apply_as_one(parts, applier, merged, flags, &events, Form::AsLogged);
     }
 }
 
@@ -178,41 +198,54 @@ fn write_set(entry: &Entry) -> (Position, &[u8]) {
     (depends_on, events)
 }
 
-/// Commits `events` for all of `entries`. `pause` has an offset in them, and the position that is waited for there.
+/// Commits `events` for all of `entries`. Returns false if they are regrouped, and have failed and been rolled back.
+///
+/// The primary has only shown that the rows fit as they were logged. A merged update can exceed a limit of InnoDB's that none
+/// of its steps did. The job's footprint covers both forms, so later jobs need not know which one is applied.
 fn apply_as_one(
     parts: &Parts,
     applier: &Applier,
     entries: &[Entry],
     flags: Flags,
     events: &[u8],
-    pause: Option<(usize, Position)>,
-) {
+    form: Form,
+) -> bool {
     let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
     children::prepare_to_apply(parts.catalog, events);
     loop {
-        TURN.set(Some(Turn::WriteSets { previous, tip }));
+        TURN.set(Some(Turn::WriteSets {
+            previous,
+            tip,
+            is_regrouped: matches!(form, Form::Regrouped { .. }),
+        }));
         IS_VICTIM.set(false);
         HAS_MET_DAMAGE.set(false);
         wsrep::take_lack_of_room();
-        let apply = || applier.apply(gtid(tip), flags, events) && !IS_VICTIM.get();
-        let attempt = || match pause {
-            Some((offset, needed)) => {
+        // The server reports success after a rollback too.
+        let apply = || applier.apply(gtid(tip), flags, events) && TURN.with_borrow(Option::is_none);
+        let attempt = || match form {
+            Form::Regrouped { pause: Some((offset, needed)) } => {
                 wsrep::pausing_at(offset, &|| block_on(parts.order.reached(needed)), apply)
             }
-            None => apply(),
+            _ => apply(),
         };
         let has_worked = before_images::check(parts.catalog, parts.process, events, attempt);
-        let has_left_order = TURN.take().is_none();
-        if has_worked && has_left_order {
-            break;
+        let (first, last) = (previous.next(), tip.position);
+        match TURN.take() {
+            None if has_worked => break,
+            // A reader's `LOCK TABLES` can deadlock with an applier, and always wins. That says nothing against the rows.
+            Some(Turn::Withdrawn { has_left_order: true }) if IS_VICTIM.get() => {
+                tracing::info!("position {first} lost a deadlock, and is applied again");
+            }
+            Some(Turn::Withdrawn { has_left_order: true }) => {
+                tracing::warn!("could not apply positions {first} to {last} regrouped, so they go as logged");
+                return false;
+            }
+            _ => cannot_apply(parts, previous, last),
         }
-        // A reader's `LOCK TABLES` can deadlock with an applier, and always wins. That says nothing against the rows.
-        if !IS_VICTIM.get() || !has_left_order {
-            cannot_apply(parts, previous, tip.position);
-        }
-        tracing::info!("position {} lost a deadlock, and is applied again", previous.next());
     }
     parts.merged.observe(entries.len() as u64);
+    true
 }
 
 /// Applies something while nothing else commits, and leaves it to the caller to advance the order. A failure gives the
