@@ -1,5 +1,7 @@
 //! Long changes of a table, which all members build while the log goes on.
 
+use std::cell::OnceCell;
+
 use synod_mysql_protocol::client::Connection;
 
 use crate::mariadb::schema::assert_no_rows_were_replaced;
@@ -232,4 +234,39 @@ async fn a_small_tables_change_is_undone_by_the_clock_too() {
         as_owner(&cluster, 1, "KILL IS_USED_LOCK('held')").await.ok();
     };
     tokio::join!(locking, changing);
+}
+
+/// Appliers would merge the three updates of each swap into two, between which the rows have one value.
+#[tokio::test]
+async fn a_unique_key_is_built_while_rows_swap_its_values() {
+    let cluster = mariadb(3).options(&["--lease", "5s"]).start().await;
+    let (mut session, mut writer) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, A INT NOT NULL, b INT NOT NULL);
+        INSERT t SELECT seq, seq, seq FROM seq_1_to_20000";
+    session.query(format!("{PATIENT}; {table}")).await.unwrap();
+    let rebuild = "MODIFY b INT NOT NULL FIRST, DROP PRIMARY KEY, ADD PRIMARY KEY (b)";
+    for (column, change) in [("a", "ADD UNIQUE (a)"), ("b", rebuild)] {
+        cluster.wait_until_settled().await;
+        let swap = "BEGIN; UPDATE t SET $ = -$ WHERE id = 1; UPDATE t SET $ = 3 - $ WHERE id = 2;
+            UPDATE t SET $ = 3 + $ WHERE id = 1; COMMIT";
+        let outcome = OnceCell::new();
+        let changing =
+            async { outcome.set(session.query(format!("ALTER TABLE t {change}")).await.map(drop)) };
+        let swapping = async {
+            while outcome.get().is_none() {
+                if let Err(error) = writer.query(swap.replace('$', column)).await {
+                    assert_eq!(error.code(), Some(1213), "{error}");
+                }
+            }
+        };
+        tokio::join!(changing, swapping).0.unwrap();
+        outcome.into_inner().unwrap().unwrap_or_else(|error| panic!("{change}: {error}"));
+    }
+    cluster.synod("verify").await.ok();
+    for member in cluster.members() {
+        assert!(
+            !cluster.output(store(member)).contains("Duplicate entry"),
+            "member {member} has lost a build"
+        );
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io;
 
 use synod_types::Position;
-use wsrep::{Server, Sql, SqlError};
+use wsrep::{NewTable, Server, Sql, SqlError};
 
 use crate::commit::order::Order;
 use crate::maintenance::inspect;
@@ -31,6 +31,11 @@ impl<'a> Catalog<'a> {
     pub fn version(self) -> (Position, bool) {
         let change = self.last_change();
         (change, self.order.position() >= change)
+    }
+
+    /// The table that is being built beside the log, as it will be. A build begins a new [version](Self::version).
+    pub fn built_table(self) -> Option<NewTable> {
+        self.schema.builds.table()
     }
 
     /// Is false only if the query surely gives no row. The schema change may have locked its table even against readers.

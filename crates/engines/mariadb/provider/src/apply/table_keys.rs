@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::{KeyColumns, KeyEnd, TableKeys};
 use synod_mariadb_server::{Definition, Indexes};
 use synod_types::Position;
+use wsrep::NewTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::catalog::Catalog;
@@ -22,6 +23,7 @@ pub struct KeyCatalog {
     version: (Position, bool),
     /// Is `None` if InnoDB's list has cut a name short, and so does not say which tables a key joins.
     foreign_keys: Option<Vec<Key>>,
+    built: Option<NewTable>,
     /// The tables that have been asked for.
     tables: Mutex<HashMap<[String; 2], Option<Arc<TableKeys>>>>,
 }
@@ -36,7 +38,12 @@ impl KeyCatalog {
                 let is_cut =
                     |key: &Key| key.has_namesake || key.tables.iter().any(|it| it.len() >= LISTED_LENGTH);
                 let foreign_keys = Some(keys).filter(|keys| !keys.iter().any(is_cut));
-                Arc::new(Self { version, foreign_keys, tables: Mutex::default() })
+                Arc::new(Self {
+                    version,
+                    foreign_keys,
+                    built: catalog.built_table(),
+                    tables: Mutex::default(),
+                })
             });
         }
         known.clone()
@@ -61,8 +68,24 @@ impl KeyCatalog {
             id: id_of(name),
             parents: own.iter().map(|key| id_of(&key.tables[PARENT])).collect(),
             children: children.iter().map(|key| id_of(&key.tables[CHILD])).collect(),
-            columns: indexes.and_then(|indexes| key_columns(&indexes, &own, &children)),
+            columns: indexes
+                .and_then(|it| key_columns(&it, &own, &children, self.unique_in_build(name, &it)?)),
         })
+    }
+
+    /// The places of the columns that will be in a unique key, if the table is being built. The build sees each change in the
+    /// order in which it is applied, and fails at a duplicate that lasts only until the next one.
+    ///
+    /// Gives `None` if those values cannot be told from the table's stored columns.
+    fn unique_in_build(&self, name: &str, present: &Indexes) -> Option<Vec<usize>> {
+        let is_built = |it: &&NewTable| wsrep::file_name(it.name.each_ref().map(String::as_bytes)) == name;
+        let Some(table) = self.built.as_ref().filter(is_built) else { return Some(Vec::new()) };
+        let planned = Indexes::parse(&table.definition).filter(|it| !it.has_virtual_key())?;
+        let present_place = |place: usize| {
+            let former_name = table.former_names.get(place)?.to_lowercase();
+            Some(present.places(&[former_name])).filter(|it| !it.is_empty())
+        };
+        Some(planned.unique_keys().flatten().map(present_place).collect::<Option<Vec<_>>>()?.concat())
     }
 }
 
@@ -81,8 +104,13 @@ fn is_ordinary(definition: &Definition, indexes: &Indexes) -> bool {
         && indexes.are_all_ordered()
 }
 
-fn key_columns(indexes: &Indexes, own: &[&Key], children: &[&Key]) -> Option<KeyColumns> {
-    let mut guarded = Vec::from_iter(indexes.unique_keys().flatten().chain(indexes.auto_increment()));
+fn key_columns(
+    indexes: &Indexes,
+    own: &[&Key],
+    children: &[&Key],
+    mut guarded: Vec<usize>,
+) -> Option<KeyColumns> {
+    guarded.extend(indexes.unique_keys().flatten().chain(indexes.auto_increment()));
     let mut ends = |keys: &[&Key], side: usize| {
         let mut ends = Vec::new();
         for key in keys {

@@ -23,7 +23,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use synod_runtime::SchemaBuild;
 use synod_types::{Position, Tip};
-use wsrep::{Step, Thread};
+use wsrep::{NewTable, Step, Thread};
 
 use crate::client_error::ClientError;
 use crate::park::wait_up_to;
@@ -34,6 +34,8 @@ use crate::state::ProviderState;
 #[derive(Default)]
 pub struct Builds {
     current: Mutex<Option<Current>>,
+    /// What the last build to begin makes of its table.
+    table: Mutex<Option<NewTable>>,
     appliers: AtomicUsize,
 }
 
@@ -80,6 +82,11 @@ impl Builds {
         self.current.lock().is_some()
     }
 
+    /// The table that is being built, as it will be.
+    pub fn table(&self) -> Option<NewTable> {
+        self.is_running().then(|| self.table.lock().clone())?
+    }
+
     pub fn report(&self) -> Option<SchemaBuild> {
         let current = self.current.lock();
         let current = current.as_ref().filter(|it| it.stage != Stage::Failed)?;
@@ -112,6 +119,9 @@ impl Builds {
 
 /// Judges the steps with which a build begins, ends and takes effect.
 pub fn check_step(provider: &'static ProviderState, thread: &Thread, step: Step) -> Result<(), ClientError> {
+    if let Step::BeginningBuild(build) = step {
+        *provider.schema.builds.table.lock() = Some(build.table.clone());
+    }
     match (step, replica::is_builder()) {
         (Step::BeginningBuild(build), true) => replica::begin(provider, thread, build),
         (Step::BeginningBuild(build), false) => primary::begin(provider, thread, build),
