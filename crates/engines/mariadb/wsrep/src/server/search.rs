@@ -12,8 +12,9 @@ use crate::server::fields::{
 use crate::server::thread::SELECT;
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{
-    BITMAP_WORDS, CLIENT_FLAG_BYTES, CLIENT_STATE_WORDS, COMMAND_HALVES, DOCUMENTS_AFTER_LOCKS, PARSED_WORDS,
-    QUERY_WORDS, SESSION_WORDS, SHARE_WORDS, TRANSACTION_WORDS, share_of,
+    BITMAP_WORDS, CLIENT_FLAG_BYTES, CLIENT_STATE_WORDS, COMMAND_HALVES, DOCUMENTS_AFTER_LOCKS,
+    LONGEST_KEY_AFTER_INDEXES, PARSED_WORDS, QUERY_WORDS, SESSION_WORDS, SHARE_WORDS, TRANSACTION_WORDS,
+    share_of,
 };
 use crate::sys::symbols::symbols;
 use crate::sys::vtable::first_word;
@@ -25,6 +26,8 @@ const COLUMNS: u32 = 3;
 /// The table has five indexes, with seven parts in all.
 const INDEXES: &str = "PRIMARY KEY (i), KEY (j), KEY (k), KEY (j, k), KEY (k, j)";
 const INDEXES_AND_PARTS: [u32; 2] = [5, 7];
+/// For each of the two parts of its longest key, the server counts four bytes, one for `NULL`, and one more.
+const LONGEST_KEY: u32 = 12;
 /// The rows that the search has inserted after its first statement, and after its second. The third is a stored program.
 const FIRST_ROWS: u64 = 7;
 const PLAIN_ROWS: u64 = 10;
@@ -96,7 +99,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         database: (0..QUERY_WORDS).collect(),
         command: None,
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
-        indexes: (0..2 * SHARE_WORDS - 1).collect(),
+        indexes: (0..2 * SHARE_WORDS - LONGEST_KEY_AFTER_INDEXES).collect(),
         timer: None,
         prepared_in: None,
     }));
@@ -191,7 +194,11 @@ pub(crate) unsafe fn go_on(thread: &Thread, table: Opaque) {
                     && name_bytes == TABLE.len()
             });
             let pair_at = |place| share.cast::<u32>().add(place).cast::<[u32; 2]>().read_volatile();
-            search.indexes.retain(|&place| pair_at(place) == INDEXES_AND_PARTS);
+            let longest_key =
+                |place| share.cast::<u32>().add(place + LONGEST_KEY_AFTER_INDEXES).read_volatile();
+            search
+                .indexes
+                .retain(|&place| pair_at(place) == INDEXES_AND_PARTS && longest_key(place) == LONGEST_KEY);
             search.arena.retain(|&place| is_own_arena(thread, place) == (rows <= PLAIN_ROWS));
             let methods = first_word(symbols().client_state_methods);
             let begins_client_state = |&place: &usize| *thread.0.cast::<usize>().add(place) == methods;

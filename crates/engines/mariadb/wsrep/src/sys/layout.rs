@@ -22,7 +22,7 @@ pub(crate) const TABLE_COLUMNS: usize = TABLE_GENERATED_COLUMNS - size_of::<usiz
 pub(crate) const TABLE_DEFAULTS: usize = TABLE_GENERATED_COLUMNS + size_of::<usize>();
 /// A bit for each key that is in use. `unsound_keys::prove` tries it out.
 pub(crate) const SHARE_KEYS_IN_USE_WORD: usize = 86;
-/// `TABLE_SHARE::max_key_length`, in halves of words from `keys`. Nothing tries it out, and it only feeds an estimate.
+/// `TABLE_SHARE::max_key_length`, in halves of words from `keys`. The search for `keys` tries it out.
 pub(crate) const LONGEST_KEY_AFTER_INDEXES: usize = 3;
 /// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
 pub(crate) const BITMAP_WORDS: usize = 4;
