@@ -126,6 +126,28 @@ async fn few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken
     }
 }
 
+/// The indexes outgrow the members' memory, with just as many entries as a transaction may always have.
+#[tokio::test]
+#[ignore = "it is slow, and times a failover: run it by name on quiet cores"]
+async fn rows_with_ten_long_indexes_are_refused_or_delay_no_failover() {
+    let cluster = mariadb(3).set("store.memory=128MiB").start().await;
+    let keys = String::from_iter((119..128).map(|length| format!(", KEY (v({length}))")));
+    let tables = format!(
+        "CREATE TABLE big (id INT PRIMARY KEY, v CHAR(128){keys}); CREATE TABLE t (id INT PRIMARY KEY)"
+    );
+    cluster.write(&tables).await;
+    let primary = cluster.primary().await;
+    let insert = "INSERT big SELECT seq, SHA2(seq, 512) FROM seq_1_to_100000";
+    if let Err(error) = cluster.connect(primary).await.query(insert).await {
+        assert_eq!(error.code(), Some(1041), "{error}");
+    }
+    let began = Instant::now();
+    cluster.kill(store(primary));
+    cluster.kill(log(primary));
+    cluster.write("REPLACE t VALUES (1)").await;
+    assert!(began.elapsed().as_secs_f64() <= 10.0, "writes stopped for {:?}", began.elapsed());
+}
+
 #[tokio::test]
 async fn a_costly_change_of_a_small_table_is_undone_unless_the_session_allows_it() {
     let cluster = mariadb(3).start().await;
