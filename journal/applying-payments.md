@@ -68,3 +68,20 @@ looks for the row that a later job inserts, and the model has no orphans.
 - Tables with history, hashed or spatial keys, keys on virtual columns, or no primary key are always fixed. A job that names a table with a `FULLTEXT` index is not regrouped at all.
 - A child whose parent is neither written nor named by another child in the job is late, and holds back the later jobs' updates of all its parents' tables.
 - If InnoDB's list of foreign keys has cut a name short, at 193 characters, nothing is regrouped.
+
+## A review
+
+It found two bugs, and both are fixed: [a merged update could be too large](bugs/merged-update-is-too-large.md), and [regrouped rows spoiled the build of a unique key](bugs/regrouped-rows-spoil-a-unique-build.md).
+
+A random workload found nothing else. Five clients sent about 200,000 transactions to clusters of three with eight appliers, while one replica after another was paused for up to 4 s.
+The 20 tables had prefix and collated keys, names that differ in case or are not ASCII, reused unique values, changed primary keys, cascades, orphans, self-references, parents without a unique key,
+generated and compressed columns, `BLOB`s, partitions, and 262 columns. Each run ended with `synod verify` and `CHECK TABLE` on all members, and readers saw only prefixes of the log throughout.
+
+| Beside that workload | Result |
+|---|---|
+| Inserts into unique indexes that had just been emptied, to provoke gap locks | No applier failed or hung. |
+| About 2,100 `LOCK TABLES`, `FLUSH` and `BACKUP STAGE` on replicas | Appliers that lost a deadlock applied their jobs again. |
+| 13 kills of the primary, or of the replica that was catching up | All members ended the same. |
+| Comparisons without a pause, a backup, and a replay of the archive | The same, and the archive was restorable. |
+| An archive of 22,839 such records from 0f3f3aec | It was restorable. A live cluster of mixed builds was not tried. |
+| After the fix, 144 jobs that failed regrouped | Each was applied as it was logged, and no member restarted. |

@@ -28,3 +28,15 @@ The files that Synod keeps beside the rows depend on the copy's position, which 
 Streaming always would be less code. But a stream cannot be resumed, and a slow link slows the copying of the redo log. So a donor with room still makes a copy.
 The last step of a backup pauses the donor, and a stalled recipient would prolong that. The stream is given up once that step has waited 2 s for it.
 A backup still needs the room, and a stream's speed has not been measured on a quiet machine.
+
+## Faults in a stream
+
+A review tried these by hand, on donors without room. They have no tests.
+
+| Fault | What happened |
+|---|---|
+| Tables, views and triggers are created, altered, renamed and dropped throughout | The member was rebuilt at the first attempt in both runs, and all three were the same. |
+| The recipient is paused for 10 s during the last step | A strong read on the donor waited 1.96 s. The stream was given up, and the other donor's succeeded. |
+| A page that is in use is damaged on the donor | The recipient could not prepare the copy, and took the other donor's. The first donor is not told, so it does not look for the damage as it would after a failed copy. |
+
+The 2 s count all waits for the link, so a link that cannot carry the last step in that time would fail every stream. That was not tried.

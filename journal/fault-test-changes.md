@@ -2391,6 +2391,12 @@ value from its WAL. For the same reason the server itself refuses `wal_level = m
 
 **`failover-waits-for-many-indexes.py`** is removed, since [its transaction](bugs/failover-waits-for-many-indexes.md) is now refused when it is slow. Played once each way, it showed a gap of over 12 s without the limit, and 1041 with it.
 `mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long` tries both sides of that limit. It times no failover, and nothing plays the case of cold pages, which is still open.
+
+*Check: it was less strict.* The new test is right about the limit, but a transaction that is quick still commits, and nothing timed the failover after it.
+`mariadb::apply::failovers::rows_with_ten_long_indexes_are_refused_or_delay_no_failover` now has the script's rows, keys, memory, crash and 10 s. It passed once, in 112 s on crowded cores.
+It runs only by name, since it depends on timing. Neither outcome of the script could fail CI.
+A script for cold pages deleted 100,000 such rows by a cascade. On crowded cores that got no answer, with a timeout of 75 s, so the script was not kept and that case still has no test.
+
 ## The general tests and the stories on PostgreSQL
 
 Three requests change on every engine. On PostgreSQL one request is one transaction, so the last story sends its insert and `synod_last_commit()` apart, and `reads::set` has a `BEGIN` and a `COMMIT`.

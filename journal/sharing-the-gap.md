@@ -23,3 +23,6 @@ with no function above 1%. A strong read sleeps twice where a plain one sleeps o
 - One task wakes all the readers of a round before it begins the next. A version in which each reader wakes four others was lost in the noise of those cores, and is not in.
 - The store, the log's client and the leader each allow one round at a time, so a read waits for one and a half.
 - `BEGIN` waits for its transaction's one confirmation. It holds no lock yet, so that costs time and no throughput on hot rows. A commit could stand in for it, as it does for a one-shot request.
+
+**A later review.** Readers on all members noted a counter with `synod_position()`, through backlogs and nine crashes. Each of 29,448 positions lay between the commit that it saw and the next, where the writer had learned those.
+Readers cannot starve a commit: it waits only for those who are in the gap or asleep, and nobody goes to sleep unless a commit is under way. That was reasoned, and not measured. The unit test passed 200 times on crowded cores.
