@@ -122,11 +122,11 @@ known-bugs: build ## Show that each bug of docs/known-issues.md is still there (
 
 MEMBERS ?= 3
 SEED    ?= 1
-SECONDS ?= $(if $(filter mariadb,$(ENGINE)),900,360)
+SECONDS ?= $(if $(filter mariadb postgres,$(ENGINE)),900,360)
 
 .PHONY: promises
 promises: build ## Check the promises from outside, as root (ENGINE=mariadb MEMBERS=3 SEED=1 SECONDS=360 PROMISES=--help)
-	@scripts/packages promises $(filter mariadb,$(ENGINE))
+	@scripts/packages promises $(filter mariadb postgres,$(ENGINE))
 	$(if $(filter 0,$(shell id -u)),,sudo )tests/outside/run $(SYNOD) --engine $(ENGINE) --members $(MEMBERS) --seed $(SEED) \
 	  --seconds $(SECONDS) --out run/promises/$(ENGINE)-$(MEMBERS)-$(SEED)-$$(date +%s) $(PROMISES)
 

@@ -99,6 +99,10 @@ def load(folder):
         dict(pos=pos, t1=pos, txn=txn, time=time, failed=failed == "1", ops=[int(op) for op in ops.split(",") if op])
         for pos, (txn, time, failed, ops) in sorted(entries.items())
     ]
+    if history["meta"][0]["engine"] == "postgres":  # Its log shows IDs, but no rows.
+        ops = {logged_id(w): [w["op"]] for w in history["write"]}
+        for entry in history["log"]:
+            entry["ops"] = ops.get(entry["txn"], [])
     history["skipped"] = [
         int(pos) for pos in re.findall(r"position (\d+) is partly trimmed", Path(folder, "tail.out").read_text())
     ]
@@ -123,7 +127,9 @@ def parse(lists):
 
 def failed_first(w):
     """Whether the record shows that a call's first transaction failed: `pay` always signals in it when it is called so."""
-    return w["shape"] == "call retries" and w["sql"] == workload.transaction(w["shape"], w["op"], w["keys"], True, 0)
+    return w["shape"] == "call retries" and w["sql"] == workload.transaction(
+        w["shape"], w["op"], w["keys"], "mariadb", 0
+    )
 
 
 def logged_id(w):
@@ -182,7 +188,7 @@ class Check(ServiceCheck):
                 )
             for op, keys in self.places.items():
                 self.hold(
-                    "B4" + " D15" * self.mariadb,
+                    "B4" + " D15" * (self.engine != "rowstore"),
                     op in self.writes,
                     "a write that was rolled back, or that nobody sent",
                     final["at"],
@@ -314,7 +320,7 @@ class Check(ServiceCheck):
                     self.hold("D8", length >= lengths[r["at"], key](r["t0"]), "rows went back", r)
                     self.hold(
                         "B10",
-                        all(position.get(op, r["pos"] + 1) > r["pos"] for op in ops[length:]),
+                        all(position.get(op, r["pos"] + 1) > r.get("whole_to", r["pos"]) for op in ops[length:]),
                         "rows older than the position",
                         r,
                     )
@@ -363,7 +369,10 @@ class Check(ServiceCheck):
         if any(op not in self.position or op not in self.writes for op in self.places):
             return
         model = sqlite3.connect(":memory:", isolation_level=None)
-        for sql in ["PRAGMA foreign_keys = ON", *workload.tables(self.mariadb)]:
+        for sql in [
+            "PRAGMA foreign_keys = ON",
+            *workload.tables("rowstore" if self.engine == "rowstore" else "mariadb"),
+        ]:
             model.execute(sql)
         views = [(r, "D7") for r in self.h["read"]] + [(r, "D60 D64") for r in self.h["restored"]]
         views += [({**final, "pos": float("inf")}, "B7") for final in self.h["final"]]
@@ -412,7 +421,9 @@ class Check(ServiceCheck):
                 if " lists " not in sql and not sql.startswith(("CALL", "SELECT")):
                     try:
                         count = model.execute(
-                            sql.replace("INSERT IGNORE", "INSERT OR IGNORE").removesuffix(" RELEASE")
+                            re.sub(
+                                " (RELEASE|ISOLATION LEVEL .*)$", "", sql.replace("INSERT IGNORE", "INSERT OR IGNORE")
+                            )
                         ).rowcount
                     except sqlite3.Error as error:
                         count = str(error)

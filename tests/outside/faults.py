@@ -15,6 +15,7 @@ from machines import Member, sh
 from record import ROUTER, background, now
 
 FAULTS = {}
+NEEDS_POSTGRES = {"kill-server", "kill-backends", "pause-server", "pause-store-alone"}
 
 
 def fault(play):
@@ -154,6 +155,35 @@ def pause_replicas_and_kill(e):
 def kill_router(e):
     e.cluster.router.kill(), e.cluster.router.wait()
     e.cluster.router = e.cluster.spawn("router", "--config", f"{e.cluster.dir}/router.toml")
+
+
+# PostgreSQL's server, apart from its store.
+
+
+@fault
+def kill_server(e):
+    e.P.may_exit = True
+    e.hurt("kill the server", lambda: e.P.send_to_server(signal.SIGKILL))
+
+
+@fault
+def kill_backends(e):
+    e.P.may_exit = True
+    e.hurt("kill the clients' backends", lambda: e.P.send_to_server(signal.SIGKILL, "test test"))
+
+
+@fault
+def pause_server(e):
+    e.P.may_exit = True
+    e.hurt("pause the server", lambda: e.P.send_to_server(signal.SIGSTOP))
+    e.P.send(signal.SIGCONT)
+
+
+@fault
+def pause_store_alone(e):
+    """Its server runs on, and still takes itself for the primary."""
+    e.hurt("pause the store alone", lambda: e.P.processes["store"].send_signal(signal.SIGSTOP), seconds=5)
+    e.P.send(signal.SIGCONT)
 
 
 # Links. Clients still reach a member that is cut off, but not one that is unplugged.

@@ -6,8 +6,9 @@ import threading
 import time
 
 from faults import together
-from record import FAILURES, background, now
+from record import background, now
 from scenes import hostile, is_lost
+from sessions import FAILURES
 
 # Write sets.
 
@@ -52,7 +53,7 @@ def delete_by_a_double(s, e):
     rows = ", ".join(f"({key + n})" for n in range(-100, 100))
     s.must(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY)", f"INSERT INTO {table} VALUES {rows}")
     answer = s.insist(f"DELETE FROM {table} WHERE id = {key}e0")
-    promises = "D15" if e.cluster.mariadb else "D17"
+    promises = "D17" if e.clients.engine == "rowstore" else "D15"
     s.look(promises, "rows left", f"SELECT COUNT(*) FROM {table}", s.outcomes(answer, [[199]], [[200]]))
 
 
@@ -200,9 +201,10 @@ def odd_commands(s, e):
 
     def send_all(at, commands):
         for command in commands:
-            with contextlib.suppress(*FAILURES), e.clients.connect(at, user="reader").link as link:
-                link._sock.sendall(bytes([1, 0, 0, 0, command]))
-                link._sock.settimeout(0.2), link._sock.recv(100)
+            with contextlib.suppress(*FAILURES):
+                session = e.clients.connect(at, user="reader")
+                with contextlib.closing(session.link):
+                    session.send_empty_command(command)
 
     commands = [*e.dice.sample(range(32), 16), *e.dice.sample(range(32, 248), 8), *range(248, 256)]
     together([lambda at=at: send_all(at, commands) for at in e.cluster.members])

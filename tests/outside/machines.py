@@ -48,7 +48,7 @@ class Member:
         self.dir = f"{cluster.out}/data/m{number}"
         self.image, self.net = self.dir + ".img", f"/run/netns/m{number}"
         self.processes, self.harmed, self.lock = {}, False, threading.RLock()
-        self.may_exit = False
+        self.may_exit, self.flags = False, f"/run/m{number}"  # where a server under another account sees them
         sh(
             f"ip netns add m{number} && ip link add v{number} type veth peer name eth0 netns m{number}"
             f" && ip link set v{number} master br0 up && ip -n m{number} addr add {self.host}/24 dev eth0"
@@ -82,9 +82,9 @@ class Member:
                         stderr=output,
                         env={
                             **os.environ,
-                            "LD_PRELOAD": f"{self.cluster.out}/data/bad-disk.so",
-                            "SLOW_IF": self.dir + ".slow",
-                            "FAIL_IF": f"{self.dir}.fail-{part}",
+                            "LD_PRELOAD": "/run/bad-disk.so",
+                            "SLOW_IF": f"{self.flags}.slow",
+                            "FAIL_IF": f"{self.flags}.fail-{part}",
                         },
                     )
 
@@ -104,6 +104,25 @@ class Member:
         for part, process in list(self.processes.items()):
             if not parts or part in parts:
                 process.send_signal(how)
+                if part == "store" and self.cluster.postgres:
+                    self.send_to_server(how)
+
+    def pids(self):
+        """Of every process on this machine."""
+        for path in glob.glob("/proc/[0-9]*/ns/net"):
+            with contextlib.suppress(OSError):
+                if os.path.samefile(path, self.net):
+                    yield int(path.split("/")[2])
+
+    def send_to_server(self, how, title=""):
+        """To the processes of PostgreSQL, which runs beside the store, or to those with that in their title."""
+        for pid in self.pids():
+            with contextlib.suppress(OSError):
+                if (
+                    Path(f"/proc/{pid}/exe").readlink().name == "postgres"
+                    and title in Path(f"/proc/{pid}/cmdline").read_text()
+                ):
+                    os.kill(pid, how)
 
     def stop(self, *parts, how=signal.SIGKILL):
         with self.lock:
@@ -116,10 +135,9 @@ class Member:
             except subprocess.TimeoutExpired:
                 self.cluster.emit(e="exit", at=self.id, part=process.args[3], status="hangs at SIGTERM", harmed=False)
                 process.kill(), process.wait()
-        for path in glob.glob("/proc/[0-9]*/ns/net") if not self.processes else ():  # such as mariadb-backup
+        for pid in self.pids() if not self.processes else ():  # such as mariadb-backup
             with contextlib.suppress(OSError):
-                if os.path.samefile(path, self.net):
-                    os.kill(int(path.split("/")[2]), signal.SIGKILL)
+                os.kill(pid, signal.SIGKILL)
 
     # Links.
 
@@ -186,19 +204,20 @@ class Member:
 
     def set(self, flag, is_on):
         """Its syncs are slow, or fail in one process: `slow`, `fail-log` or `fail-store`."""
-        open(f"{self.dir}.{flag}", "w").close() if is_on else os.remove(f"{self.dir}.{flag}")
+        open(f"{self.flags}.{flag}", "w").close() if is_on else os.remove(f"{self.flags}.{flag}")
 
 
 class Cluster:
     def __init__(self, options, emit):
         self.binary, self.out, self.port, self.emit = options.synod, options.out, options.port, emit
         self.dir, self.mariadb = f"{self.out}/data/admin", options.engine == "mariadb"
+        self.postgres = options.engine == "postgres"
         os.makedirs(f"{self.out}/data")
         sh(
             "mount -t tmpfs none /dev/shm && mount -t tmpfs none /run && ip link set lo up && ip link add br0 type bridge"
             f" && ip link set br0 address 02:00:00:00:00:fe up && ip addr add {HERE}/24 dev br0"
         )
-        sh(f"cc -shared -fPIC -xc -o {self.out}/data/bad-disk.so -", BAD_DISK)
+        sh("cc -shared -fPIC -xc -o /run/bad-disk.so -", BAD_DISK)
         self.members = {n: Member(self, n) for n in range(1, options.members + 1)}
         self.last_id, self.archive, self.playing = options.members, f"{self.out}/data/archive", "start"
         settings = ["store.memory=128MiB", "store.threads=2", "store.disk_reserve=128MiB", "log.disk_reserve=128MiB"]
@@ -211,8 +230,9 @@ class Cluster:
         assert made.returncode == 0, made.stderr
         self.id = tomllib.loads(Path(self.dir, "admin.toml").read_text())["cluster"]
         for member in self.members.values():
-            with open(f"{self.dir}/m{member.id}/synod.toml", "a") as file:
-                file.write(user_entry("reader", "read-only") + user_entry("writer", "read-write"))
+            if not self.postgres:  # Its users are roles in the database.
+                with open(f"{self.dir}/m{member.id}/synod.toml", "a") as file:
+                    file.write(user_entry("reader", "read-only") + user_entry("writer", "read-write"))
             member.deploy()
             sh(f"{self.binary} log --config {member.dir}/synod.toml --create 2>&1")
             member.start()

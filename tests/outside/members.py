@@ -9,8 +9,9 @@ import time
 from pathlib import Path
 
 from faults import erase
-from record import FAILURES, now
+from record import now
 from scenes import hostile
+from sessions import FAILURES
 
 RIGHT, WRONG = [[100]], [[900]]
 

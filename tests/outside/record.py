@@ -2,8 +2,6 @@
 
 import collections
 import contextlib
-import decimal
-import hashlib
 import itertools
 import json
 import os
@@ -17,19 +15,14 @@ import time
 import zlib
 from pathlib import Path
 
-import pymysql
-
 import workload
+from dialects import DIALECTS
 from machines import HERE
+from sessions import ERRORS, FAILURES, code
 from workload import KEYS, WRITES_A_WINDOW
 
-ROUTER, LOST = 0, 2013  # the router stands for member 0
-FAILURES = (pymysql.Error, OSError)
+ROUTER = 0  # the router stands for member 0
 now = time.monotonic
-
-
-def code(error):
-    return isinstance(error, pymysql.Error) and error.args and isinstance(error.args[0], int) and error.args[0] or LOST
 
 
 def background(job, *arguments):
@@ -49,66 +42,24 @@ class History:
             self.file.write(line + "\n")
 
 
-class Session:
-    def __init__(self, at, port, emit, timeout=12, database="test", user="test"):
-        self.at, self.emit, self.ready = at, emit, False
-        self.link = pymysql.connect(
-            host=f"10.77.0.{at}" if at else "127.0.0.1",
-            port=port + at,
-            user=user,
-            password=user,
-            database=database,
-            autocommit=True,
-            connect_timeout=1,
-            read_timeout=timeout,
-            write_timeout=timeout,
-            client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
-        )
-
-    def answers(self, sql):
-        """For each statement, its rows or else its count."""
-        cursor = self.link.cursor()
-        cursor.execute(sql)
-        while True:
-            yield (
-                [[int(v) if isinstance(v, decimal.Decimal) else v for v in row] for row in cursor.fetchall()]
-                if cursor.description
-                else cursor.rowcount
-            )
-            if not cursor.nextset():
-                return
-
-    def results(self, sql):
-        return [answer for answer in self.answers(sql) if isinstance(answer, list)]
-
-    def query(self, sql):
-        return [row for rows in self.results(sql) for row in rows]
-
-    def value(self, sql):
-        value = self.query(sql)[0][0]
-        if isinstance(value, bytes):
-            value = value.decode()
-            self.emit(e="binary", at=self.at, sql=sql, value=value)
-        return value
-
-
 class Clients:
     def __init__(self, cluster, options):
         self.cluster, self.emit, self.mariadb = cluster, cluster.emit, cluster.mariadb
-        self.shapes = [shape for shape in workload.shapes(self.mariadb) if shape not in options.without]
+        self.engine, self.dialect = options.engine, DIALECTS[options.engine](cluster, self.connect)
+        self.shapes = [shape for shape in workload.shapes(self.engine) if shape not in options.without]
         self.without, self.running, self.threads = options.without, True, []
         self.ops, self.op, self.last, self.acknowledged = itertools.count(1), 0, (0, 0), 0
         self.keys = (options.seconds + 400) * 600 // WRITES_A_WINDOW * KEYS
         self.writers, self.in_flight, self.doubts, self.schema_pause = {}, None, [], 0.7
         self.questions, self.witnesses, self.core = {}, {}, random.sample(sorted(os.sched_getaffinity(0)), 1)
         self.gatekeeper, self.tails = 0, {}
-        self.connect(database=None).query("CREATE DATABASE IF NOT EXISTS test")
+        self.dialect.found()
         session = self.connect(timeout=120)
-        for sql in [*workload.tables(self.mariadb), *workload.others(self.mariadb, self.keys)]:
+        for sql in [*workload.tables(self.engine), *workload.others(self.engine, self.keys)]:
             session.query(sql)
 
     def connect(self, at=ROUTER, offset=0, **how):
-        return Session(at, self.cluster.port + offset, self.emit, **how)
+        return self.dialect.Session(at, self.cluster.port + offset, self.emit, **how)
 
     def member_of(self, session):
         """The member to which the router has led a session. Only MariaDB's verdicts need it."""
@@ -187,20 +138,21 @@ class Clients:
 
     def write(self, session, shape=None, before_commit=lambda: None):
         shape, txn = shape or random.choice(self.shapes), None
-        if self.mariadb and not session.ready:
-            session.query("SET innodb_snapshot_isolation = ON")
+        if not session.ready:
+            for sql in self.dialect.before_writes:
+                session.query(sql)
             session.ready = True
         if session.role == "primary":
             txn = self.in_flight = session.value("SELECT synod_txn_id()")
             if not shape.startswith("large"):
-                self.writers[session.at] = session.link.thread_id()
+                self.writers[session.at] = session.id
         else:
             shape = random.choice(["one statement", "one request", "one by one"])
             time.sleep(0.1)
         op = self.op = next(self.ops)
         window = min(op // WRITES_A_WINDOW, self.keys // KEYS - 1)
         keys = random.sample(range(window * KEYS, (window + 1) * KEYS), 2)
-        statements = workload.transaction(shape, op, keys, self.mariadb, self.gatekeeper)
+        statements = workload.transaction(shape, op, keys, self.engine, self.gatekeeper)
         commits = statements[-1] != "ROLLBACK"
         apart = (
             shape in ("one by one", "read first", "rolled back", "ignores errors", "largest", "sequence", "kill inside")
@@ -216,7 +168,7 @@ class Clients:
                     sql = f"UPDATE lists SET v = '{old}{op},' WHERE k = {keys[0]}"
                 try:
                     answers += session.answers(sql)
-                except pymysql.Error as error:
+                except ERRORS as error:
                     if shape != "ignores errors" or code(error) >= 2000:
                         raise
                     w["ignored"] = code(error)
@@ -243,10 +195,11 @@ class Clients:
             if code(error) >= 2000:
                 raise
             if shape == "retry" and code(error) in (1205, 1969):
-                w["then"] = random.choice(workload.SEQUELS)
+                w["then"] = random.choice(self.dialect.sequels)
                 with contextlib.suppress(*FAILURES):
                     session.query(w["then"])
-                session.query("ROLLBACK"), session.query("SET autocommit = 1")
+                for sql in self.dialect.after_a_retry:
+                    session.query(sql)
             session.query("ROLLBACK")
         finally:
             self.emit(e="write", at=session.at, sql=statements if txn else [], answers=answers, **w)
@@ -256,17 +209,17 @@ class Clients:
                     queue.append(txn)
 
     def hold_the_gate(self, session):
-        self.gatekeeper = session.link.thread_id()
+        self.gatekeeper = session.id
         session.query("BEGIN"), session.query(workload.GATE), time.sleep(0.5), session.query("ROLLBACK")
 
     def retry(self, session):
         """Runs into the locked gate, and then starts again on the same session, with no ROLLBACK between."""
-        if not self.mariadb:
-            session.query("SET innodb_lock_wait_timeout = 0")
+        for sql in self.dialect.before_a_retry:
+            session.query(sql)
         try:
             self.write(session, "retry")
         except FAILURES:
-            session.link._force_close()  # It may have been left without autocommit.
+            session.drop()  # It may have been left without autocommit.
             raise
 
     def write_once(self, at, shape, before_commit=lambda: None):
@@ -277,7 +230,8 @@ class Clients:
 
     def kill(self, session):
         if ROUTER in self.writers:
-            session.query(f"KILL {random.choice(['QUERY', 'QUERY', 'CONNECTION'])} {self.writers[ROUTER]}")
+            sql = random.choice([self.dialect.cancel, self.dialect.cancel, self.dialect.terminate])
+            session.query(sql.format(self.writers[ROUTER]))
             self.emit(e="kill")
 
     # Reads.
@@ -285,35 +239,25 @@ class Clients:
     def reader(self, mode):
         def read(session):
             if not session.ready and mode != "default":
-                strong, local = (
-                    ("SET wsrep_sync_wait = DEFAULT", "SET wsrep_sync_wait = 0")
-                    if self.mariadb
-                    else ("SET synod_read = 'latest'", "SET synod_read = 'local'")
-                )
-                session.query(strong if mode == "strong" else local)
+                self.dialect.choose_reads(session, mode)
                 session.ready = True
-            (minimum, window), probes = self.last, random.choice(workload.probes(self.mariadb))
+            (minimum, window), probes = self.last, random.choice(workload.probes(self.engine))
             minimum = minimum + random.choice([0, 0, 20, 200]) if mode == "minimum" else 0
             first = KEYS * min(window if random.random() < 0.7 else self.op // WRITES_A_WINDOW, self.keys // KEYS - 1)
             lists = "SELECT k, v FROM lists WHERE k BETWEEN {} AND {}".format
-            exact, t0 = not self.mariadb or random.random() < 0.6, now()
+            exact, t0 = random.random() < self.dialect.share_of_snapshots, now()
             if minimum:
-                session.query(
-                    f"SELECT synod_wait({minimum}, 200)"
-                    if self.mariadb
-                    else f"SET synod_wait_ms = 200, synod_min_position = {minimum}"
-                )
+                session.query(self.dialect.minimum.format(minimum))
+            is_whole = not exact or self.dialect.has_whole_snapshots(session)
             if exact:
-                position = (
-                    "SELECT synod_snapshot()" if self.mariadb else "SELECT synod_position() FROM accounts WHERE id = 0"
-                )
+                begin, position = self.dialect.begin_snapshot, self.dialect.snapshot_position
                 pos, one, *found, two = session.results(
                     "; ".join(
-                        ["BEGIN", position, lists(first, first + 1), *probes, lists(first + 2, first + 3), "COMMIT"]
+                        [begin, position, lists(first, first + 1), *probes, lists(first + 2, first + 3), "COMMIT"]
                     )
                 )
             else:
-                (pos, one), two, found = session.results(f"SELECT synod_position(); {lists(first, first + 3)}"), [], []
+                (pos, one), two, found = self.dialect.read_with_a_bound(session, lists(first, first + 3)), [], []
             self.emit(
                 e="read",
                 at=session.at,
@@ -322,11 +266,10 @@ class Clients:
                 exact=exact,
                 min=minimum,
                 role=session.role,
-                strong=mode == "strong"
-                or mode == "default"
-                and (self.mariadb or session.role == "primary" or session.at == ROUTER),
+                strong=self.dialect.is_strong(session, mode),
                 lists=[[k, v.count(","), zlib.crc32(v.encode())] for k, v in one + two],
-                probes=dict(zip(probes, found)),
+                probes=dict(zip(probes, found)) if is_whole else {},
+                **({} if is_whole else dict(whole_to=minimum)),
             )
             if mode == "default" and (role := session.value("SELECT synod_role()")) != (
                 session.role if session.at else "primary"
@@ -355,7 +298,7 @@ class Clients:
 
     def change_schema(self):
         """One after another. One that does not say OK is settled, and tried again if it left nothing."""
-        for sql, adds, removes, witness in workload.schema_changes(self.mariadb):
+        for sql, adds, removes, witness in workload.schema_changes(self.engine):
             change = dict(took=False)
             while not change["took"] and self.running:
                 time.sleep(self.schema_pause)
@@ -382,7 +325,7 @@ class Clients:
                         session = self.connect()
                         status = session.value(f"SELECT synod_txn_status('{change['txn']}')")
                         if change["result"] != "ok":
-                            found = set(workload.objects(session.query, self.mariadb))
+                            found = set(workload.objects(session.query, self.engine))
                             change["took"] = bool(found & set(adds) or set(removes) - found)
                         change["status"] = status
                     except FAILURES:
@@ -397,8 +340,8 @@ class Clients:
         if self.witnesses[session.at]:
             sql, error = self.witnesses[session.at].pop(), None
             try:
-                session.query(sql if self.mariadb else "SET synod_read = 'latest'; " + sql)
-            except pymysql.Error as failure:
+                self.dialect.read_strongly(session, sql)
+            except ERRORS as failure:
                 member = self.cluster.members.get(session.at)
                 if code(failure) not in (1054, 1146, 1305) or not member or member.harmed:
                     raise
@@ -459,41 +402,27 @@ class Clients:
     # The end.
 
     def state(self, session):
-        if not self.mariadb:
-            session.query("SET synod_read = 'latest'")
         return dict(
-            lists=dict(session.query("SELECT k, v FROM lists WHERE v <> ''")),
-            probes={sql: session.query(sql) for sql in workload.final_probes(self.mariadb)},
+            lists=dict(self.dialect.read_strongly(session, "SELECT k, v FROM lists WHERE v <> ''")),
+            probes={sql: session.query(sql) for sql in workload.final_probes(self.engine)},
         )
-
-    def digest(self, at, table):
-        """Of every row, and on MariaDB of the definition. It owes nothing to `synod verify`."""
-        sql = (
-            f"SELECT * FROM {table}; SHOW CREATE TABLE {table}"
-            if self.mariadb
-            else f"SET synod_read = 'latest'; SELECT * FROM {table}"
-        )
-        client = f"mariadb -h10.77.0.{at} -P{self.cluster.port + at} -utest -ptest --skip-ssl -BNe"
-        done = subprocess.run([*client.split(), sql], capture_output=True, check=False)
-        lines = sorted(re.sub(rb" AUTO_INCREMENT=\d+", b"", done.stdout).splitlines())
-        return [done.stderr.decode()[:200], len(lines), hashlib.md5(b"\n".join(lines)).hexdigest()]
 
     def finish(self, at):
         """Once the cluster is idle: a member's rows, and its verdict on every doubtful transaction."""
         try:
             session = self.connect(at, timeout=60)
             state = self.state(session)
-            tables = [
-                f"{d}.{t}" for d in ("ddl", "test") for (t,) in session.query(f"USE {d}; SHOW TABLES") if t != "numbers"
-            ]
+            tables = self.dialect.tables(session)
             self.emit(
                 e="final",
                 at=at,
                 **state,
-                objects=workload.objects(session.query, self.mariadb),
-                failures=[op for (op,) in session.query("SELECT op FROM failures")] if self.mariadb else [],
+                objects=workload.objects(session.query, self.engine),
+                failures=[op for (op,) in session.query("SELECT op FROM failures")]
+                if self.engine != "rowstore"
+                else [],
                 tables={
-                    table: self.digest(at, table)
+                    table: self.dialect.digest(session, table)
                     for table in tables
                     if table.startswith("test") or zlib.crc32(table.encode()) % 8 == 0
                 },

@@ -7,8 +7,9 @@ import subprocess
 import time
 
 from faults import fault, together
-from record import FAILURES, LOST, ROUTER, code, now
+from record import ROUTER, now
 from service import DENIALS
+from sessions import FAILURES, LOST, code
 
 HOSTILE, NEEDS_MARIADB = [], set()
 SCHEMA_WORDS = ("CREATE", "ALTER", "DROP", "GRANT", "SET STATEMENT")
@@ -102,7 +103,7 @@ class Scene:
         while True:
             try:
                 session = self.clients.connect(at, user=user, database="side")
-                return session.query(sql if self.cluster.mariadb else "SET synod_read = 'latest'; " + sql)
+                return self.clients.dialect.read_strongly(session, sql)
             except FAILURES as error:
                 if code(error) not in DENIALS | {1049, 1180, 1412, LOST} and not is_lost(code(error)):
                     return code(error)

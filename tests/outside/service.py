@@ -10,7 +10,7 @@ DOCUMENTED = DENIALS | {1180, 1412}
 OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
 OTHER_DENIALS = {"retry": {1969}}  # what else may say "no" to a kind of transaction
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
-CRASHES = ["panicked", "got signal", "Assertion"]
+CRASHES = ["panicked", "got signal", "Assertion", "PANIC", "terminated by signal 6", "terminated by signal 11"]
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
 
 
@@ -29,6 +29,7 @@ class ServiceCheck:
         self.h, self.meta, self.gaps = history, history["meta"][0], []
         self.tried, self.broken = collections.Counter(), collections.defaultdict(lambda: collections.defaultdict(list))
         self.mariadb, self.writes = self.meta["engine"] == "mariadb", {w["op"]: w for w in history["write"]}
+        self.engine = self.meta["engine"]
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
         self.void = self.void_changes()
@@ -67,8 +68,8 @@ class ServiceCheck:
         return holds
 
     def is_cut(self, request):
-        """Whether MariaDB passed on the I/O error of its own disk in a power cut. Nothing may then be committed."""
-        if not (self.mariadb and request.get("txn") and "Input/output error" in request.get("text", "")):
+        """Whether the server passed on the I/O error of its own disk in a power cut. Nothing may then be committed."""
+        if not (self.engine != "rowstore" and request.get("txn") and "Input/output error" in request.get("text", "")):
             return False
         at = request["at"] or self.primaries.get(epoch(request["txn"]))
         return any(it["at"] == at and it["t0"] < request["t1"] < it["t1"] for it in self.h["power cut"])
@@ -201,7 +202,7 @@ class ServiceCheck:
             )
         for w in self.acked:
             self.hold("B4 D6", w["role"] == "primary", "a replica's session committed", w)
-            if "code" in w:
+            if "code" in w and self.engine != "postgres":  # There an error speaks only for its own transaction.
                 self.hold("D21", w["code"] == 1180 or w["code"] >= 2000, "an error that denies the request's commit", w)
             if w["shape"] == "ignores errors":
                 self.hold("D2", "ignored" not in w, "COMMIT said OK after a rollback", w)

@@ -7,20 +7,22 @@ in which order. Its other statements are plain enough for SQLite, on which check
 import itertools
 import random
 
+import workload_postgres as postgres
+from dialects import DIALECTS
+
 KEYS, WRITES_A_WINDOW, BIG_ROWS, BLOCK = 4, 60, 100_000, 5000
 GHOST = 10**9  # added to a number that is appended and then rolled back
 GATE = "SELECT * FROM gate WHERE id = 1 FOR UPDATE"  # a row that one client keeps locked
-SEQUELS = ["BEGIN", "BEGIN", "COMMIT", "SET autocommit = 0; SET autocommit = 1"]  # each commits what is open
 
 
-def tables(mariadb):
+def tables(engine):
     """Those that are replayed. Eight accounts, one of them hot, and a table for large transactions."""
     yield "CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)"
     yield "INSERT INTO accounts VALUES " + ",".join(f"({n}, 50)" for n in range(8))
     yield "CREATE TABLE big (id INT PRIMARY KEY, gen INT NOT NULL, pad VARCHAR(300) NOT NULL)"
     for first in range(0, BIG_ROWS, BLOCK):
         yield "INSERT INTO big VALUES " + ",".join(f"({n},0,'{n:0>200}')" for n in range(first, first + BLOCK))
-    if mariadb:
+    if engine != "rowstore":
         yield "CREATE TABLE parent (id INT PRIMARY KEY, code INT UNIQUE, op INT)"
         yield (
             "CREATE TABLE child (id INT PRIMARY KEY, parent INT,"
@@ -31,19 +33,24 @@ def tables(mariadb):
             " FOREIGN KEY (code) REFERENCES parent (code) ON DELETE SET NULL ON UPDATE SET NULL)"
         )
         yield "CREATE TABLE audit (id INT PRIMARY KEY, code INT)"
+    if engine == "postgres":
+        yield from postgres.TRIGGERS
+    if engine == "mariadb":
         yield "CREATE TRIGGER changed AFTER UPDATE ON parent FOR EACH ROW BEGIN INSERT INTO audit VALUES (NEW.op, OLD.code); END"
         yield "CREATE TRIGGER gone AFTER DELETE ON parent FOR EACH ROW BEGIN DELETE FROM audit WHERE id = OLD.op; END"
 
 
-def others(mariadb, keys):
+def others(engine, keys):
     yield "CREATE TABLE lists (k INT PRIMARY KEY, v TEXT NOT NULL)"
     for first in range(0, keys, BLOCK):
         yield "INSERT INTO lists VALUES " + ",".join(f"({k},'')" for k in range(first, first + BLOCK))
-    yield "CREATE DATABASE ddl"
-    yield "CREATE DATABASE side"
+    for name in "ddl", "side":
+        yield f"CREATE {'SCHEMA' if engine == 'postgres' else 'DATABASE'} {name}"
     yield "CREATE TABLE gate (id INT PRIMARY KEY)"
     yield "INSERT INTO gate VALUES (1)"
-    if mariadb:
+    if engine == "postgres":
+        yield from postgres.PROGRAMS
+    if engine == "mariadb":
         yield "CREATE SEQUENCE numbers NOCACHE"
         yield "CREATE TABLE failures (op INT PRIMARY KEY)"
         yield "CREATE PROCEDURE append(op INT, a INT) UPDATE lists SET v = CONCAT(v, op, ',') WHERE k = a"
@@ -59,7 +66,7 @@ def others(mariadb, keys):
         END"""
 
 
-def probes(mariadb):
+def probes(engine):
     """Queries that readers add to a snapshot."""
     return (
         [["SELECT SUM(balance), SUM(balance * id), MIN(balance) FROM accounts"]] * 10
@@ -73,11 +80,11 @@ def probes(mariadb):
             ]
         ]
         * 10
-        * mariadb
+        * (engine != "rowstore")
     )
 
 
-def final_probes(mariadb):
+def final_probes(engine):
     return (
         ["SELECT id, balance FROM accounts ORDER BY id"]
         + [f"SELECT MIN(gen), MAX(gen), COUNT(*) FROM big WHERE id {it} {BLOCK}" for it in ("<", ">=")]
@@ -86,25 +93,27 @@ def final_probes(mariadb):
             for table, columns in dict(
                 parent="id, code, op", child="id, parent", note="id, code, child", audit="id, code"
             ).items()
-            if mariadb
+            if engine != "rowstore"
         ]
     )
 
 
-def shapes(mariadb):
+def shapes(engine):
     both = ["one statement", "one request", "one request", "then a read", "one by one", "read first", "rolled back"]
-    return both + (
-        ["savepoints", "savepoints", "call inside", "call pays", "call notes", "call retries", "release", "sequence"]
-        if mariadb
-        else ["ignores errors"]
+    programs = ["savepoints", "savepoints", "call inside", "call pays", "call notes", "call retries"]
+    own = dict(
+        rowstore=["ignores errors"],
+        mariadb=[*programs, "release", "sequence"],
+        postgres=[*programs, "sequence", "ignores errors"],
     )
+    return both + own[engine]
 
 
 def append(op, key):
     return f"UPDATE lists SET v = CONCAT(v, '{op},') WHERE k = {key}"
 
 
-def business(op, mariadb):
+def business(op, engine, has_parents=True):
     """What a transaction does besides its lists."""
     (p, q), amount = random.sample(range(1, 8), 2), random.randint(1, 40)
     add = "UPDATE accounts SET balance = balance + {} WHERE id = {}".format
@@ -114,7 +123,7 @@ def business(op, mariadb):
         f"INSERT INTO child (id, parent) VALUES ({op}, {p})",
         f"INSERT INTO note (id, code, child) SELECT {op}, code, {op} FROM parent WHERE id = {p}",
     ]
-    return random.choice(
+    statements = random.choice(
         [[], [add(-amount, p), add(amount, q)], [add(amount, 0), add(-amount, p)], [take], [take]]
         + [
             grow,
@@ -125,32 +134,36 @@ def business(op, mariadb):
             [f"DELETE FROM parent WHERE id = {q}", f"UPDATE parent SET id = {q}, op = {op} WHERE id = {p}"],
             ["DELETE FROM note WHERE code IS NULL AND child IS NULL"],
         ]
-        * mariadb
+        * (has_parents and engine != "rowstore")
     )
+    return postgres.serial(statements) if engine == "postgres" else statements
 
 
-def transaction(shape, op, keys, mariadb, victim):
+def transaction(shape, op, keys, engine, victim):
     """Its statements, of which the last commits."""
     first, second = (append(op, key) for key in keys)
     if shape == "one statement":
         return [f"UPDATE lists SET v = CONCAT(v, '{op},') WHERE k IN ({keys[0]}, {keys[1]})"]
     if shape in ("call pays", "call notes", "call retries"):
         return [f"CALL pay({op}, {keys[0]}, {keys[1]}, '{shape}')"]
-    body = [first, *business(op, mariadb), second]
+    if shape == "read first" and engine == "postgres":  # No lock would make its snapshot of the parents new.
+        return [DIALECTS[engine].begin_snapshot, first, *business(op, engine, has_parents=False), second, "COMMIT"]
+    body = [first, *business(op, engine), second]
     if shape == "savepoints":
-        undone = ["SAVEPOINT a", append(op + GHOST, keys[0]), "SAVEPOINT b", *business(op + GHOST, True)]
+        undone = ["SAVEPOINT a", append(op + GHOST, keys[0]), "SAVEPOINT b", *business(op + GHOST, engine)]
         undone += random.choice([[], ["ROLLBACK TO b"], ["RELEASE SAVEPOINT b"]]) + ["ROLLBACK TO a"]
         cut = random.randint(0, len(body))
         body[cut:cut] = undone
     if shape == "call inside":
         body[0] = f"CALL append({op}, {keys[0]})"
     if shape == "kill inside":
-        body.insert(1, f"KILL QUERY {victim}")
+        body.insert(1, DIALECTS[engine].cancel.format(victim))
     if shape == "retry":
-        limits = ["SET STATEMENT max_statement_time = 0.02 FOR {}", "{} NOWAIT"] if mariadb else ["{}"]
+        limits = ["SET STATEMENT max_statement_time = 0.02 FOR {}", "{} NOWAIT"]
+        limits = dict(mariadb=limits, postgres=limits[1:], rowstore=["{}"])[engine]
         body = [first, random.choice(limits).format(GATE), second]
     if shape == "sequence":
-        body.insert(1, "SELECT NEXTVAL(numbers)")
+        body.insert(1, "SELECT nextval('numbers')" if engine == "postgres" else "SELECT NEXTVAL(numbers)")
     if shape in ("large", "largest"):
         body = [f"UPDATE big SET gen = {op} WHERE id < {BLOCK if shape == 'large' else BIG_ROWS - 2}", first, second]
     if shape == "kill inside" and op % 2:
@@ -158,8 +171,12 @@ def transaction(shape, op, keys, mariadb, victim):
     return ["BEGIN", *body, {"rolled back": "ROLLBACK", "release": "COMMIT RELEASE"}.get(shape, "COMMIT")]
 
 
-def schema_changes(mariadb):
+def schema_changes(engine):
     """(statement, objects that it adds, objects that it removes, a query that must work from then on)"""
+    return postgres.schema_changes() if engine == "postgres" else mysql_schema_changes(engine == "mariadb")
+
+
+def mysql_schema_changes(mariadb):
     for n in itertools.count():
         a, b, c = (f"{x}{n}" for x in "abc")
         table = lambda name, origin: f"table {name} {origin}" if mariadb else f"table {name}"
@@ -200,9 +217,11 @@ def schema_changes(mariadb):
             yield f"DROP DATABASE ddl_{n}", [], [f"database ddl_{n} latin1"], None
 
 
-def objects(query, mariadb):
+def objects(query, engine):
     """Those of schema_changes() that exist."""
-    if not mariadb:
+    if engine == "postgres":
+        return sorted(" ".join(row) for sql in postgres.OBJECTS for row in query("SELECT " + sql))
+    if engine == "rowstore":
         return sorted(f"table {t}" for (t,) in query("USE ddl; SHOW TABLES; USE test"))
     return sorted(
         {

@@ -1,0 +1,154 @@
+"""Sessions, through a stock driver for each of the two protocols. The record has MariaDB's error numbers on every engine."""
+
+import decimal
+import os
+import select
+
+import psycopg
+import pymysql
+from psycopg.pq import DiagnosticField, ExecStatus
+
+LOST, UNKNOWN = 2013, 1105
+NUMBERS = {  # for each SQLSTATE of PostgreSQL's, the error that promises the same
+    "25006": 1290,
+    "25P02": 1213,
+    "40001": 1020,
+    "40P01": 1213,
+    "42501": 1142,
+    "42601": 1064,
+    "42703": 1054,
+    "42883": 1305,
+    "42P01": 1146,
+    "53100": 1040,
+    "55P03": 1205,
+    "57014": 1317,
+    "57P01": 1927,
+    "P0001": 1644,
+}
+WHOLE_NUMBERS = {20, 21, 23, 1700}  # PostgreSQL's types of integers, and of their sums
+
+
+class PostgresError(Exception):
+    """Has a number and a text, as PyMySQL's errors do."""
+
+
+ERRORS = (pymysql.Error, PostgresError)
+FAILURES = (*ERRORS, psycopg.OperationalError, OSError)
+
+
+def code(error):
+    return isinstance(error, ERRORS) and error.args and isinstance(error.args[0], int) and error.args[0] or LOST
+
+
+class Session:
+    """A subclass has `answers`, which gives for each statement its rows or else its count."""
+
+    def __init__(self, at, port, emit, timeout=12, database="test", user="test", password=None):
+        self.at, self.emit, self.ready, self.timeout = at, emit, False, timeout
+        self.open(
+            database, host=f"10.77.0.{at}" if at else "127.0.0.1", port=port + at, user=user, password=password or user
+        )
+
+    def results(self, sql):
+        return [answer for answer in self.answers(sql) if isinstance(answer, list)]
+
+    def query(self, sql):
+        return [row for rows in self.results(sql) for row in rows]
+
+    def value(self, sql):
+        value = self.query(sql)[0][0]
+        if isinstance(value, bytes):
+            value = value.decode()
+            self.emit(e="binary", at=self.at, sql=sql, value=value)
+        return value
+
+
+class MySqlSession(Session):
+    def open(self, database, **login):
+        self.link = pymysql.connect(
+            **login,
+            database=database,
+            autocommit=True,
+            connect_timeout=1,
+            read_timeout=self.timeout,
+            write_timeout=self.timeout,
+            client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
+        )
+        self.id = self.link.thread_id()
+
+    def answers(self, sql):
+        cursor = self.link.cursor()
+        cursor.execute(sql)
+        while True:
+            yield (
+                [[int(v) if isinstance(v, decimal.Decimal) else v for v in row] for row in cursor.fetchall()]
+                if cursor.description
+                else cursor.rowcount
+            )
+            if not cursor.nextset():
+                return
+
+    def send_empty_command(self, command):
+        self.link._sock.sendall(bytes([1, 0, 0, 0, command]))
+        self.link._sock.settimeout(0.2), self.link._sock.recv(100)
+
+    def drop(self):
+        self.link._force_close()
+
+
+class PostgresSession(Session):
+    """A schema stands for a database.
+
+    Requests go through psycopg's binding of libpq, since its cursors have no timeout and drop the answers before an error.
+    """
+
+    def open(self, database, **login):
+        options = f"-c search_path={database}"
+        self.link = psycopg.connect(
+            **login, dbname="test", options=options, autocommit=True, connect_timeout=2, sslmode="disable"
+        )
+        self.id = self.link.info.backend_pid
+
+    def wait(self, event):
+        poll = select.poll()
+        poll.register(self.link.pgconn.socket, event)
+        if not poll.poll(self.timeout * 1000):
+            self.drop()
+            raise TimeoutError("timed out")
+
+    def next_result(self):
+        while self.link.pgconn.is_busy():
+            self.wait(select.POLLIN), self.link.pgconn.consume_input()
+        return self.link.pgconn.get_result()
+
+    def answers(self, sql):
+        while self.next_result():  # what followed an error
+            pass
+        self.link.pgconn.send_query(sql.encode())
+        while self.link.pgconn.flush():
+            self.wait(select.POLLOUT)
+        while result := self.next_result():
+            if result.status == ExecStatus.FATAL_ERROR:
+                state = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode()
+                raise PostgresError(
+                    NUMBERS.get(state, UNKNOWN) if state else LOST, f"{state} {result.error_message.decode()}"
+                )
+            if sql == "COMMIT" and result.command_status == b"ROLLBACK":
+                raise PostgresError(NUMBERS["25P02"], "COMMIT was answered with ROLLBACK")
+            yield rows_of(result) if result.status == ExecStatus.TUPLES_OK else result.command_tuples or 0
+
+    def send_empty_command(self, command):
+        os.write(self.link.pgconn.socket, bytes([command, 0, 0, 0, 4]))
+        self.timeout = 0.2
+        self.wait(select.POLLIN)
+
+    def drop(self):
+        self.link.close()
+
+
+def rows_of(result):
+    def cell(row, column):
+        text = result.get_value(row, column)
+        return None if text is None else int(text) if result.ftype(column) in WHOLE_NUMBERS else text.decode()
+
+    return [[cell(row, column) for column in range(result.nfields)] for row in range(result.ntuples)]
