@@ -81,6 +81,8 @@ CHECKED = dict(
     D66="the binlog is the log",
     D70="a removed member is not believed",
     D72="users gain no rights",
+    D94="an online build is whole or absent",
+    D95="the reader port is fresh",
 )
 
 
@@ -309,7 +311,10 @@ class Check(ServiceCheck):
                     lengths[place, key].append((r["t1"], length))
         lengths = {place: highest_before(pairs) for place, pairs in lengths.items()}
         for r in reads:
-            fresh, seen = "D5" + " B9" * (r["role"] == "primary"), collections.Counter()
+            fresh, seen = (
+                "D5" + " B9" * (r["role"] == "primary") + " D95" * (r.get("mode") == "reader port"),
+                collections.Counter(),
+            )
             self.hold("D28", len(r["lists"]) == workload.KEYS, "rows are missing", r)
             for key, length, crc in r["lists"]:
                 ops = self.lists.get(key, [])
@@ -483,7 +488,7 @@ def main(folder):
     h, count = load(folder), collections.Counter
     check, meta = Check(h), h["meta"][0]
     lines = [
-        f"{meta['engine']}, {meta['members']} members, seed {meta['seed']}, lease {meta['lease']:g} s",
+        f"{meta['engine']}, {meta['members']} members ({meta.get('log_only', 0)} log-only), seed {meta['seed']}, lease {meta['lease']:g} s",
         f"faults {sum(check.faults.values())}: {dict(check.faults)}",
         f"writes {dict(count(w['result'] for w in h['write']))}, errors {dict(count(w['code'] for w in h['write'] if 'code' in w))}",
         f"reads {len(h['read'])}, lookups {dict(count(it['status'] for it in h['lookup']))}, log entries {len(h['log'])}",

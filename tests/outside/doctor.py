@@ -183,6 +183,7 @@ CASES = [
         lambda h: [next(iter(it["probes"].values()))[0].__setitem__(1, -1) for it in h["final"]],
     ),
     ("B9 D5", "a stale read on the primary", lambda h: again(h, lambda r: r["strong"] and r["role"] == "primary")),
+    ("D95", "a stale read at the reader port", lambda h: again(h, lambda r: r["mode"] == "reader port")),
     ("D5", "stale rows under a fresh position", lambda h: rows_back(h, True)),
     ("B10", "a position that is too high", lambda h: [r.update(pos=r["pos"] + 500) for r in h["read"]]),
     ("B10 D7", "an exact position that is too low", lambda h: read(h, lambda r: r["exact"]).update(pos=1)),
@@ -284,7 +285,7 @@ CASES = [
     ),
     *[
         (it, f"members that show different things ({it})", spoil_a_look(it))
-        for it in ("D17", "D19", "D50", "D70", "D72")
+        for it in ("D17", "D19", "D50", "D70", "D72", "D94")
     ],
     ("D45", "a failed switchover", add("order", words=["switchover"], status=1)),
     ("D53", "healthy through an outage", outage),

@@ -1,6 +1,6 @@
 """The faults. Each starts on a well cluster, stays within what the documents assume, and ends with every member started.
 
-P is the primary, and A, B, ... are the others in the seed's order.
+P is the primary, and A, B, ... are the others in the seed's order, with log-only members last.
 """
 
 import glob
@@ -32,6 +32,7 @@ class Episode:
     def choose(self, primary):
         self.P, self.others = primary, [member for member in self.cluster.members.values() if member is not primary]
         self.dice.shuffle(self.others)
+        self.others.sort(key=lambda member: not member.has_store)
         self.A, self.all = self.others[0], [primary, *self.others]
         self.minority, self.majority = self.all[: len(self.all) // 2], self.all[: len(self.all) // 2 + 1]
 

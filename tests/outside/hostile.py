@@ -78,12 +78,16 @@ def look_at_rights(s):
     s.look("D72", "rights that users have gained", gains, [[]])
 
 
-def lose_the_primary(s, e, how):
+def depose(e, how):
     if how == "switchover":  # which may refuse to interrupt a schema change
         e.cluster.synod("switchover", "--to", e.A.id, timeout=30)
     else:
         e.hurt(how + " amid hostile requests", lambda: e.P.stop("store") if how == "kill" else e.cut([e.P]), seconds=0)
     e.each("heal"), e.P.start()
+
+
+def lose_the_primary(s, e, how):
+    depose(e, how)
     s.recover(e)
 
 
@@ -207,7 +211,7 @@ def odd_commands(s, e):
                     session.send_empty_command(command)
 
     commands = [*e.dice.sample(range(32), 16), *e.dice.sample(range(32, 248), 8), *range(248, 256)]
-    together([lambda at=at: send_all(at, commands) for at in e.cluster.members])
+    together([lambda at=at: send_all(at, commands) for at in e.cluster.stores()])
 
 
 @hostile()
@@ -215,7 +219,7 @@ def cursor_loop(s, e):
     """A handler takes the error of the step in which the loop learns its row's shape."""
     loop = """BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @b = @a;
         FOR r IN (SELECT @a = @b AS x) DO DO 0; END FOR; END"""
-    for session in [s.open("reader", at) for at in e.cluster.members] + [s.open("writer")]:
+    for session in [s.open("reader", at) for at in e.cluster.stores()] + [s.open("writer")]:
         s.send(session, "SET @a = 'a' COLLATE utf8mb4_unicode_ci, @b = 'a' COLLATE utf8mb4_general_ci")
         s.send(session, loop)
 

@@ -42,8 +42,13 @@ def user_entry(name, access):
     return f'\n[[users]]\nname = "{name}"\npassword_hash = "*{twice}"\naccess = "{access}"\n'
 
 
+def serves(member):
+    return member["copy"] and member["role"] in ("primary", "replica")
+
+
 class Member:
-    def __init__(self, cluster, number):
+    def __init__(self, cluster, number, has_store=True):
+        self.has_store = has_store
         self.cluster, self.id, self.host = cluster, number, f"10.77.0.{number}"
         self.dir = f"{cluster.out}/data/m{number}"
         self.image, self.net = self.dir + ".img", f"/run/netns/m{number}"
@@ -75,7 +80,7 @@ class Member:
     def start(self, *parts):
         for part in parts or ("log", "store"):
             with self.lock, open(f"{self.cluster.out}/{part}{self.id}.out", "a") as output:
-                if part not in self.processes:
+                if part not in self.processes and (self.has_store or part == "log"):
                     self.processes[part] = subprocess.Popen(
                         self.command(part, "--config", f"{self.dir}/synod.toml"),
                         stdout=output,
@@ -218,19 +223,21 @@ class Cluster:
             f" && ip link set br0 address 02:00:00:00:00:fe up && ip addr add {HERE}/24 dev br0"
         )
         sh("cc -shared -fPIC -xc -o /run/bad-disk.so -", BAD_DISK)
-        self.members = {n: Member(self, n) for n in range(1, options.members + 1)}
+        stores = options.members - options.log_only
+        self.members = {n: Member(self, n, n <= stores) for n in range(1, options.members + 1)}
         self.last_id, self.archive, self.playing = options.members, f"{self.out}/data/archive", "start"
         settings = ["store.memory=128MiB", "store.threads=2", "store.disk_reserve=128MiB", "log.disk_reserve=128MiB"]
         if options.seed % 2:  # a short log, so that members are rebuilt from checkpoints
             settings += ["log.retention_minimum=8MiB", "log.segment_size=1MiB", "store.flush_interval=2s"]
-        hosts = ",".join(member.host for member in self.members.values())
-        words = f"--hosts {hosts} --binlog-host {HERE} --engine {options.engine} --port {self.port}"
+        hosts = [member.host for member in self.members.values()]
+        words = f"--hosts {','.join(hosts[:stores])} --binlog-host {HERE} --engine {options.engine} --port {self.port}"
         words += f" --lease {round(options.lease * 1000)}ms --user test --password test --database test"
+        words += f" --log-only {','.join(hosts[stores:])}" * bool(options.log_only)
         made = self.synod("init", *words.split(), *(f"--set={it}" for it in settings))
         assert made.returncode == 0, made.stderr
         self.id = tomllib.loads(Path(self.dir, "admin.toml").read_text())["cluster"]
         for member in self.members.values():
-            if not self.postgres:  # Its users are roles in the database.
+            if member.has_store and not self.postgres:  # PostgreSQL's users are roles.
                 with open(f"{self.dir}/m{member.id}/synod.toml", "a") as file:
                     file.write(user_entry("reader", "read-only") + user_entry("writer", "read-write"))
             member.deploy()
@@ -246,6 +253,10 @@ class Cluster:
             time.sleep(1)
             for member in list(self.members.values()):
                 member.supervise()
+
+    def stores(self):
+        """The numbers of the members that have one."""
+        return [member.id for member in list(self.members.values()) if member.has_store]
 
     def spawn(self, name, *words, **how):
         with open(f"{self.out}/{name}.out", "a") as output:
@@ -280,7 +291,7 @@ class Cluster:
         while time.monotonic() < start + seconds:
             status = self.status()
             members = status.get("members", [])
-            if members and all(m["voter"] and m["copy"] and m["role"] in ("primary", "replica") for m in members):
+            if members and all(m["voter"] and (m.get("kind") == "log-only" or serves(m)) for m in members):
                 for member in self.members.values():
                     member.clear_kept_rows()
                 if status["health"] == "healthy":

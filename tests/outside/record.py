@@ -22,6 +22,7 @@ from sessions import ERRORS, FAILURES, code
 from workload import KEYS, WRITES_A_WINDOW
 
 ROUTER = 0  # the router stands for member 0
+READER_PORT = 10  # above the router's first
 now = time.monotonic
 
 
@@ -69,6 +70,7 @@ class Clients:
         for at in self.cluster.members:
             self.join(at)
         self.keep_up(ROUTER, [(self.write, 0.01)] * 5 + [(self.reader("default"), 0.02)])
+        self.keep_up(ROUTER, [(self.reader("reader port"), 0.04)] * ("reader port" not in self.without), READER_PORT)
         self.keep_up(ROUTER, [(self.kill, 0.3)] * ("kill" not in self.without))
         self.keep_up(ROUTER, [(lambda session: self.write(session, "large"), 3)] * ("large" not in self.without))
         self.keep_up(ROUTER, [(self.hold_the_gate, 0.01)])
@@ -82,6 +84,11 @@ class Clients:
             background(self.read_binlog)
 
     def join(self, at):
+        if self.cluster.members[at].has_store:
+            self.visit(at)
+        self.follow(at)
+
+    def visit(self, at):
         self.questions[at], self.witnesses[at] = collections.deque(maxlen=50), collections.deque(maxlen=1)
         self.keep_up(
             at,
@@ -91,6 +98,8 @@ class Clients:
                 for mode in ("default", "strong", "local", "minimum")
             ],
         )
+
+    def follow(self, at):
         tail = Path(__file__).with_name("tail.py")
         command = [sys.executable, tail, self.cluster.binary, self.cluster.dir, str(at), self.cluster.out]
         self.tails[at] = subprocess.Popen(command, start_new_session=True)
@@ -104,10 +113,10 @@ class Clients:
         for thread in self.threads:
             thread.join()
 
-    def keep_up(self, at, jobs):
-        self.threads += [background(self.repeat, at, step, pause) for step, pause in jobs]
+    def keep_up(self, at, jobs, offset=0):
+        self.threads += [background(self.repeat, at, step, pause, offset) for step, pause in jobs]
 
-    def repeat(self, at, step, pause):
+    def repeat(self, at, step, pause, offset):
         """Repeats a step on one session, and opens another whenever that one breaks."""
         session = None
         os.sched_setaffinity(0, self.core)  # Python's threads get on better on one core
@@ -115,7 +124,7 @@ class Clients:
             t0 = now()
             try:
                 if not session:
-                    session = self.connect(at)
+                    session = self.connect(at, offset)
                     session.role = session.value("SELECT synod_role()")
                     self.emit(e="session", at=at, role=session.role)
                 step(session)
@@ -238,7 +247,7 @@ class Clients:
 
     def reader(self, mode):
         def read(session):
-            if not session.ready and mode != "default":
+            if not session.ready and mode not in ("default", "reader port"):
                 self.dialect.choose_reads(session, mode)
                 session.ready = True
             (minimum, window), probes = self.last, random.choice(workload.probes(self.engine))
@@ -266,7 +275,8 @@ class Clients:
                 exact=exact,
                 min=minimum,
                 role=session.role,
-                strong=self.dialect.is_strong(session, mode),
+                mode=mode,
+                strong=mode == "reader port" or self.dialect.is_strong(session, mode),
                 lists=[[k, v.count(","), zlib.crc32(v.encode())] for k, v in one + two],
                 probes=dict(zip(probes, found)) if is_whole else {},
                 **({} if is_whole else dict(whole_to=minimum)),

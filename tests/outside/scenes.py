@@ -127,7 +127,7 @@ class Scene:
     def look(self, promises, what, query, allowed=None):
         """Asks every member. The query is SQL, or a function of the member's number."""
         ask, seen = query if callable(query) else lambda at: self.read(at, query), {}
-        together([lambda at=at: seen.update({at: ask(at)}) for at in self.cluster.members])
+        together([lambda at=at: seen.update({at: ask(at)}) for at in self.cluster.stores()])
         self.note(promises, what, seen, allowed)
 
     def outcomes(self, answer, if_done, if_not):
