@@ -146,6 +146,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): every run of the outside check up to 0f3f3aec, and what broke
+- [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [walk-through](walk-through.md): where a first reader got lost, and what was changed

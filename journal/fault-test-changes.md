@@ -2442,3 +2442,13 @@ tries the same share of the points, but other ones after the first removal. Any 
 All members must still join. Seeds without log-only members keep their order.
 
 **`donors_without_room_for_a_copy_...`** has a sparse file as large as its disk, in place of 15 TiB. **The cold reads' tests** [fit themselves to the machine](cold-reads.md#on-other-machines). *Check: pending*
+
+## The outside check on PostgreSQL
+
+On MariaDB and the row store no verdict or limit changes, and from one seed `workload.py` gives the same statements as before. These are added:
+
+- One more client reads through the reader port. `--without 'reader port'` leaves it out, as a build before that port needs.
+- MariaDB's deck has three more scenes, of online builds, so a seed now shuffles it differently. `--without builds,failovers-in-builds,crashes-in-builds` gives the former order.
+- `PANIC`, and a child's end by signal 6 or 11, count as crashes.
+
+[The list](../tests/outside/PROMISES.md#postgresql) says where PostgreSQL is held to less. *Check: pending*
