@@ -50,3 +50,6 @@ A probe's sync also seemed slow when its thread got no core, so no sync is timed
 
 Two of these choices broke other promises. The cover and the watchdog's allowance [let a stuck store keep its lease for a minute](bugs/stuck-crowded-store-keeps-its-lease.md), and now end in time for a failover.
 The demand for a free core [kept starved primaries in place](bugs/starved-primary-stays-beside-busy-peers.md), and now holds only for a store with 200 threads.
+
+With both changes, `crowded-overload` **failed** on MariaDB in its one run, on four cores of a very busy machine. No payment was lost. One primary handed over because its log's disk seemed slow, for which no free core is demanded.
+The next one's lease ran out, although the longest gap was 2.3 s, which is well within the cover. That was not traced. Nobody was called unreached.
