@@ -21,6 +21,10 @@ const TABLES: &str = "
     CREATE TRIGGER step BEFORE UPDATE ON triggered FOR EACH ROW EXECUTE FUNCTION step();
     CREATE FUNCTION liar(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(n) FROM t); END $$";
 
+/// The server keeps one commit LSN for 32 xids, which the first rows must not share with the later commits.
+const SKIP_XIDS: &str =
+    "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
+
 /// A session whose open transaction has an xid and a confirmation, so that only the log can hold its answers back.
 async fn confirmed(cluster: &crate::support::Cluster, primary: u8) -> Session {
     let session = Session::on(cluster, primary).await;
@@ -34,20 +38,30 @@ async fn confirmed(cluster: &crate::support::Cluster, primary: u8) -> Session {
 /// Sends a commit that cannot be chosen, and returns once other sessions can see it.
 async fn commit_unchosen(session: Session, pid: &str) {
     tokio::spawn(async move { session.try_run("COMMIT").await });
-    wait_until("the commit to wait at the gate", async || {
+    wait_at_gate(pid).await;
+}
+
+async fn wait_at_gate(pid: &str) {
+    wait_until("the answer to wait at the gate", async || {
         let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
         read("cmdline").trim_end_matches(['\0', ' ']).ends_with("idle") && read("wchan").contains("futex")
     })
     .await;
 }
 
+/// Sends each statement on its session, and fails with all those that get an answer.
+async fn assert_all_held<'a>(attempts: impl Iterator<Item = (&'a Session, &'a str)>) {
+    let attempts = attempts
+        .map(async |(session, sql)| Some((sql, timeout(TIME_TO_ESCAPE, session.try_run(sql)).await.ok()?)));
+    let escapes = Vec::from_iter(join_all(attempts).await.into_iter().flatten());
+    assert!(escapes.is_empty(), "these were answered: {escapes:?}");
+}
+
 #[tokio::test]
 async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
     Session::on_primary(&cluster).await.run(TABLES).await;
-    // The server keeps one commit LSN for 32 xids, which the rows must not share with the later commits.
-    let skip_xids = "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
-    Session::on_primary(&cluster).await.run(skip_xids).await;
+    Session::on_primary(&cluster).await.run(SKIP_XIDS).await;
     let held = [
         "SELECT n FROM t WHERE id = 1",
         "SELECT n FROM t WHERE id = 2 FOR UPDATE",
@@ -93,12 +107,62 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     };
     timeout(PATIENCE, unaffected).await.expect("a row that is chosen was held back");
 
-    let assert_held = async |session: &Session, sql: &str| {
-        let answer = timeout(TIME_TO_ESCAPE, session.try_run(sql)).await;
-        assert!(answer.is_err(), "`{sql}` got {answer:?}");
-    };
-    let attempts = sessions.iter().zip(held).chain([(&reader, "SELECT n FROM t WHERE id = 20")]);
-    join_all(attempts.map(|(session, sql)| assert_held(session, sql))).await;
+    assert_all_held(sessions.iter().zip(held).chain([(&reader, "SELECT n FROM t WHERE id = 20")])).await;
     commit_unchosen(definer, &definer_pid).await;
-    assert_held(&free, "SELECT n::unchosen FROM t WHERE id = 30").await;
+    assert_all_held([(&free, "SELECT n::unchosen FROM t WHERE id = 30")].into_iter()).await;
+}
+
+#[tokio::test]
+async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
+    const MORE: &str = "
+        CREATE TABLE long (id int PRIMARY KEY, words text); ALTER TABLE long ALTER words SET STORAGE EXTERNAL;
+        INSERT INTO long VALUES (1, repeat('a', 50000));
+        CREATE VIEW v AS TABLE t;
+        CREATE FUNCTION has_ten(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE found_n int;
+            BEGIN FOR found_n IN SELECT n FROM t WHERE id = 10 LOOP RETURN true; END LOOP; RETURN false; END $$;
+        CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', $1; RETURN 0; END $$";
+    let held = [
+        // The vacuum freezes this row, and counts the rows without a commit of its own.
+        "SELECT n FROM t WHERE id = 1",
+        "SELECT reltuples FROM pg_class WHERE oid = 't'::regclass",
+        "SELECT has_ten(n) FROM t WHERE id = 20",
+        "SELECT n FROM v WHERE id = 1",
+        "SELECT left(words, 1) FROM long WHERE id = 1",
+        "SELECT 1 / (n - 7) FROM t WHERE id = 1",
+        "SELECT tell(n) FROM t WHERE id = 1",
+    ];
+    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
+    for sql in [TABLES, MORE, "VACUUM t", SKIP_XIDS] {
+        Session::on_primary(&cluster).await.run(sql).await;
+    }
+    let primary = cluster.primary().await;
+    let failed = confirmed(&cluster, primary).await;
+    assert_eq!(
+        [failed.error_of("SELECT 1 / 0").await, failed.error_of("SELECT 1").await],
+        ["22012", "25P02"]
+    );
+    failed.run("ROLLBACK").await;
+
+    // Only the rows of the oldest transaction can be frozen at once.
+    let writer = confirmed(&cluster, primary).await;
+    let changes =
+        "LOCK t IN SHARE UPDATE EXCLUSIVE MODE; UPDATE t SET n = 7 WHERE id = 1; DELETE FROM t WHERE id = 10;
+        UPDATE long SET words = repeat('b', 50000); SELECT pg_backend_pid()";
+    let writer_pid = writer.run(changes).await;
+    let sessions = join_all(held.map(|_| confirmed(&cluster, primary))).await;
+    let vacuum = Session::on(&cluster, primary).await;
+    let vacuum_pid = vacuum.run("SELECT pg_backend_pid()").await;
+    tokio::spawn(async move { vacuum.try_run("VACUUM (FREEZE, TRUNCATE false) t").await });
+    wait_until("the vacuum to wait for the writer", async || {
+        writer.run("SELECT count(*) FROM pg_locks WHERE NOT granted").await == "1"
+    })
+    .await;
+
+    cluster.freeze(store(primary));
+    commit_unchosen(writer, &writer_pid).await;
+    wait_at_gate(&vacuum_pid).await;
+    // The confirmation of a transaction that has failed must not serve the next one.
+    let unconfirmed = (&failed, "BEGIN; SELECT n FROM t WHERE id = 20");
+    assert_all_held(sessions.iter().zip(held).chain([unconfirmed])).await;
+    assert!(sessions.iter().all(|session| session.unasked.lock().is_empty()), "a notice has got out");
 }

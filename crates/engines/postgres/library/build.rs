@@ -30,7 +30,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTableState HeapTupleTableSlot \
     TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
     contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
-    DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
+    FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");

@@ -87,7 +87,10 @@ unsafe fn finds_one_row(scan: &pg::IndexScanState) -> bool {
             (key.sk_attno, u32::from(key.sk_strategy), key.sk_flags) == (at + 1, pg::BTEqualStrategyNumber, 0)
         };
         let expressions = [plan.scan.plan.targetlist, plan.scan.plan.qual, plan.indexqualorig];
-        (*(*scan.ss.ss_currentRelation).rd_rel).relpersistence as u8 == pg::RELPERSISTENCE_PERMANENT
+        let table = &*scan.ss.ss_currentRelation;
+        // Some rows of the catalogs are changed in place, without a commit.
+        table.rd_id >= pg::FirstNormalObjectId
+            && (*table.rd_rel).relpersistence as u8 == pg::RELPERSISTENCE_PERMANENT
             && index.indisunique
             && index.indimmediate
             && scan.iss_NumScanKeys == i32::from(index.indnkeyatts)
@@ -109,6 +112,9 @@ unsafe extern "C" fn on_next_row(node: *mut pg::PlanState) -> *mut pg::TupleTabl
             if query.is_some_and(|query| query.planstate == node && pg::goes_to_client(query)) {
                 gate::note_keyed_row();
             }
+        } else if (*(*node).state).es_processed == 0 {
+            // Any commit can have removed the row. A function's cursor sends no message that would say so.
+            basis::see_all();
         }
         result
     }
@@ -122,9 +128,14 @@ unsafe fn note_version(slot: *mut pg::TupleTableSlot) {
         }
         let row = &*(*(*slot.cast::<pg::HeapTupleTableSlot>()).tuple).t_data;
         let writer = row.t_choice.t_heap.t_xmin;
-        // The hint that the writer has committed proves nothing: the server sets it on any page that is newer than the commit.
-        let is_frozen = u32::from(row.t_infomask) & pg::HEAP_XMIN_FROZEN == pg::HEAP_XMIN_FROZEN;
-        if !is_frozen && !is_long_chosen(writer) && !pg::TransactionIdIsCurrentTransactionId(writer) {
+        if is_long_chosen(writer) {
+            return;
+        }
+        // No bit of the row proves that its commit is chosen. The server sets the hint on any page that is newer than the
+        // commit, and a vacuum freezes any row that all sessions can see.
+        if u32::from(row.t_infomask) & pg::HEAP_XMIN_FROZEN == pg::HEAP_XMIN_FROZEN {
+            basis::see_all();
+        } else if !pg::TransactionIdIsCurrentTransactionId(writer) {
             basis::see(Lsn(pg::TransactionIdGetCommitLSN(writer)));
         }
     }

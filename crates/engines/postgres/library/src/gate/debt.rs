@@ -117,7 +117,9 @@ impl Debt {
             confirmation.wait();
             // A transaction with one snapshot sees no later commit anyway. One that has changed or locked rows is confirmed
             // again by its commit. Any other could go on reading from a deposed primary for ever.
-            self.is_confirmed = server::has_xid() || server::has_lasting_snapshot();
+            // A block that has failed still has its xid. But it has had its end already, so nothing would clear this.
+            self.is_confirmed =
+                server::is_in_transaction() && (server::has_xid() || server::has_lasting_snapshot());
         }
         Self { commit: Lsn(0), reveals: Reveals::Nothing, ..self }
     }
