@@ -70,6 +70,8 @@ impl Census {
                 unsynced.extend(Path::new(path).ancestors().filter_map(Path::to_str));
             }
         }
+        // Recovery from an earlier checkpoint would blank pages of `pg_xact` before it filled them again.
+        unsynced.extend(control.map(|_| "global/pg_control"));
         synod_runtime::side_by_side(&Vec::from_iter(unsynced), |path| {
             self.data.file(path, File::options().read(true))?.map_or(Ok(()), |file| file.sync_all())
         })?;
