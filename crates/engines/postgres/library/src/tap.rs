@@ -54,7 +54,7 @@ pub fn run() -> ! {
             }
         }
         memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
-        report_flush();
+        report_progress();
         end_fenced_sessions();
     }
 }
@@ -69,8 +69,10 @@ fn send(socket: &UnixStream, from: Lsn, to: Lsn) -> Lsn {
 }
 
 /// This also checks, for as long as the server runs, that all its WAL goes through the barrier.
-fn report_flush() {
-    if !server::is_in_recovery() {
+fn report_progress() {
+    if server::is_in_recovery() {
+        store::memory().replayed.set(wal::replayed());
+    } else {
         let (memory, flushed) = (store::memory(), wal::flushed());
         assert!(flushed <= memory.chosen() || planted::is_on("no-barrier"), "WAL has bypassed the barrier");
         memory.flushed.set(flushed);

@@ -35,6 +35,8 @@ pub struct Memory {
     has_pulse: AtomicU32,
     /// How far a primary's own `pg_wal` is durable.
     pub flushed: SharedLsn,
+    /// How far a standby had replayed when the tap last looked. It moves even before the standby admits sessions.
+    pub replayed: SharedLsn,
 
     /// The last round of confirming the epoch that a session needs. Rounds are numbered from 1, and do not overlap.
     pub asked: AtomicU64,

@@ -4,7 +4,7 @@ use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use synod_config::Config;
@@ -17,6 +17,8 @@ use crate::server::{ANY_DATABASE, Lock, RunFolder, Server};
 use crate::{Error, Programs};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Syncing a large data directory, or replaying the copy of a database, can take minutes.
+const STUCK_AFTER: Duration = Duration::from_secs(30 * 60);
 
 /// It is stopped when this is dropped. All its methods block.
 pub struct Standby {
@@ -47,13 +49,22 @@ impl Standby {
         Ok(Self { server, exit, _tap })
     }
 
-    /// Waits until it admits sessions, and shows everything up to `lsn`.
+    /// Waits until it admits sessions, and shows everything up to `lsn`. Fails if it exits, or if its replay is stuck.
     pub fn wait_for(&self, lsn: Lsn) -> Result<(), Error> {
         let question = format!("SELECT pg_last_wal_replay_lsn() >= '{lsn}'");
         let ask = || Ok::<bool, Error>(self.server.session(ANY_DATABASE)?.query_one(&question, &[])?.get(0));
+        let (mut reached, mut since) = (Lsn(0), Instant::now());
         while !ask().unwrap_or(false) {
             if let Some(fault) = self.exit.get() {
                 return Err(Error::Refused(fault.to_string()));
+            }
+            let replayed = self.server.memory().replayed.get();
+            if replayed != reached {
+                (reached, since) = (replayed, Instant::now());
+            } else if since.elapsed() > STUCK_AFTER {
+                let why =
+                    ask().map_or_else(|error| error.to_string(), |_| format!("it needs the WAL up to {lsn}"));
+                return Err(Error::Refused(format!("PostgreSQL's recovery is stuck at {reached}: {why}")));
             }
             std::thread::sleep(LOOK_EVERY);
         }
