@@ -2385,7 +2385,10 @@ The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-u
 ## PostgreSQL's refusals, now that backups and limits work
 
 `the_commands_that_are_not_built_say_so` is gone, since those commands are built. In `a_store_refuses_programs_and_settings_…`, the case `max_worker_processes = 0` is gone, because a member now takes the higher
-value from its WAL. For the same reason the server itself refuses `wal_level = minimal`, in other words than the library's. The test of TLS asks about its own session only, since the comparison has sessions too. *Check: pending*
+value from its WAL. For the same reason the server itself refuses `wal_level = minimal`, in other words than the library's. The test of TLS asks about its own session only, since the comparison has sessions too.
+
+*Check: sound, with one loss.* The removed test only demanded "not built yet", and `postgres::backups`, `adoption` and `damage` now run those commands. The test of TLS still demands that a login without it is refused.
+Nothing reaches the library's own refusals of `wal_level` and of no workers any more.
 
 ## Long keys count against a transaction
 
@@ -2406,7 +2409,10 @@ The runbook test of force fills the log with random letters in place of as many 
 - The stories require a commit without a majority to get 1290, or 1180 with its ID. On PostgreSQL it must lose its connection, within the same time. A replica's refusal of a write need not name the primary there.
 - PostgreSQL's replicas have no strong reads, so both kinds of test wait there for a position that the primary has given.
 
-*Check: pending*
+*Check: sound.* On the row store and MariaDB, every assertion is as strict as before, and no limit, timing or seed has changed. `reads::set` no longer tries a commit outside `BEGIN`.
+On PostgreSQL the test of strong reads shows only that `synod_position()` and `synod_wait()` work, since the bridge calls them before each read, even on the primary. For the same reason
+the general test of a deposed primary cannot show a missing confirmation there. `postgres::gate` and `postgres::escapes` do.
+
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*
 
 ### The SQL fuzzer knows that a deposed MariaDB primary may restart

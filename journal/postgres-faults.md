@@ -82,3 +82,24 @@ A story now reads from a deposed primary after the load has stopped. **It still 
    `DISCARD TEMP` had the same fault, and [one fix](bugs/postgres-id-names-a-discard.md) now covers both.
 
 **The damaged files of CI's two seeds prove little.** In four runs, each one of a store's lay in a template database, which no client reads. A truncated table of the payments would fail the run.
+
+## A second reading of the gate and the store
+
+It found [four ways past the gate](bugs/postgres-four-ways-past-the-gate.md). These parts were only read, and no fault was found in them:
+
+- **The barrier's `wal::finished()`.** The server waits for the same locks before it writes, so this is never short of what it asked to write. All beyond it is written as zeros.
+  It lies inside a record only at the end of a page, and that record then lacks its next page.
+- **A newer version that `FOR UPDATE` or `UPDATE` meets.** The first notes the version that it locked, and the second counts as having seen all WAL. Pruning leaves a live row's xid alone.
+- **Commits that flush first,** such as a prepared one, have no LSN in `pg_xact`. The barrier has made them chosen before they show.
+- **Turns.** The keeper ends each within about 100 looks, and a wait ends with the term or the store.
+- **The wait for hidden commits, and giving a snapshot up during a lookup.**
+
+A transaction with an xid is still confirmed only once. On MariaDB, every transaction is confirmed only before its first statement.
+
+`postgres::gate` once got a forbidden answer. One guess was that the store still ran just after its SIGSTOP, but `freeze` waits for every thread.
+The test then chose its reader's member before it made its tables, so a change of primary would have left that reader on a replica. That fits, but is not proved.
+
+Two changes to the store came of the reading. Neither has a test:
+
+- The census could count `pg_xact` by a checkpoint whose control file was not yet durable. After a power cut, replay from the checkpoint before would blank pages for a moment, and a sound member would be rebuilt. The census now syncs that file first.
+- A restore or an adoption waited for ever for a standby that lacked WAL. It now fails once replay has not moved for 30 minutes. A limit on the whole wait would refuse large databases.

@@ -46,6 +46,8 @@ Two wrong guesses were caught by `postgres::gate`:
 - **A hint bit does not prove that the commit is flushed.** The server also sets it if the page is newer than the commit. The first version trusted it, and the test read an unchosen balance.
 - A query's portal is no longer active when the query ends. So every keyed `SELECT` was counted as having seen everything, and gained nothing.
 
+A later reading found [four more](bugs/postgres-four-ways-past-the-gate.md).
+
 ## Confirmations
 
 A request notes the number of the next round as it arrives, so a round that runs while it waits for a lock counts. Only the first session to need a round wakes the store, and a round wakes only its own sessions.
