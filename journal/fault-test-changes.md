@@ -2411,7 +2411,7 @@ The runbook test of force fills the log with random letters in place of as many 
 
 *Check: sound.* On the row store and MariaDB, every assertion is as strict as before, and no limit, timing or seed has changed. `reads::set` no longer tries a commit outside `BEGIN`.
 On PostgreSQL the test of strong reads shows only that `synod_position()` and `synod_wait()` work, since the bridge calls them before each read, even on the primary. For the same reason
-the general test of a deposed primary cannot show a missing confirmation there. `postgres::gate` and `postgres::escapes` do.
+the general test of a deposed primary cannot show a missing confirmation there. `postgres::gate` does.
 
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*
 
@@ -2458,3 +2458,8 @@ On MariaDB and the row store no verdict or limit changes, and from one seed `wor
 - `PANIC`, and a child's end by signal 6 or 11, count as crashes.
 
 [The list](../tests/outside/PROMISES.md#postgresql) says where PostgreSQL is held to less. *Check: pending*
+## The test of PostgreSQL's gate waits for the first scrub
+
+A primary begins its first scrub about 10 s after it starts, and that switches to a new segment of WAL. If the store is frozen just then, no commit can be written, and
+`a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on` would wait in vain for one to reach the gate. This was reasoned, and not seen. The test now begins after that scrub.
+It also names every statement that was answered, and not only the first. Its statements and limits are as before. *Check: pending*

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::support::{LONG_LEASE, Session, setup, start_with};
-use crate::support::{PATIENCE, store, wait_until};
+use crate::support::{Cluster, PATIENCE, store, wait_until};
 
 /// How long a wrong answer gets to come.
 const TIME_TO_ESCAPE: Duration = Duration::from_secs(2);
@@ -25,8 +25,19 @@ const TABLES: &str = "
 const SKIP_XIDS: &str =
     "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
 
+/// Starts a cluster, and waits for its primary's first scrub. A scrub switches to a new segment of WAL. With the store frozen,
+/// that would stop every write before it reached the gate.
+async fn start_quiet() -> Cluster {
+    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
+    wait_until("the primary's first scrub", async || {
+        cluster.metric(store(cluster.primary().await), "synod_store_scrubs_total").await > 0.0
+    })
+    .await;
+    cluster
+}
+
 /// A session whose open transaction has an xid and a confirmation, so that only the log can hold its answers back.
-async fn confirmed(cluster: &crate::support::Cluster, primary: u8) -> Session {
+async fn confirmed(cluster: &Cluster, primary: u8) -> Session {
     let session = Session::on(cluster, primary).await;
     session
         .run("SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off")
@@ -59,7 +70,7 @@ async fn assert_all_held<'a>(attempts: impl Iterator<Item = (&'a Session, &'a st
 
 #[tokio::test]
 async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
-    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
+    let cluster = start_quiet().await;
     Session::on_primary(&cluster).await.run(TABLES).await;
     Session::on_primary(&cluster).await.run(SKIP_XIDS).await;
     let held = [
@@ -131,7 +142,7 @@ async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
         "SELECT 1 / (n - 7) FROM t WHERE id = 1",
         "SELECT tell(n) FROM t WHERE id = 1",
     ];
-    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
+    let cluster = start_quiet().await;
     for sql in [TABLES, MORE, "VACUUM t", SKIP_XIDS] {
         Session::on_primary(&cluster).await.run(sql).await;
     }
