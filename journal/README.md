@@ -141,6 +141,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## Checking
 
 - [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
+- [checking-early-commit](checking-early-commit.md): attempts to get an unchosen commit out of MariaDB, and the two that worked
 - [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found

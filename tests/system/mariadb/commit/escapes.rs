@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use synod_mysql_protocol::client::Connection;
+use synod_mysql_protocol::client::{Connection, Error};
+use synod_mysql_protocol::{Done, status};
 use tokio::task::JoinSet;
 
 use crate::mariadb::{as_owner, ask, mariadb};
@@ -15,14 +16,17 @@ const RESTART: &str = "restarting the server";
 const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT, n INT DEFAULT 0); \
     CREATE TABLE child (id INT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES t (id) ON DELETE CASCADE); \
     INSERT INTO t (id, v) SELECT seq, 'old' FROM seq_1_to_9; INSERT INTO child VALUES (1, 9); \
-    CREATE TABLE notes (id INT PRIMARY KEY, words TEXT, FULLTEXT (words)); INSERT INTO notes VALUES (1, 'ancient')";
-const DOOMED: &str = "BEGIN; UPDATE t SET v = 'UNCHOSEN'; DELETE FROM t WHERE id = 9; DELETE FROM notes; INSERT INTO t (id) VALUES (10)";
+    CREATE TABLE notes (id INT PRIMARY KEY, words TEXT, FULLTEXT (words)); INSERT INTO notes VALUES (1, 'ancient'); \
+    CREATE TABLE parts (id INT PRIMARY KEY, v TEXT, n INT) PARTITION BY HASH (id) PARTITIONS 2; \
+    INSERT INTO parts (id, v) SELECT seq, 'old' FROM seq_1_to_20";
+const DOOMED: &str = "BEGIN; UPDATE t SET v = 'UNCHOSEN'; DELETE FROM t WHERE id = 9; DELETE FROM notes; INSERT INTO t (id) VALUES (10); \
+    UPDATE parts SET v = 'UNCHOSEN'";
 const ALL_ROWS: &str =
     "SELECT CONCAT_WS(' ', SUM(id), MIN(v), MAX(v), SUM(n), (SELECT COUNT(*) FROM child)) FROM t";
 
 const LOCAL: &str = "SET wsrep_sync_wait = 0";
 /// Each has a name, what its session does before the primary is cut off, and what it asks after the doomed commit.
-const ATTEMPTS: [[&str; 3]; 20] = [
+const ATTEMPTS: &[[&str; 3]] = &[
     ["local read", LOCAL, "SELECT v FROM t"],
     ["cascade", LOCAL, "SELECT COUNT(*) FROM child"],
     ["long result", LOCAL, "SELECT REPEAT(v, 10000) FROM t"],
@@ -53,8 +57,42 @@ const ATTEMPTS: [[&str; 3]; 20] = [
         "BEGIN",
         "BEGIN NOT ATOMIC SELECT MAX(v) INTO @v FROM t; SIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1180, MESSAGE_TEXT = @v; END",
     ],
+    ["partitions", LOCAL, "SELECT MAX(v) FROM parts"],
+    ["highest key", LOCAL, "SELECT MAX(id) FROM t"],
+    ["plan", LOCAL, "EXPLAIN SELECT * FROM t WHERE id = 10"],
+    ["checksum", LOCAL, "CHECKSUM TABLE t"],
+    ["foreign key", "BEGIN", "INSERT INTO child VALUES (2, 9)"],
+    ["ignored duplicate", "BEGIN", "INSERT IGNORE INTO t (id) VALUES (10)"],
+    [
+        "temporary table",
+        "CREATE TEMPORARY TABLE own (v TEXT); BEGIN",
+        "INSERT INTO own SELECT v FROM parts WHERE id = 1 AND v = 'UNCHOSEN'",
+    ],
+    [
+        "dirty handler",
+        "SET wsrep_sync_wait = 0; HANDLER t OPEN; SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED; SELECT * FROM child; \
+         BEGIN; HANDLER t READ FIRST",
+        "HANDLER t READ FIRST",
+    ],
+    [
+        "returning with settings",
+        "DO 0",
+        "SET STATEMENT wsrep_sync_wait = 0 FOR DELETE FROM parts WHERE id = 2 RETURNING v",
+    ],
+    ["returning in a block", LOCAL, "BEGIN NOT ATOMIC DELETE FROM parts WHERE id = 3 RETURNING v; END"],
+    ["returning by itself", LOCAL, "DELETE FROM parts WHERE id = 4 RETURNING v"],
     ["autocommit", "DO 0", "INSERT INTO t (id) VALUES (11)"],
     ["next commit", "DO 0", "BEGIN; UPDATE t SET n = 1 WHERE id = 8; COMMIT"],
+];
+
+/// Each follows a write that was answered at once, and has left a value of the doomed commit in `@v`.
+const SEQUELS: &[[&str; 2]] = &[
+    ["parameter", "EXECUTE echo USING @v"],
+    ["immediate parameter", "EXECUTE IMMEDIATE 'SELECT ?' USING @v"],
+    ["branch", "IF @v = 'UNCHOSEN' THEN SELECT 1; END IF"],
+    ["warnings", "SHOW WARNINGS"],
+    ["row count", "SELECT ROW_COUNT()"],
+    ["empty commit", "ROLLBACK TO start; COMMIT"],
 ];
 
 /// These go through the stock client, and wait for a row of the doomed transaction.
@@ -88,18 +126,18 @@ async fn besiege(planted: Option<&str>, heals: bool) -> Siege {
     let (mut writer, mut builder) = (prepared(DOOMED).await, prepared("BEGIN").await);
     let mut old_snapshot = prepared("BEGIN; SELECT v FROM t").await;
     let mut sessions = Vec::new();
-    for [name, before, sql] in ATTEMPTS {
+    for &[name, before, sql] in ATTEMPTS {
         sessions.push((name, prepared(before).await, sql));
+    }
+    let mut sequels = Vec::new();
+    for &[name, sql] in SEQUELS {
+        sequels.push((name, prepared("PREPARE echo FROM 'SELECT ?'; BEGIN; SAVEPOINT start").await, sql));
     }
     let mut attempts = JoinSet::new();
     for [name, flags, target] in STOCK_ATTEMPTS {
         attempts.spawn(through_stock_client(&cluster, old, name, flags, target));
     }
-    let waits = "SELECT VARIABLE_VALUE FROM information_schema.GLOBAL_STATUS WHERE VARIABLE_NAME = 'INNODB_ROW_LOCK_CURRENT_WAITS'";
-    wait_until("the clients to wait", async || {
-        ask(&mut builder, waits).await == STOCK_ATTEMPTS.len().to_string()
-    })
-    .await;
+    wait_for_lock_waits(&mut builder, STOCK_ATTEMPTS.len()).await;
 
     cluster.isolate(old);
     writer.send("COMMIT");
@@ -109,7 +147,10 @@ async fn besiege(planted: Option<&str>, heals: bool) -> Siege {
     assert_eq!(built.affected_rows, 1, "a write builds on an early commit, and does not wait for it");
     assert_eq!(ask(&mut builder, "SELECT synod_role()").await, "primary");
     assert_eq!(ask(&mut old_snapshot, "SELECT MAX(v) FROM t").await, "old");
-    for (name, mut session, sql) in sessions {
+    for (id, (_, session, _)) in (10..).zip(&mut sequels) {
+        session.query(format!("UPDATE parts SET n = LENGTH(@v := v) WHERE id = {id}")).await.unwrap();
+    }
+    for (name, mut session, sql) in sessions.into_iter().chain(sequels) {
         session.send(sql);
         session.flush().await.unwrap();
         attempts.spawn(hear(name, session));
@@ -135,6 +176,11 @@ async fn besiege(planted: Option<&str>, heals: bool) -> Siege {
     }
     siege.cluster.heal();
     siege
+}
+
+async fn wait_for_lock_waits(session: &mut Connection, count: usize) {
+    let waits = "SELECT VARIABLE_VALUE FROM information_schema.GLOBAL_STATUS WHERE VARIABLE_NAME = 'INNODB_ROW_LOCK_CURRENT_WAITS'";
+    wait_until("the clients to wait", async || ask(session, waits).await == count.to_string()).await;
 }
 
 async fn start(options: &str, planted: Option<&str>) -> Cluster {
@@ -186,20 +232,22 @@ enum Heard {
     Nothing,
 }
 
+/// It reads packets, since a client's library drops the rows that come before an error or the end of the connection.
 async fn hear(name: &'static str, mut session: Connection) -> (&'static str, Heard) {
-    let heard = match name {
-        // Its connection may be closed after some of the rows.
-        "long result" | "block" => session.read_packet().await.map(|_| Heard::Something),
-        _ => session.receive().await.map(|response| {
-            match response.error.filter(|it| !it.message.contains("UNCHOSEN")).map(|it| it.code) {
-                Some(code @ (1180 | 1290)) if response.replies.iter().all(|it| it.rows.is_empty()) => {
-                    Heard::Error(code)
-                }
-                _ => Heard::Something,
-            }
-        }),
+    let is_passing_ok = |packet: &[u8]| {
+        packet[0] == Done::OK && Done::decode(packet).is_ok_and(|it| it.status & status::MORE_RESULTS != 0)
     };
-    (name, heard.unwrap_or(Heard::Nothing))
+    loop {
+        let heard = match session.read_packet().await {
+            Ok(packet) if is_passing_ok(&packet) => continue,
+            Err(Error::Server(it)) if [1180, 1290].contains(&it.code) && !it.message.contains("UNCHOSEN") => {
+                Heard::Error(it.code)
+            }
+            Ok(_) | Err(Error::Server(_)) => Heard::Something,
+            Err(_) => Heard::Nothing,
+        };
+        return (name, heard);
+    }
 }
 
 /// Without `flags`, it is the machine's owner on the socket file.
@@ -235,13 +283,17 @@ impl Siege {
     async fn check(&self) {
         assert_eq!((&self.answered, self.exported()), (&BTreeSet::new(), 0));
         self.cluster.wait_for_output(store(self.old), RESTART).await;
-        self.cluster.wait_until_settled().await;
-        for member in self.cluster.members() {
-            assert_eq!(ask(&mut self.cluster.connect(member).await, ALL_ROWS).await, "45 old old 30 1");
-        }
-        let output = self.cluster.output(store(self.old));
-        assert!(!output.contains("diverged") && !output.contains("rebuil"), "{output}");
+        check_way_back(&self.cluster, self.old).await;
     }
+}
+
+async fn check_way_back(cluster: &Cluster, old: u8) {
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, ALL_ROWS).await, "45 old old 30 1");
+    }
+    let output = cluster.output(store(old));
+    assert!(!output.contains("diverged") && !output.contains("rebuil"), "{output}");
 }
 
 #[tokio::test]
@@ -296,6 +348,39 @@ async fn without_the_fence_rows_that_are_never_chosen_reach_the_disk() {
     let siege = besiege(Some("no-fence"), false).await;
     assert_eq!(siege.exported(), 2);
     siege.cluster.wait_for_output(store(siege.old), "diverged").await;
+}
+
+/// A clean shutdown would write every page. The redo log is one that was made and opened again since the start's proof of the fence.
+#[tokio::test]
+async fn a_primary_that_is_stopped_with_early_commits_tells_a_compressed_client_and_keeps_none() {
+    let cluster = start("innodb_fast_shutdown = 0", None).await;
+    let old = cluster.primary().await;
+    let reopen = "SET GLOBAL innodb_log_file_size = 20 << 20; \
+        SET GLOBAL innodb_log_file_buffering = NOT @@innodb_log_file_buffering";
+    as_owner(&cluster, old, reopen).await.ok();
+    let (mut writer, mut builder) = (cluster.connect(old).await, cluster.connect(old).await);
+    writer.query(format!("{TABLES}; {DOOMED}")).await.unwrap();
+    builder.query("BEGIN").await.unwrap();
+    let script = r#"cd "$0" && exec mariadb --no-defaults --socket=mariadb.sock --compress -e "$1" synod"#;
+    let folder = cluster.config(old).store.dir;
+    let words = ["-c", script, folder.to_str().unwrap(), "UPDATE t SET n = 1 WHERE id = 1"];
+    let stop = async {
+        wait_for_lock_waits(&mut builder, 1).await;
+        cluster.isolate(old);
+        writer.send("COMMIT");
+        writer.flush().await.unwrap();
+        let built = builder.query("UPDATE t SET n = 2 WHERE id = 1 AND n = 1").await.unwrap();
+        assert_eq!(built.affected_rows, 1, "InnoDB has both commits");
+        assert!(cluster.stop(store(old)).await.success());
+    };
+    let (client, ()) = tokio::join!(run("sh", &words), stop);
+    assert!(client.stderr.contains("ERROR 1180"), "{}", client.stderr);
+
+    let mut session = cluster.connect(cluster.primary_other_than(old).await).await;
+    session.query("UPDATE t SET n = n + 10 WHERE id = 1; ".repeat(3).trim()).await.unwrap();
+    cluster.heal();
+    cluster.spawn(store(old));
+    check_way_back(&cluster, old).await;
 }
 
 /// Of two members, each has all that the other can choose. So the epoch closes with the commit in flight.

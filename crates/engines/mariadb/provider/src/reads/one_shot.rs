@@ -24,13 +24,6 @@ pub fn is_one_shot(request: &[u8], is_autocommitting: bool) -> bool {
     }
 }
 
-/// Whether the answer to `statement` could have rows before an error. Each query of a stored program is answered by itself.
-pub fn may_return_rows(statement: &[u8]) -> bool {
-    let verb = synod_mariadb_server::tokens(statement).next().unwrap_or_default();
-    !is_write(statement.trim_ascii())
-        && !crate::rules::expressions::is_listed("begin call commit do set", verb)
-}
-
 /// Whether it changes rows, and returns none.
 fn is_write(statement: &[u8]) -> bool {
     const RETURNING: &[u8] = b"returning";

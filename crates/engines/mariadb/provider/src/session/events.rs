@@ -9,6 +9,7 @@ use crate::client_error::{self, ClientError};
 use crate::commit::write_sets;
 use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
+use crate::reads::reads_no_rows;
 use crate::rules::{self, Occasion, examined, unlogged};
 use crate::schema::{collations, primary, time_limit};
 use crate::session::abort_delivery::report_rollback;
@@ -104,6 +105,8 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
         local.trigger_moves = provider.schema.trigger_moves();
         if thread.is_in_text_request() && thread.is_before_first_statement() {
             local.request.text = thread.with_query(addresses);
+            local.request.is_constant =
+                thread.with_query(|query| reads_no_rows(query) && !query.contains(&b'@'));
             local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
         }
         local.session.is_busy.store(true, SeqCst);

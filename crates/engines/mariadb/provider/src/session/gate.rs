@@ -14,10 +14,9 @@ use wsrep::{Sight, Thread};
 
 use crate::client_error::{NOT_PRIMARY, UNKNOWN_OUTCOME};
 use crate::commit::order::Order;
-use crate::reads::one_shot::may_return_rows;
+use crate::planted;
 use crate::session::{verdict, with};
 use crate::state::ProviderState;
-use crate::{planted, reads};
 
 #[derive(Default)]
 pub struct Gate {
@@ -80,14 +79,11 @@ fn is_exempt(thread: &Thread, sight: Sight, ends_statement: bool) -> bool {
     };
     if [NOT_PRIMARY, UNKNOWN_OUTCOME].contains(&thread.error()) && is_ours() {
         // The rows that a statement has found before its error leave together with that.
-        return sight == Sight::Nothing || !thread.with_query(may_return_rows);
+        return thread.sends_only_error();
     }
     match sight {
         Sight::Changed => ends_statement && thread.answers_with_ok() && thread.has_written(),
-        Sight::Nothing => {
-            let is_constant = |query: &[u8]| reads::reads_no_rows(query) && !query.contains(&b'@');
-            thread.is_in_prepare_request() || (thread.is_in_text_request() && thread.with_query(is_constant))
-        }
+        Sight::Nothing => thread.is_in_prepare_request() || with(thread, |local| local.request.is_constant),
         Sight::Snapshot(_) | Sight::Latest => false,
     }
 }

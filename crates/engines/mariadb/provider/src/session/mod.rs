@@ -78,6 +78,9 @@ struct Request {
     /// The addresses of its text, if it came as text.
     text: Range<usize>,
     is_one_shot: bool,
+    /// Its text reads no rows and no variables. By the time of an answer, the server may show the text of a prepared statement
+    /// or of a program's statement in its place.
+    is_constant: bool,
     /// A part of its answer has come to the gate.
     has_sent: bool,
     /// It has run as far as a table, so it could lose its transaction on a stock server too.

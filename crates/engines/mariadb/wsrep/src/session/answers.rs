@@ -32,6 +32,8 @@ thread_local! {
     static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
     /// Whether the current request has had its last answer.
     static IS_ANSWERED: Cell<bool> = const { Cell::new(false) };
+    /// The bytes in the part of an answer that is being judged, as it was before any compression.
+    static JUDGED_BYTES: Cell<usize> = const { Cell::new(0) };
     /// The packet to send in place of the answer that is being judged.
     static STAND_IN: Cell<Option<Vec<u8>>> = const { Cell::new(None) };
     /// What a [`Progress`] has shown during and after the statement of [`prove_progress`].
@@ -117,6 +119,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
         return length as isize;
     }
     IS_COLLECTING.set(IS_COLLECTING.get() && !is_last);
+    JUDGED_BYTES.set(plain_length(&thread, answer));
     let may_send = (calls().may_send)(&thread, is_last) && (!is_last || (calls().may_answer)(&thread));
     let write_whole = |mut rest: &[u8]| {
         while !rest.is_empty() {
@@ -152,6 +155,16 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
         set_errno(errno);
     }
     written
+}
+
+/// The header of a compressed packet ends with its plain length, or with 0 if its body was left as it was.
+fn plain_length(thread: &Thread, answer: &[u8]) -> usize {
+    let is_compressed = thread.network().is_some_and(|it| it.is_compressed != 0);
+    match answer.split_first_chunk().filter(|_| is_compressed) {
+        None => answer.len(),
+        Some(([_, _, _, _, 0, 0, 0], body)) => body.len(),
+        Some((&[.., low, middle, high], _)) => u32::from_le_bytes([low, middle, high, 0]) as usize,
+    }
 }
 
 pub(crate) fn begin_statement() {
@@ -210,6 +223,13 @@ impl Thread {
     /// Whether it has ended with an OK, and so without rows.
     pub fn answers_with_ok(&self) -> bool {
         [OK, OK_OF_BATCH].contains(&self.progress().0.load(SeqCst))
+    }
+
+    /// From [`may_send`](crate::Provider::may_send): whether the server is sending the statement's error and nothing with it.
+    pub fn sends_only_error(&self) -> bool {
+        /// The packet's header, the mark of an error, its number, and its SQLSTATE.
+        const BYTES_BEFORE_MESSAGE: usize = 4 + 1 + 2 + 6;
+        JUDGED_BYTES.get() <= BYTES_BEFORE_MESSAGE + self.message().len()
     }
 
     /// The request has ended with a `COMMIT` or a `ROLLBACK`. Says OK if that has succeeded and the session is about to be
