@@ -7,6 +7,10 @@ Each ran once, with small tables, on a crowded machine. Those marked * are now i
 
 [Two exemptions of the gate](bugs/gate-trusted-the-statements-text.md) let unchosen values out*.
 
+One siege with `innodb_max_dirty_pages_pct = 0` hung for over 100 s before it healed the network, so the deposed primary had neither answered a statement nor closed its session. No stack was taken.
+The likely cause is that the statement waited for a page, and that page for the fence, while the thread that closes sessions was stuck in InnoDB too. Such a primary restarts after 7 s if a commit is unanswered.
+It now does so if any session is left that should have been closed. **That fix is from reasoning.** Six more runs did not hang, and in five scenes by hand, with a full redo log or `O_DSYNC` among them, the session was closed without the fix.
+
 ## What held
 
 **Answers.** None of these showed the commit:

@@ -2365,6 +2365,10 @@ the last round's rows, at which the scan then waited. The row now has an older v
 `failing_disks::a_damaged_definition_is_not_taken_for_one_without_rules_or_columns` got 1290 for its second statement. The first had started a scrub, which found the damage and rightly
 took the member out of service. The files are now 80 zeros in place of 512: the server fails on their header as before, and the scrub takes them for files that are being written.
 That showed a second race, in 39 of 480 runs on a crowded machine. The table was flushed before it was damaged, so a task in the background could open it again, and the query then had no reason to fail. It is now flushed afterwards, and passed 160 runs of 160.
+
+*Check: as strict,* by reading b7f0637b. In the first test each statement must still be seen waiting before the holder makes its version, and all versions and their overlaps are still compared. The second demands the same three errors.
+Its 1033 shows that the server takes 80 zeros for damage, and `t` is still open when it is damaged. No test has a scan wait at the current version, which deadlocks on a plain server too.
+
 ## Early commit on MariaDB
 
 **`traps::neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_commit`** read the table on the primary while four commits waited for frozen log nodes, and demanded no rows.
@@ -2373,7 +2377,14 @@ InnoDB now has those rows, and the answer is held back. So the test demands that
 **`commits::sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover`** no longer looks for the message that the committer's thread is off, since there is no such thread. Its faults and its check of the ledger are as before.
 `first_steps::the_example_of_mariadbs_settings_takes_effect` has lost the same assertion. The unit tests of lending and of counting hot rows went with that code.
 
-*Check: pending*
+*Check: as strict,* by reading. Without the gate the read would end at once, and the wait for it would fail. The two lost assertions were about a line of output, and the settings' example must still take effect.
+
+**The sieges in `mariadb::commit::escapes` were weakened without an entry** (dc595f54). They no longer set `innodb_max_dirty_pages_pct = 0`, and the second no longer runs with `O_DSYNC`. So nothing urged InnoDB to write a page with an unchosen commit.
+Their scene cannot have those settings, since it needs writes that are answered at once, and a page that waits for the fence stops those. One run hung in that way.
+`so_does_a_statement_that_commits_nothing` now has both settings, fills the redo log as well, and demands the right rows without a rebuild.
+
+The sieges have also gained 17 attempts, and now count rows that come before an error as a leak. *Check: pending*
+
 ### Tests that need a change to hold up all writes now say `LOCK = EXCLUSIVE`
 
 A long `ALTER TABLE` is now [built beside the log](online-schema-changes.md). Four tests used one only to keep a change running, so each has got `LOCK = EXCLUSIVE`, which is never built. Nothing else in them has changed:

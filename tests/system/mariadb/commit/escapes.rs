@@ -328,6 +328,32 @@ async fn a_commit_that_waits_for_the_fence_inside_innodb_loses_its_connection_in
     assert!(!cluster.output(store(old)).contains("diverged"));
 }
 
+/// It fills the redo log, so InnoDB must write pages, and waits for the fence.
+#[tokio::test]
+async fn so_does_a_statement_that_commits_nothing() {
+    let cluster = start(
+        "innodb_flush_method = O_DSYNC\ninnodb_log_file_size = 8M\ninnodb_max_dirty_pages_pct = 0",
+        None,
+    )
+    .await;
+    let old = cluster.primary().await;
+    let (mut writer, mut builder) = (cluster.connect(old).await, cluster.connect(old).await);
+    writer.query(format!("{TABLES}; {DOOMED}")).await.unwrap();
+    builder.query("BEGIN").await.unwrap();
+    cluster.isolate(old);
+    writer.send("COMMIT");
+    writer.flush().await.unwrap();
+    let fill = "UPDATE t SET n = 1; INSERT INTO t (id, v) SELECT seq, REPEAT('x', 50000) FROM seq_100_to_400";
+    let answer = tokio::time::timeout(crate::support::PATIENCE, builder.query(fill)).await;
+    assert_eq!(answer.expect("the wait ends").unwrap_err().code(), None);
+    cluster.primary_other_than(old).await;
+    cluster.heal();
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(old).await, ALL_ROWS).await, "45 old old 0 1");
+    let output = cluster.output(store(old));
+    assert!(!output.contains("diverged") && !output.contains("rebuil"), "{output}");
+}
+
 #[tokio::test]
 async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing() {
     let siege = besiege(None, false).await;

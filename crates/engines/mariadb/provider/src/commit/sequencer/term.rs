@@ -85,9 +85,11 @@ impl Term for MariaDbTerm {
             tokio::time::sleep(WAIT).await;
             let Some(sequencer) = sequencer.upgrade() else { return };
             sequencer.dismiss(&sequencer.telling.lock(), Verdict::Unknown);
-            // A commit can be stuck inside InnoDB, behind a sync that waits for the fence. Only a restart frees its client.
+            // Any statement can be stuck inside InnoDB, behind a write that waits for the fence, and so can the thread that closes
+            // sessions. Only a restart frees those clients.
             tokio::time::sleep(TIME_TO_ANSWER).await;
-            if !sequencer.parts.sessions.matching(Session::is_owed_answer).is_empty() {
+            let is_stuck = |session: &Session| session.is_owed_answer() || session.is_over();
+            if !sequencer.parts.sessions.matching(is_stuck).is_empty() {
                 sequencer.end(Verdict::Unknown);
             }
         });
