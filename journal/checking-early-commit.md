@@ -11,6 +11,9 @@ One siege with `innodb_max_dirty_pages_pct = 0` hung for over 100 s before it he
 The likely cause is that the statement waited for a page, and that page for the fence, while the thread that closes sessions was stuck in InnoDB too. Such a primary restarts after 7 s if a commit is unanswered.
 It now does so if any session is left that should have been closed. **That fix is from reasoning.** Six more runs did not hang, and in five scenes by hand, with a full redo log or `O_DSYNC` among them, the session was closed without the fix.
 
+`nor_does_it_restart_if_it_learns_that_too_late_for_its_client` failed once in six runs on crowded cores. The log had not chosen its commit, which the test takes for granted. The client's 1180 and the restart were both right.
+Why that commit was not in the log has not been found.
+
 ## What held
 
 **Answers.** None of these showed the commit:

@@ -365,6 +365,7 @@ async fn a_primary_that_cannot_learn_the_outcome_says_so_and_leaks_nothing() {
 async fn without_the_gate_clients_see_rows_that_are_never_chosen() {
     let siege = besiege(Some("no-gate"), false).await;
     let names = ATTEMPTS.iter().chain(&STOCK_ATTEMPTS).map(|[name, ..]| *name);
+    let names = names.chain(SEQUELS.iter().map(|[name, _]| *name));
     let readers = names.filter(|name| !["autocommit", "next commit", "outfile", "dumpfile"].contains(name));
     assert_eq!((&siege.answered, siege.exported()), (&readers.collect(), 0));
 }
