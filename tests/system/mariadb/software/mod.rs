@@ -155,7 +155,8 @@ async fn a_large_table_is_changed_under_load_as_the_documentation_says() {
     let recipe = recipe.replace("h=ledger.example,P=4400,u=synod,D=ledger", &place);
 
     // Only the new table has this column, so a row that is copied or written meanwhile shows when that was.
-    let recipe = recipe.replace("ADD INDEX", "ADD copied DATETIME(6) INVISIBLE DEFAULT NOW(6), ADD INDEX");
+    let change = "ADD copied DATETIME(6) INVISIBLE DEFAULT NOW(6), ADD INDEX (memo(20))";
+    let recipe = recipe.replace("MODIFY amount DECIMAL(20, 2)", change);
     run("sh", &["-c", &recipe]).await.ok();
     payments.wait_for_more(50).await;
     let ledger = payments.finish().await;
