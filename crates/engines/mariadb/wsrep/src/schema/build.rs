@@ -4,7 +4,7 @@
 //! undoes all of it. The statement takes effect only afterwards, when the server swaps the result in.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CString, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
@@ -16,7 +16,7 @@ use crate::server::waits::context_of;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::FAILED;
 use crate::sys::symbols::symbols;
-use crate::{Build, Method, NewTable, Step, Thread};
+use crate::{Build, Method, NewTable, Sql, Step, Thread};
 
 // The hints that enclose a copy. `ALTER IGNORE` sends no first one.
 const BEGIN_COPY: c_int = 51;
@@ -41,6 +41,50 @@ thread_local! {
     static COPY: Cell<Option<Opaque>> = const { Cell::new(None) };
     /// That of a copy whose end the provider has refused.
     static REFUSED_COPY: Cell<Option<Opaque>> = const { Cell::new(None) };
+    /// Is `Some` during [`prove_builds`], and then takes each hint with its handler.
+    static HINTS: RefCell<Option<Vec<(Opaque, c_int)>>> = const { RefCell::new(None) };
+    /// Whether that has found the numbers for locks to be right.
+    static KNOWS_LOCKS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Tries out the numbers for hints and locks. Call it after [`prove_waits`](crate::prove_waits).
+///
+/// No temporary table gets `PREPARE_FOR_RENAME`, but the server numbers its hints in a row, and that one lies between the others.
+pub fn prove_builds(sql: &mut Sql) -> Result<(), String> {
+    let mut run = |statement| sql.query(statement).map(drop).map_err(|error| error.to_string());
+    run("CREATE TEMPORARY TABLE mysql.synod_copy ENGINE = InnoDB SELECT 1 AS a")?;
+    HINTS.set(Some(Vec::new()));
+    let copied = run("ALTER TABLE mysql.synod_copy ADD b INT, ALGORITHM = COPY");
+    let hints = HINTS.take().unwrap_or_default();
+    copied.and(run("DROP TEMPORARY TABLE mysql.synod_copy"))?;
+    let mut rest = hints.into_iter().skip_while(|it| it.1 != BEGIN_COPY);
+    if !rest.next().is_some_and(|(copy, _)| rest.any(|it| it == (copy, END_COPY))) {
+        return Err("it tells InnoDB of a copy otherwise than the releases that Synod knows".into());
+    }
+    if !KNOWS_LOCKS.take() {
+        return Err("it numbers its metadata locks otherwise than the releases that Synod knows".into());
+    }
+    Ok(())
+}
+
+/// Takes a lock in the middle of a statement, and has the server name what each number stands for.
+fn knows_locks(thread: &Thread) -> bool {
+    let (server, names) = (symbols(), ["mysql", "synod_lock"].map(String::from));
+    let (mut request, mut duration) = (request_for(&names), 0);
+    if !lock_against_writes(thread, &names, Duration::ZERO) || !has_lock(thread, &names, READ_ONLY) {
+        return false;
+    }
+    let expected = [
+        (AGAINST_CHANGES, c"MDL_SHARED_UPGRADABLE"),
+        (READ_ONLY, c"MDL_SHARED_READ_ONLY"),
+        (AGAINST_WRITES, c"MDL_SHARED_NO_WRITE"),
+        (AGAINST_READS, c"MDL_SHARED_NO_READ_WRITE"),
+    ];
+    // SAFETY: the thread has this lock, and so its ticket. A name is a `LEX_STRING`, which begins with its C string.
+    unsafe {
+        let ticket = (server.find_ticket)(context_of(thread), request.as_mut_ptr().cast(), &mut duration);
+        expected.iter().all(|&(lock, name)| CStr::from_ptr(*(server.lock_name)(ticket, lock)) == name)
+    }
 }
 
 /// The current statement will make `table`. Without a `method`, InnoDB reads no rows for that.
@@ -76,7 +120,9 @@ pub(crate) fn in_place(own: impl FnOnce() -> bool) -> bool {
 
 /// Stands in for InnoDB's `extra`, which `own` calls.
 pub(crate) fn hint(handler: Opaque, what: c_int, own: impl FnOnce() -> c_int) -> c_int {
+    let is_proving = HINTS.with_borrow_mut(|it| it.as_mut().map(|it| it.push((handler, what))).is_some());
     match what {
+        BEGIN_COPY if is_proving => KNOWS_LOCKS.set(knows_locks(&Thread::current())),
         BEGIN_COPY => match begin() {
             Some(true) => COPY.set(Some(handler)),
             // The server ignores the answer to this hint, but looks for an interruption at each row.
@@ -117,17 +163,14 @@ fn has_lock(thread: &Thread, names: &[String; 2], lock: c_int) -> bool {
     unsafe { (symbols().owns_lock)(context_of(thread), OF_TABLE, database.as_ptr(), table.as_ptr(), lock) }
 }
 
-/// Keeps writers from a table until the thread's statement ends. Returns false if the server has raised an error instead.
-pub fn lock_against_writes(thread: &Thread, names: &[String; 2], patience: Duration) -> bool {
-    let ([database, table], server) = (c_names(names), symbols());
-    // An `MDL_request` has under 500 bytes.
-    let mut request = [0usize; 256];
-    let request = request.as_mut_ptr().cast();
-    // SAFETY: the server fills the request in, and keeps no pointer to it. The context is the current thread's.
+/// An `MDL_request` to keep writers from a table. It has under 500 bytes.
+fn request_for(names: &[String; 2]) -> Box<[usize; 256]> {
+    let ([database, table], mut request) = (c_names(names), Box::new([0; 256]));
+    let (place, database, table) = (request.as_mut_ptr().cast(), database.as_ptr(), table.as_ptr());
+    // SAFETY: the server fills the request in, and copies the names.
     unsafe {
-        let (database, table) = (database.as_ptr(), table.as_ptr());
-        (server.request_lock)(
-            request,
+        (symbols().request_lock)(
+            place,
             OF_TABLE,
             database,
             table,
@@ -135,8 +178,17 @@ pub fn lock_against_writes(thread: &Thread, names: &[String; 2], patience: Durat
             FOR_TRANSACTION,
             c"".as_ptr(),
             0,
-        );
-        !(server.acquire_lock)(context_of(thread), request, patience.as_secs_f64())
+        )
+    };
+    request
+}
+
+/// Keeps writers from a table until the thread's statement ends. Returns false if the server has raised an error instead.
+pub fn lock_against_writes(thread: &Thread, names: &[String; 2], patience: Duration) -> bool {
+    let mut request = request_for(names);
+    // SAFETY: the server keeps no pointer to the request. The context is the current thread's.
+    unsafe {
+        !(symbols().acquire_lock)(context_of(thread), request.as_mut_ptr().cast(), patience.as_secs_f64())
     }
 }
 
