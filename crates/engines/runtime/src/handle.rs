@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use synod_client::{Client, Confirmation, Credentials, PeerStore};
 use synod_config::Config;
-use synod_types::{Batch, Epoch, Level, MemberId, MemberKind, Outcome, Position, TxnId};
+use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -127,14 +127,18 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
-    /// What the store of each other member that can become the primary says of itself, if it answers within `wait`.
-    pub async fn peer_statuses(&self, config: &Config, wait: Duration) -> Vec<Option<StoreStatus>> {
+    /// What each store that a failover would go to says of itself, if it answers within `wait`. Those are the other voters' stores,
+    /// and barred ones only if there are no others.
+    pub async fn successor_statuses(&self, config: &Config, wait: Duration) -> Vec<Option<StoreStatus>> {
         let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
         let (Some(membership), Some(credentials)) = (membership, self.credentials()) else {
             return Vec::new();
         };
         let mut asking = JoinSet::new();
-        for id in membership.of_kind(MemberKind::Full).filter(|&id| id != self.member) {
+        let others = Vec::from_iter(membership.voting_stores().filter(|&id| id != self.member));
+        let is_barred = |id: &MemberId| membership.candidacy(*id).is_barred();
+        let are_all_barred = others.iter().all(is_barred);
+        for id in others.into_iter().filter(|id| are_all_barred || !is_barred(id)) {
             let address = config.addresses_of(id, &membership).map(|it| it.store.clone());
             let credentials = credentials.clone();
             asking.spawn(async move {

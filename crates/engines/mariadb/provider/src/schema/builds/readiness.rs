@@ -1,7 +1,7 @@
 //! Decides when the replicas have built enough for the primary to log its statement again.
 //!
 //! A replica without a finished build stands still at that record for as long as it needs. A failover must not wait for that,
-//! so one replica must be ready. This costs only time if it is wrong.
+//! so one replica that can succeed the primary must be ready. This costs only time if it is wrong.
 
 use std::time::{Duration, Instant};
 
@@ -96,7 +96,7 @@ impl Readiness {
     fn look(&mut self, provider: &'static ProviderState, thread: &Thread) -> Result<bool, ClientError> {
         let (runtime, config) = (provider.standing.runtime().expect("it is the primary"), &provider.config);
         let give_up = || ClientError::of_interruption(thread);
-        let asking = provider.tasks.spawn(runtime.peer_statuses(config, ANSWER_WAIT));
+        let asking = provider.tasks.spawn(runtime.successor_statuses(config, ANSWER_WAIT));
         let statuses = block_on_unless(asking, give_up)?.expect("asking does not panic");
         let peers = Vec::from_iter(statuses.into_iter().map(|it| Peer::of(it, self.first)));
         let has = |peer| peers.contains(&peer);

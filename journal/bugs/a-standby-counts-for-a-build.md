@@ -1,0 +1,11 @@
+# A standby counted for a build
+
+**Problem.** The primary lets a [build](../online-schema-changes.md) take effect once a replica is ready, so that no failover waits for it. It asked every other member. A ready standby was enough, though no failover goes to one, and a slow standby held the change up.
+
+**Cause.** Builds and standbys were written side by side. Reading the code showed it.
+
+**Fix.** Only the other voters' stores are asked, and barred ones only if there are no others.
+
+**Test.** `mariadb::schema::builds::a_standby_has_no_say_in_when_a_build_takes_effect`. No test covers barred members.
+
+**Cost.** A slow standby or barred member stands still at the second record until its build is done.
