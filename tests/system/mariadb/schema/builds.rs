@@ -63,7 +63,8 @@ async fn each_kind_of_build_takes_effect_beside_payments_on_all_members_and_in_a
     // The memos fill InnoDB's log of a rebuild quickly.
     let payments = cluster.pay_with(4, 7000).await;
     let mut session = cluster.connect_primary().await;
-    let child = "CREATE TABLE entries (id INT PRIMARY KEY, payment BIGINT REFERENCES payments (id))";
+    let child = "CREATE TABLE entries (id INT PRIMARY KEY, payment BIGINT REFERENCES payments (id));
+        INSERT entries VALUES (1, NULL)";
     session.query(format!("{PATIENT}; {child}")).await.unwrap();
     place.back_up(&cluster).await;
     let changes = [
@@ -269,4 +270,74 @@ async fn a_unique_key_is_built_while_rows_swap_its_values() {
             "member {member} has lost a build"
         );
     }
+}
+
+/// The server takes no lock on `near` or `slow` for this deletion, which reaches them as an update.
+#[tokio::test]
+async fn no_cascade_reaches_a_build_that_allows_no_writes() {
+    let cluster = mariadb(2).options(&["--lease", "5s"]).start().await;
+    let mut writer = cluster.connect_primary().await;
+    let tables = "CREATE TABLE root (id INT PRIMARY KEY); INSERT root VALUES (1);
+        CREATE TABLE far (id INT PRIMARY KEY, k INT UNIQUE REFERENCES root (id) ON DELETE SET NULL); INSERT far VALUES (1, 1);
+        CREATE TABLE near (id INT PRIMARY KEY, k INT UNIQUE REFERENCES far (k) ON UPDATE CASCADE); INSERT near VALUES (1, 1);
+        CREATE TABLE slow (id INT PRIMARY KEY, k INT REFERENCES near (k) ON UPDATE CASCADE); INSERT slow VALUES (1, 1);
+        SET lock_wait_timeout = 1";
+    writer.query(tables).await.unwrap();
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let changes = ["FORCE, LOCK = SHARED", "ADD INDEX (k, id), LOCK = SHARED", "FORCE, ALGORITHM = COPY"];
+    for (earlier, change) in changes.into_iter().enumerate() {
+        let mut session = cluster.connect(primary).await;
+        session.query(PATIENT).await.unwrap();
+        let deleting = async {
+            session.send(format!("ALTER TABLE slow {change}"));
+            session.flush().await.unwrap();
+            let builds = || cluster.output(store(primary)).matches("is being built").count();
+            wait_until("the build", async || builds() > earlier).await;
+            assert_eq!(error_of(&mut writer, "DELETE FROM root").await, Some(1205), "{change}");
+        };
+        keeping_from_build(&cluster, cluster.others(primary)[0], deleting).await;
+        assert_eq!(answer(session).await, None);
+    }
+    writer.query("DELETE FROM root").await.unwrap();
+    assert_eq!(ask(&mut writer, "SELECT COUNT(k) FROM slow").await, "0");
+    cluster.synod("verify").await.ok();
+}
+
+/// Runs `work` while the owner's lock keeps a replica from building the table `slow`.
+async fn keeping_from_build(cluster: &Cluster, replica: u8, work: impl Future<Output = ()>) {
+    let mut watcher = cluster.connect(replica).await;
+    watcher.query("SELECT id FROM slow; SET wsrep_sync_wait = 0; DO GET_LOCK('go', 600)").await.unwrap();
+    let hold = "LOCK TABLES slow WRITE; DO GET_LOCK('held', 0), GET_LOCK('go', 600), RELEASE_LOCK('held')";
+    let working = async {
+        wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0").await;
+        work.await;
+        drop(watcher);
+    };
+    tokio::join!(as_owner(cluster, replica, hold), working);
+}
+
+#[tokio::test]
+async fn a_standby_has_no_say_in_when_a_build_takes_effect() {
+    let cluster = mariadb(2).options(&["--lease", "5s", "--standbys", "1"]).start().await;
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TABLE slow (id INT PRIMARY KEY, k INT); INSERT slow VALUES (1, 1)").await.unwrap();
+    cluster.wait_until_settled().await;
+    let change = "SET max_statement_time = 60; ALTER TABLE slow ADD UNIQUE (k)";
+    keeping_from_build(&cluster, 3, async { drop(session.query(change).await.unwrap()) }).await;
+    assert!(definition(&cluster, 3, "slow").await.contains("UNIQUE"));
+    assert!([1, 2].iter().any(|&member| cluster.output(store(member)).contains("is being built")));
+}
+
+/// The snapshot keeps the deleted row in the primary's table, which a replica would have purged.
+#[tokio::test]
+async fn a_table_whose_rows_are_all_deleted_needs_no_build() {
+    let cluster = mariadb(1).options(&["--lease", "5s"]).start().await;
+    let (mut session, mut reader) = (cluster.connect(1).await, cluster.connect(1).await);
+    session
+        .query("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t; INSERT t VALUES (1)")
+        .await
+        .unwrap();
+    reader.query("BEGIN; SELECT * FROM u").await.unwrap();
+    session.query(format!("{PATIENT}; DELETE FROM t; ALTER TABLE t FORCE")).await.unwrap();
+    assert!(!cluster.output(store(1)).contains("is being built"));
 }

@@ -102,6 +102,15 @@ async fn a_power_cut_inside_the_copy_of_a_table_costs_no_rows() {
     assert_no_cut_costs_rows("ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
 }
 
+/// The replica has no marker until the swap.
+#[tokio::test]
+async fn a_power_cut_inside_a_build_costs_no_rows() {
+    let changes =
+        "SET max_statement_time = 3600; ALTER TABLE t ADD INDEX (memo(9)); ALTER TABLE t ADD v INT, FORCE;
+        ALTER TABLE t ADD w INT, ALGORITHM = COPY";
+    assert_no_cut_costs_rows(changes, 23).await;
+}
+
 /// No definition changes, so only the marker can say whether it has run.
 #[tokio::test]
 async fn a_power_cut_inside_a_truncation_costs_no_rows() {

@@ -229,7 +229,7 @@ fn original_definition(table: &NewTable) -> Option<Definition> {
     Definition::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)
 }
 
-fn has_rows(catalog: Catalog, table: &NewTable) -> bool {
+pub fn has_rows(catalog: Catalog, table: &NewTable) -> bool {
     let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
     let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
     let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };

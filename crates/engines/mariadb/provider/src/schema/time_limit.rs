@@ -19,6 +19,7 @@ pub const LIMIT: Duration = Duration::from_secs(1);
 const SMALL_WORK: Duration = Duration::from_secs(4);
 /// The time by the clock for small tables, in case the primary gets little of a processor.
 const SMALL_LIMIT: Duration = Duration::from_secs(8);
+const _: () = assert!(SMALL_LIMIT.as_secs() < 10, "writes may not stop for 10 s");
 /// A table is small if it is so in both ways. Its files lack the rows that InnoDB has yet to write.
 const LARGE_BYTES: u64 = 32 << 20;
 const LARGE_ROWS: u64 = 200_000;

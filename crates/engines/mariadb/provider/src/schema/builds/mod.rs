@@ -11,6 +11,7 @@
 //!
 //! There is one build at a time, and no other schema change runs meanwhile.
 
+mod parents;
 pub mod primary;
 mod readiness;
 pub mod replica;

@@ -5,15 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use synod_types::{Level, Position};
-use wsrep::{Build, Method, NewTable, Pass, Thread, Yielding};
+use wsrep::{Build, Pass, Thread, Yielding};
 
 use crate::client_error::{self, ClientError};
-use crate::commit::key_graph::LISTED_LENGTH;
 use crate::commit::sequencer::Sequencer;
-use crate::park::WAIT;
-use crate::rules::table_rules::{innodb_name, must_be_empty};
+use crate::rules::table_rules::{has_rows, must_be_empty};
 use crate::schema::builds::readiness::Readiness;
-use crate::schema::builds::{Stage, Verdict};
+use crate::schema::builds::{Stage, Verdict, parents};
 use crate::schema::{primary, time_limit};
 use crate::state::ProviderState;
 
@@ -42,8 +40,10 @@ thread_local! {
 /// Step 1, if the statement can be built beside the log and is worth it. Any other gets its time limit.
 pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) -> Result<(), ClientError> {
     let path = build.table.original.as_deref().expect("a build alters a table");
-    let is_wanted = is_possible(provider, thread, build) && time_limit::may_take_long(provider, thread, path);
-    if !is_wanted || (build.method == Method::Copy && !lock_parents(provider, thread, build.table)?) {
+    let is_wanted = is_possible(provider, thread, build) && time_limit::may_take_long(provider, thread, path)
+        // A replica that has purged the last deleted row would keep the table to itself, and so could not build.
+        && has_rows(provider.catalog(), build.table);
+    if !is_wanted || !parents::lock(provider, thread, build)? {
         time_limit::start(provider, thread, path, Pass::Rebuild);
         return Ok(());
     }
@@ -89,33 +89,6 @@ fn is_possible(provider: &ProviderState, thread: &Thread, build: Build) -> bool 
         && provider.standing.runtime().is_some_and(|runtime| runtime.level() >= Some(LEVEL))
         // A lookup would call the first record committed, whatever became of the build.
         && !primary::running(&provider.schema, |it| it.is_id_known)
-}
-
-/// A copy checks its rows against their parents, and its foreign keys are in force as soon as it exists. Each member has copied
-/// other rows at any position, so a write to a parent could succeed on one and fail on another.
-///
-/// Returns false if the parents are not known.
-fn lock_parents(provider: &ProviderState, thread: &Thread, table: &NewTable) -> Result<bool, ClientError> {
-    let children = Vec::from_iter(table.original.iter().chain([&table.path]).map(|it| innodb_name(it)));
-    let [database, name] = [1, -1].map(|part| {
-        let spelled = format!("REPLACE(SUBSTRING_INDEX(REF_NAME, '/', {part}), '@@@', '')");
-        format!("CONVERT(CONVERT(BINARY {spelled} USING filename) USING utf8mb4)")
-    });
-    let query = format!(
-        "SELECT REF_NAME, {database}, {name} FROM information_schema.INNODB_SYS_FOREIGN WHERE BINARY FOR_NAME IN ('{}')",
-        children.join("', '")
-    );
-    let cells = provider.catalog().look(move |sql| sql.cells(&query));
-    let Some(cells) = cells.filter(|it| it.iter().chain(&children).all(|name| name.len() < LISTED_LENGTH))
-    else {
-        return Ok(false);
-    };
-    for [_, names @ ..] in cells.as_chunks::<3>().0 {
-        if !wsrep::lock_against_writes(thread, names, WAIT) {
-            return Err(ClientError::new(thread.error(), "a parent table could not be locked"));
-        }
-    }
-    Ok(true)
 }
 
 /// Looks for a reason to stop a build, from another thread.

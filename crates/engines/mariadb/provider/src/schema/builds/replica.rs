@@ -12,7 +12,7 @@ use wsrep::{Applier, Build, Flags, Thread, Uncached, Yielding};
 use crate::apply;
 use crate::client_error::{self, ClientError};
 use crate::park::wait_up_to;
-use crate::schema::builds::{Current, Stage, Verdict};
+use crate::schema::builds::{Current, Stage, Verdict, parents};
 use crate::state::ProviderState;
 
 /// How far this applier's statement has got.
@@ -83,6 +83,10 @@ pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) ->
         Some(Builder::Starting { first, .. }) if build.allows_reads => Ok(*first),
         _ => Err(unneeded()),
     })?;
+    // Writes go on as soon as the primary has given up, and this build may have yet to notice.
+    if !parents::lock(provider, thread, build)? {
+        return Err(unneeded());
+    }
     let yielding = Yielding::begin(thread, || is_discarded(provider)).map_err(|_| unneeded())?;
     BUILDER.set(Some(Builder::Building { _yielding: yielding }));
     provider.schema.is_known_to_succeed.store(false, SeqCst);
