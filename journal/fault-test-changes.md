@@ -2391,7 +2391,12 @@ A long `ALTER TABLE` is now [built beside the log](online-schema-changes.md). Fo
 `operations/outages.rs`, `a_schema_change_that_crashes_the_primary_is_not_run_by_the_others`, `the_binlogs_end_is_not_beyond_what_the_next_read_sees`, and the harness's trial `held-up-schema`.
 
 `a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session_allows_it` now has a writer, since a copy that nobody waits for is no longer undone. It demands the same error, with `LOCK = EXCLUSIVE` and without.
-The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-up-writes.py` have become `no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows` and `a_small_tables_change_is_undone_by_the_clock_too`. *Check: pending*
+The scripts `failover-waits-for-a-schema-change.py` and `starved-primary-holds-up-writes.py` have become `no_failover_waits_for_a_build_and_no_crash_in_one_costs_the_rows` and `a_small_tables_change_is_undone_by_the_clock_too`.
+
+*Check:* the tests with `LOCK = EXCLUSIVE` are as strict as before, since they take the path that they took then. `held-up-schema` was played, and held. The test with a writer demands more than it did.
+The removal of the first script lost strictness, because its bug is open for any change that is not built. It is back with `LOCK = EXCLUSIVE` and nothing else changed, and showed 14.2 s without writes.
+Played as they were, the two scripts now show 0.0 s and 8.0 s, so those two cases are fixed. Their successors time nothing: the second would pass with any limit below a minute.
+So the build now fails unless that limit is below the 10 s that the script demanded.
 
 ## PostgreSQL's refusals, now that backups and limits work
 
@@ -2474,3 +2479,8 @@ On MariaDB and the row store no verdict or limit changes, and from one seed `wor
 A primary begins its first scrub about 10 s after it starts, and that switches to a new segment of WAL. If the store is frozen just then, no commit can be written, and
 `a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on` would wait in vain for one to reach the gate. This was reasoned, and not seen. The test now begins after that scrub.
 It also names every statement that was answered, and not only the first. Its statements and limits are as before. *Check: pending*
+### A replica's failed disk sets no rows aside
+
+`a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged.
+
+*Check:* stricter. Its faults, workload and other assertions are the same.

@@ -51,6 +51,26 @@ On 32 cores, before early commit, with 10 million rows and 5,000 payments a seco
 To see a rebuild wait, we stopped one replica's building thread, beside about 4,500 updated rows a second. A rebuild of 10 s then went on reading a block every second or two, as designed. Its swap was not timed.
 One of under 2 s had no block to stop at, so it waited at its end for 24 s, and its swap held up writes for 661 ms.
 
+## A second look
+
+Scripts then tried to break builds on three members, with early commit and regrouping. They and a reading found three bugs: [a cascade slipped into a build](bugs/cascade-slips-into-a-build.md), which made the members differ,
+[a standby counted](bugs/a-standby-counts-for-a-build.md), and [an emptied table could not be built](bugs/an-emptied-table-could-not-be-built.md). In all of the following, the members stayed the same.
+
+| Trial | What happened |
+|---|---|
+| 495 rebuilds and copies, with a stream of `KILL` that began near their end | 234 succeeded and had their column. 175 got 1317 and 86 lost their connection, and none of those had it |
+| The primary is cut off in a build, and commits a duplicate that is never chosen | No 1062 told of that row. The statement got no answer in 100 s. Since a deposed primary that is stuck behind the fence restarts, it loses its connection after 11 s |
+| A full disk, for an index, a rebuild and a copy | A replica loses its build, and runs the statement once it has room. On the primary the statement fails, and writes go on |
+| A power cut on a replica, at every eleventh disk operation of those three | It kept its rows. `a_power_cut_inside_a_build_costs_no_rows` takes longer steps |
+| Duplicates and `NULL`s that come and go, under a new unique key, primary key or `NOT NULL` | The statement succeeds, or gets 1062 or 1138 |
+| An open transaction removes a parent's key while an unchecked foreign key is built | Its commit gets 1213 |
+| `NOW(6)` as a default, `FULLTEXT`, versioning and `ORDER BY`, while a trigger writes the table | A restore across all 22 builds had the same rows, and so had a stock replica of the binlog. `RAND()` and a new `AUTO_INCREMENT` are refused |
+| Level 3, with and without a member of the last release | Nothing is built, and the changes succeed |
+
+`synod tail` shows such a statement twice, which the manual now says. A power cut on the primary was not tried.
+
+Each start now proves the numbers of the hints and locks, on a temporary table. The server only copies such a table, so the bits for a new index and the place of `inplace_alter_table` are left to the tests.
+
 ## Wrong guesses
 
 - We took the numbers of the hints that end a copy from memory of 10.11. Release 10.11.19 has one more in between, so each success was taken for a failure. The check before the swap refused it, as it should. The end is now a hint whose number is decades old.
