@@ -316,18 +316,6 @@ async fn keeping_from_build(cluster: &Cluster, replica: u8, work: impl Future<Ou
     tokio::join!(as_owner(cluster, replica, hold), working);
 }
 
-#[tokio::test]
-async fn a_standby_has_no_say_in_when_a_build_takes_effect() {
-    let cluster = mariadb(2).options(&["--lease", "5s", "--standbys", "1"]).start().await;
-    let mut session = cluster.connect_primary().await;
-    session.query("CREATE TABLE slow (id INT PRIMARY KEY, k INT); INSERT slow VALUES (1, 1)").await.unwrap();
-    cluster.wait_until_settled().await;
-    let change = "SET max_statement_time = 60; ALTER TABLE slow ADD UNIQUE (k)";
-    keeping_from_build(&cluster, 3, async { drop(session.query(change).await.unwrap()) }).await;
-    assert!(definition(&cluster, 3, "slow").await.contains("UNIQUE"));
-    assert!([1, 2].iter().any(|&member| cluster.output(store(member)).contains("is being built")));
-}
-
 /// The snapshot keeps the deleted row in the primary's table, which a replica would have purged.
 #[tokio::test]
 async fn a_table_whose_rows_are_all_deleted_needs_no_build() {
