@@ -227,9 +227,12 @@ CASES = [
     (
         "D16",
         "a wrong count",
-        lambda h: middle(h["write"], lambda w: w["pos"] and w["shape"] == "one request" and len(w["sql"]) > 4)[
-            "answers"
-        ].__setitem__(2, 99),
+        lambda h: middle(
+            h["write"],
+            lambda w: (
+                w["pos"] and w["shape"] == "one request" and len(w["sql"]) > 4 and isinstance(w["answers"][2], int)
+            ),
+        )["answers"].__setitem__(2, 99),
     ),
     ("D21", "a denial after a commit", lambda h: commit(h, "then a read").update(code=1290)),
     ("D21", "1180 without the ID", lambda h: commit(h, "one request").update(code=1180, text="")),
