@@ -83,7 +83,7 @@ pub struct Args {
 
     /// Send a payment's inserts before its updates, so that it holds the accounts for a shorter time
     // It is off so that the default payment stays the one that earlier figures were measured with. Use it to see what
-    // an application gains by that order. See journal/hot-rows.md.
+    // an application gains by that order. See journal/mariadb-hot-rows.md.
     #[arg(long)]
     pub inserts_first: bool,
 

@@ -130,7 +130,7 @@ fn find(lanes: &mut [Lane], row: u64) -> &mut Lane {
 
 impl Lanes {
     pub fn new(cores: usize) -> Self {
-        // On up to eight cores, spinning gains nothing: see journal/hot-rows.md.
+        // On up to eight cores, spinning gains nothing: see journal/mariadb-hot-rows.md.
         Self {
             buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(),
             spare_cores: (cores.saturating_sub(8) / 3).into(),
