@@ -102,3 +102,21 @@ At 8,000 a second for 60 s, most seconds had a p99 of 6 to 8 ms, and two had 45 
 ## Payment numbers
 
 Each thread of `synod load` still numbers its own payments. In an open loop the numbers rise with time anyway, for every system, so a shared counter would change only the closed loop.
+
+## A second reading
+
+Someone who did not write the lanes tried to break them, and found no bug. Three members shared four crowded cores. The scenes ran twice: once as built, where nobody spins on so few cores, and once with two waiters forced to spin.
+They were played by hand, and are not among the tests.
+
+- **Keys.** 40 sessions locked two rows of each of eight tables in random order, for 30 s and at three levels of isolation. They used partitions and subpartitions, index merges, joins, a stored function, `HANDLER`, `NOWAIT` and `SKIP LOCKED`.
+  The keys were spatial, prefix, hashed, extended, descending, `FULLTEXT` and foreign ones. There were about 2,700 deadlocks a run. No transaction took over 1.3 s, and each table's sum was that of the acknowledged changes.
+- **Interruptions.** A `KILL QUERY` or a `max_statement_time` that came 20 ms into a wait ended it at about 50 ms, when the waiter woke by itself. `SHOW EXPLAIN` was answered then too.
+- **Faults.** 400 sessions queued for three rows through five schema changes, `LOCK TABLES`, a `KILL` of each, two switchovers and three pauses. Those froze both other log nodes, the primary's own, and the whole primary. No link was cut.
+  All 24,456 and 10,012 acknowledged payments were there with the value that their client had read, no refused one was, and the members agreed. Writes never stopped for over 1.6 s while a majority ran.
+- **The new mode.** Apart from the lanes, each test of a table's mode asks whether it is one of the plain ones. So snapshots and the gate treat `Exclusive` as they treat `Locking`.
+
+The second run of faults fell from about 600 payments a second to under 20, and one payment took over 20 s. We suspected that each holder sat out a lane's 50 ms. But the holders were waiting for the log, at the gate after a `FOR UPDATE`,
+and the waiters were inside InnoDB. The same processes made about 500 a second once the cores were less crowded.
+
+`synod load` still counts latency from when a payment was due, retries and preparing included. Its check failed, as it should, when a payment was deleted during a run of calls, of prepared statements, of inserts first, or with reads.
+With `--read-percent`, an answered read also ends the *longest gap*, so such a run does not measure how long writes stopped.
