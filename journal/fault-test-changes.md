@@ -2484,3 +2484,8 @@ It also names every statement that was answered, and not only the first. Its sta
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged.
 
 *Check:* stricter. Its faults, workload and other assertions are the same.
+
+## The bytes that fill a hole are counted exactly
+
+`a_hole_is_filled_from_several_peers_that_each_have_a_part` required ten entries of 1,000 bytes to count as 10,000 to 12,000 bytes. That count includes each entry's size in memory,
+which has grown with the membership's new fields. The test now requires exactly the bytes of the ten missing entries. *Check: pending*

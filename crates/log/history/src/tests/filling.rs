@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use synod_segments::Seek;
-use synod_types::{Epoch, Slot};
+use synod_types::{Entry, Epoch, Slot};
 
 use super::cluster::*;
 use crate::Request;
@@ -23,7 +23,8 @@ fn a_hole_is_filled_from_several_peers_that_each_have_a_part() {
     let _peers = (cluster.add(B, &[(0, 15)]), cluster.add(C, &[(15, 30)]));
     cluster.run_for(SECOND);
     assert_eq!(a.holds(), WHOLE);
-    assert!((10_000..12_000).contains(&cluster.world.lock().bytes_filled));
+    let missing: usize = Log::of(3).entries[11..=20].iter().map(Entry::bytes).sum();
+    assert_eq!(cluster.world.lock().bytes_filled, missing as u64);
     assert_eq!(rounds(&cluster), 3);
 }
 
