@@ -70,6 +70,10 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
 
 /// Tries the next address whenever an attempt has failed or is slow. It fails once all have.
 async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    // On a busy thread each further task delays the result, and `keep_connecting` opens more connections meanwhile.
+    if let [only] = addresses[..] {
+        return TcpStream::connect(only).await;
+    }
     let (mut untried, mut attempts) = (addresses.into_iter(), JoinSet::new());
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     loop {
