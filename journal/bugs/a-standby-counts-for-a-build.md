@@ -6,6 +6,6 @@
 
 **Fix.** Only the other voters' stores are asked, and barred ones only if there are no others.
 
-**Test.** A script kept a standby from its build with a lock. The change got 1969 at its limit of 9 s before the fix, and succeeded in 0.3 s after it. No lasting test covers this yet.
+**Test.** `mariadb::schema::builds::a_standby_has_no_say_in_when_a_build_takes_effect`. No test covers barred members.
 
 **Cost.** A slow standby or barred member stands still at the second record until its build is done.

@@ -303,17 +303,29 @@ async fn no_cascade_reaches_a_build_that_allows_no_writes() {
     cluster.synod("verify").await.ok();
 }
 
-/// Runs `work` while the owner's lock keeps a replica from building the table `slow`.
+/// Runs `work` while the owner's lock keeps a replica from building the table `slow`. It would close anybody else's session.
 async fn keeping_from_build(cluster: &Cluster, replica: u8, work: impl Future<Output = ()>) {
-    let mut watcher = cluster.connect(replica).await;
-    watcher.query("SELECT id FROM slow; SET wsrep_sync_wait = 0; DO GET_LOCK('go', 600)").await.unwrap();
-    let hold = "LOCK TABLES slow WRITE; DO GET_LOCK('held', 0), GET_LOCK('go', 600), RELEASE_LOCK('held')";
+    let owner = async |sql: &str| as_owner(cluster, replica, sql).await;
+    cluster.connect(replica).await.query("SELECT id FROM slow").await.unwrap();
     let working = async {
-        wait_until("the lock", async || ask(&mut watcher, "SELECT IS_FREE_LOCK('held')").await == "0").await;
+        wait_until("the lock", async || owner("SELECT IS_FREE_LOCK('held')").await.stdout.trim() == "0")
+            .await;
         work.await;
-        drop(watcher);
+        owner("SET wsrep_sync_wait = 0; KILL IS_USED_LOCK('held'); DO GET_LOCK('held', 600), RELEASE_LOCK('held')").await.ok();
     };
-    tokio::join!(as_owner(cluster, replica, hold), working);
+    tokio::join!(owner("LOCK TABLES slow WRITE; DO GET_LOCK('held', 600), SLEEP(600)"), working);
+}
+
+#[tokio::test]
+async fn a_standby_has_no_say_in_when_a_build_takes_effect() {
+    let cluster = mariadb(2).options(&["--lease", "5s", "--standbys", "1"]).start().await;
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TABLE slow (id INT PRIMARY KEY, k INT); INSERT slow VALUES (1, 1)").await.unwrap();
+    cluster.wait_until_settled().await;
+    let change = "SET max_statement_time = 60; ALTER TABLE slow ADD UNIQUE (k)";
+    keeping_from_build(&cluster, 3, async { drop(session.query(change).await.unwrap()) }).await;
+    assert!(definition(&cluster, 3, "slow").await.contains("UNIQUE"));
+    assert!([1, 2].iter().any(|&member| cluster.output(store(member)).contains("is being built")));
 }
 
 /// The snapshot keeps the deleted row in the primary's table, which a replica would have purged.
