@@ -12,7 +12,8 @@ The likely cause is that the statement waited for a page, and that page for the 
 It now does so if any session is left that should have been closed. **That fix is from reasoning.** Six more runs did not hang, and in five scenes by hand, with a full redo log or `O_DSYNC` among them, the session was closed without the fix.
 
 `nor_does_it_restart_if_it_learns_that_too_late_for_its_client` failed once in six runs on crowded cores. The log had not chosen its commit, which the test takes for granted. The client's 1180 and the restart were both right.
-Why that commit was not in the log has not been found.
+It and its twin then failed 3 times in 128 on four crowded cores. In the two logs that were read, the replica had only just started. By the code, the pacer then holds a batch back until the next news of that replica, and a frozen follower sends none.
+The tests now let the replica catch up first.
 
 ## What held
 

@@ -2489,3 +2489,8 @@ It also names every statement that was answered, and not only the first. Its sta
 
 `a_hole_is_filled_from_several_peers_that_each_have_a_part` required ten entries of 1,000 bytes to count as 10,000 to 12,000 bytes. That count includes each entry's size in memory,
 which has grown with the membership's new fields. The test now requires exactly the bytes of the ten missing entries. *Check: pending*
+
+## The two tests of a deposed primary whose commit is chosen let the replica catch up first
+
+They need the commit to reach the leader's log, and [the pacer could hold it back](checking-early-commit.md). They now wait until the cluster has settled, and commit twice more, before the freeze.
+Their assertions and limits are the same. *Check: pending (the pacer)*

@@ -416,6 +416,9 @@ async fn depose_with_a_commit_that_is_chosen(is_heard_in_time: bool) {
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let old = cluster.primary().await;
     let mut session = cluster.connect(old).await;
+    // A primary whose replica was behind at its last commit would hold the next one back from the log.
+    cluster.wait_until_settled().await;
+    session.query("INSERT INTO t VALUES (0); DELETE FROM t").await.unwrap();
     session.query("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
     let endings = || cluster.output(store(old)).matches("no longer primary").count();
     let (before, follower) = (endings(), log(cluster.others(old)[0]));
