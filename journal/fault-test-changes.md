@@ -29,6 +29,9 @@ Many changes were weaker as first made, and their entries say how that was put r
 - In `backup::replaying` the owner sets the new user's password, which that user once did (9f817d8).
 - `backup::voids` gives no order while every store restarts. The simulator drops a pause that begins within another (2cf18e8), and its operator vouches in more cases (2c3895e).
 - The test of a MariaDB backup beside schema changes pauses 500 ms between them, since the comparison starves without that (2315df9f).
+- No attempt to get past MariaDB's gate runs with `O_DSYNC`, or while InnoDB is urged to write pages (dc595f54, a4fbf2c4).
+- Seven tests of the row store's cold reads skip themselves unless `/var/tmp` is on ext4, XFS or Btrfs (d0bc6bc8).
+- No test reaches the PostgreSQL library's own refusals of `wal_level` and of having no workers.
 
 ## The simulator and the scripted tests
 
@@ -2372,7 +2375,7 @@ Its 1033 shows that the server takes 80 zeros for damage, and `t` is still open 
 ## Early commit on MariaDB
 
 **`traps::neither_kill_nor_a_timeout_nor_a_shutdown_gives_a_false_answer_to_a_commit`** read the table on the primary while four commits waited for frozen log nodes, and demanded no rows.
-InnoDB now has those rows, and the answer is held back. So the test demands that the read is still unanswered after 400 ms, and that every row which it gets in the end is committed.
+InnoDB now has those rows, and the answer is held back. So the test demands that the read is seen waiting, and that every row which it gets in the end is committed.
 
 **`commits::sessions_that_commit_on_their_own_threads_lose_no_payment_in_a_failover`** no longer looks for the message that the committer's thread is off, since there is no such thread. Its faults and its check of the ledger are as before.
 `first_steps::the_example_of_mariadbs_settings_takes_effect` has lost the same assertion. The unit tests of lending and of counting hot rows went with that code.
@@ -2383,9 +2386,13 @@ InnoDB now has those rows, and the answer is held back. So the test demands that
 Their scene cannot have those settings, since it needs writes that are answered at once, and a page that waits for the fence stops those. One run hung in that way.
 `so_does_a_statement_that_commits_nothing` now has both settings, fills the redo log as well, and demands the right rows without a rebuild.
 
-The sieges have also gained 17 attempts, and now count rows that come before an error as a leak. *Check: pending*
+The sieges have also gained 17 attempts, and now count rows that come before an error as a leak.
 
-### Tests that need a change to hold up all writes now say `LOCK = EXCLUSIVE`
+*Check: made up for, in the main.* With `no-fence` planted, `so_does_a_statement_that_commits_nothing` failed three times of three, since its statement did not end with a lost connection. It passed with the fence.
+The sieges are stricter, and each new attempt must leak when the gate is taken out. One loss remains: a4fbf2c4 gave the test with `O_DSYNC` a scene of its own, with one commit and no readers.
+So no attempt to get past the gate runs with `O_DSYNC`, with `innodb_flush_log_at_trx_commit = 1`, or while InnoDB is urged to write pages.
+
+## Tests that need a change to hold up all writes now say `LOCK = EXCLUSIVE`
 
 A long `ALTER TABLE` is now [built beside the log](online-schema-changes.md). Four tests used one only to keep a change running, so each has got `LOCK = EXCLUSIVE`, which is never built. Nothing else in them has changed:
 `operations/outages.rs`, `a_schema_change_that_crashes_the_primary_is_not_run_by_the_others`, `the_binlogs_end_is_not_beyond_what_the_next_read_sees`, and the harness's trial `held-up-schema`.
@@ -2429,21 +2436,23 @@ The runbook test of force fills the log with random letters in place of as many 
 On PostgreSQL the test of strong reads shows only that `synod_position()` and `synod_wait()` work, since the bridge calls them before each read, even on the primary. For the same reason
 the general test of a deposed primary cannot show a missing confirmation there. `postgres::gate` does.
 
-`a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged. *Check: pending*
-
-### The SQL fuzzer knows that a deposed MariaDB primary may restart
+## The SQL fuzzer knows that a deposed MariaDB primary may restart
 
 Seed 77102 failed only because a primary that was cut off warned that it restarts its server, which early commit does by design. That one warning is now explained, and only
 in the output of a store that has also said that it is no longer primary. The members' rows are compared as before.
 
-*Check: pending*
+*Check: sound,* by reading 299a6905. Only that whole sentence is excused, so a restart for any other reason is still a finding, and so are rows that are set aside after it.
+The fuzzer cannot tell whether the restart was needed. `escapes::a_switchover_under_load_restarts_nothing` and the two tests of a commit that was chosen do that.
+
 ## The applier's deadlock, now that rows are regrouped
 
 `an_applier_that_loses_a_deadlock_to_a_reader_tries_again` needs an applier that holds one table while it waits for the next. Its three inserts are now [regrouped](applying-payments.md) into one statement,
 which opens its tables together. So the applier lost no deadlock, and the test waited in vain.
 
 The test now plays its scene twice, and each must bring a new deadlock. The first transaction also changes a key in each table, and so is applied as it was logged. The second does that in two tables only.
-It is regrouped, and loses after its early part has inserted a row. The assertions and limits are the same. *Check: pending*
+It is regrouped, and loses after its early part has inserted a row. The assertions and limits are the same.
+
+*Check: stricter,* by reading 12204f85. It demands two deadlocks where it demanded one, and still no restart and equal rows. Nothing asserts that the second transaction is in fact regrouped.
 
 ## A removal of a file is one crash point in MariaDB, and was two
 
@@ -2452,7 +2461,11 @@ Both of the shim's counted as crash points. Now only the last does. No test's co
 
 No file was removed between those two points, so a kill at either left the same files. The shim still sees each removal, each renaming, and the sync of the folder after them.
 So a sweep that tries every point, and the harness's random kills, reach the same states as before. A sweep with a stride, as in `schema::power_cuts` and `schema::last_copy`,
-tries the same share of the points, but other ones after the first removal. Any change in the number of syncs does that too. We judge the tests to be as strict as they were. This comes from reading the code. *Check: pending*
+tries the same share of the points, but other ones after the first removal. Any change in the number of syncs does that too. We judge the tests to be as strict as they were. This comes from reading the code.
+
+*Check: as strict,* by a second reading. The library's `unlink` calls `unlinkat`, where the shim has a crash point. Its `rename`, `fdatasync` and `write` go to the next library, and its `pwrite64` calls `pwrite`.
+The shim has all four. Between the two former points the library only stopped the purge, before it removed the log of schema changes.
+
 ## Log-only members and standbys
 
 **`wait_until_settled`** no longer waits for a log-only member to apply the log. **The simulator** leaves standbys out of its majorities, and expects no rows of a log-only member.
@@ -2463,7 +2476,11 @@ tries the same share of the points, but other ones after the first removal. Any 
 **After a force, the simulator's operator adds full members before log-only ones.** Seed 280000002636 asked for a second log-only member beside two full ones, which is refused by design, and called that no progress.
 All members must still join. Seeds without log-only members keep their order.
 
-**`donors_without_room_for_a_copy_...`** has a sparse file as large as its disk, in place of 15 TiB. **The cold reads' tests** [fit themselves to the machine](cold-reads.md#on-other-machines). *Check: pending*
+**`donors_without_room_for_a_copy_...`** has a sparse file as large as its disk, in place of 15 TiB. **The cold reads' tests** [fit themselves to the machine](cold-reads.md#on-other-machines).
+
+*Check: the donors' test is as strict,* by reading d0bc6bc8. A copy of that file still cannot fit, and the test still demands two streams.
+*The cold reads' tests are weaker on some machines.* Seven pass without running unless `/var/tmp` is on ext4, XFS or Btrfs, and a container's overlay is none of those. The test runner hides their notice of that.
+Two of them are about damaged or wrong rows. Under a limit below 20,000 descriptors, the test of open files opens only an eighth of that limit. On ext4 with 20,000 descriptors, all run as before.
 
 ## The outside check on PostgreSQL
 
@@ -2473,13 +2490,20 @@ On MariaDB and the row store no verdict or limit changes, and from one seed `wor
 - MariaDB's deck has three more scenes, of online builds, so a seed now shuffles it differently. `--without builds,failovers-in-builds,crashes-in-builds` gives the former order.
 - `PANIC`, and a child's end by signal 6 or 11, count as crashes.
 
-[The list](../tests/outside/PROMISES.md#postgresql) says where PostgreSQL is held to less. *Check: pending*
+[The list](../tests/outside/PROMISES.md#postgresql) says where PostgreSQL is held to less.
+
+*Check: as strict on MariaDB and the row store,* by reading 1d07c1b4 and 6a8327e6. `dialects.py` has their former statements, timeouts and rules for which reads are strong. Each new exception needs PostgreSQL or a log-only member.
+The list leaves out three things about PostgreSQL. An entry's rows are taken from the clients' own record, so they prove nothing about the log. The workload takes extra locks to make its order serial, and `deadlock_timeout` is 10 ms.
+
 ## The test of PostgreSQL's gate waits for the first scrub
 
 A primary begins its first scrub about 10 s after it starts, and that switches to a new segment of WAL. If the store is frozen just then, no commit can be written, and
 `a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on` would wait in vain for one to reach the gate. This was reasoned, and not seen. The test now begins after that scrub.
-It also names every statement that was answered, and not only the first. Its statements and limits are as before. *Check: pending*
-### A replica's failed disk sets no rows aside
+It also names every statement that was answered, and not only the first. Its statements and limits are as before.
+
+*Check: as strict,* by reading 13436b1e and b98a650f. The same statements must be held for the same 2 s. `no_vacuum_function_or_failed_transaction_opens_the_gate` waits for the scrub too.
+
+## A replica's failed disk sets no rows aside
 
 `a_replica_whose_disk_fails_in_a_schema_change_starts_no_dispute` has one more assertion: no rows are set aside as diverged.
 
@@ -2488,9 +2512,28 @@ It also names every statement that was answered, and not only the first. Its sta
 ## The bytes that fill a hole are counted exactly
 
 `a_hole_is_filled_from_several_peers_that_each_have_a_part` required ten entries of 1,000 bytes to count as 10,000 to 12,000 bytes. That count includes each entry's size in memory,
-which has grown with the membership's new fields. The test now requires exactly the bytes of the ten missing entries. *Check: pending*
+which has grown with the membership's new fields. The test now requires exactly the bytes of the ten missing entries.
+
+*Check: stricter,* by reading fd65196e. The old range would have let one entry be counted twice. It no longer shows that `Entry::bytes` is near an entry's real size, since both sides now use that.
 
 ## The two tests of a deposed primary whose commit is chosen let the replica catch up first
 
 They need the commit to reach the leader's log, and [the pacer could hold it back](checking-early-commit.md). They now wait until the cluster has settled, and commit twice more, before the freeze.
-Their assertions and limits are the same. *Check: pending (the pacer)*
+Their assertions and limits are the same.
+
+*Check: as strict,* by reading d62ee45d. The table is empty again before the commit, so the final count of 1 still proves that it was chosen. The answer and the absence of a restart are demanded as before.
+That the pacer caused the failures is reasoned from the code, and was not seen.
+
+## Changes since 5fdec1c4 that had no entry
+
+These come from comparing the tests with this file, as far as d62ee45d. The reviewer wrote none of them, and judged by reading.
+
+- **The test of PostgreSQL's gate** has a lease of 3 s in place of the default, so that the primary does not change while it sets up (4a9ae214). Its reader begins with `synod_role()` in place of a row.
+  *Check: as strict.* That answer needs a confirmation too, so the reader's next statement still shows that one is not used twice.
+- **The known bugs' scripts** no longer take "the schema change at position N is being built" for an alarm (93773097). *Check: as strict.* Only the notice that a build has begun has those words.
+- **`a_large_table_is_changed_under_load_as_the_documentation_says`** replaces the change in the manual's recipe with its own, since its table has no `amount` (54759e32).
+  *Check: as strict.* It adds the same column and index as before. The recipe's own `MODIFY` is not run.
+- **The slow table of `schema::builds`** has 20,000 rows in place of 80,000, and its foreign key no longer cascades (2e6e7c6e). *Check: it lost the cascade,* which `no_cascade_reaches_a_build_that_allows_no_writes` now tries.
+- **`a_build_does_not_wait_for_a_standby`** has half as long (c7bfe9b4). *Check: stricter.*
+- **`a_standby_has_no_say_in_when_a_build_takes_effect`** was removed because it passed without its fix (39fe7aa2). It is back unchanged, and `keeping_from_build` no longer rests on a session that the replica may close (beec3f00). *Check: stricter.*
+- **The outside check's doctor** spoils only an answer that is a count, for D16 (110d5fdb). *Check: as strict.* The checker must still notice it.
