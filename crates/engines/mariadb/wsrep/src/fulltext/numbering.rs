@@ -174,6 +174,14 @@ fn search(memory: &Memory, table: usize) -> Option<Places> {
             }
         }
     }
+    choose(found)
+}
+
+/// Other objects can look like a cache by chance. So a way that has passed the check of the sizes too goes before those that have not.
+fn choose(mut found: Vec<Places>) -> Option<Places> {
+    if found.len() > 1 {
+        found.retain(|it| it.size_at_saving.is_some());
+    }
     found.pop().filter(|_| found.is_empty())
 }
 
@@ -193,6 +201,16 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_chance_likeness_does_not_hide_the_way_and_two_good_ways_give_none() {
+        let way = |cache, size_at_saving| Places { fulltext: 63, cache, next: 32, size_at_saving };
+        let chosen = |found| choose(found).map(|it| it.cache);
+        assert_eq!(chosen(vec![way(1, None), way(2, Some(28)), way(4, None)]), Some(2));
+        assert_eq!(chosen(vec![way(2, None)]), Some(2));
+        assert_eq!(chosen(vec![way(2, None), way(4, None)]), None);
+        assert_eq!(chosen(vec![way(2, Some(28)), way(4, Some(17))]), None);
+    }
 
     #[test]
     fn a_word_that_is_left_from_an_earlier_handler_is_not_taken_for_the_way() {
