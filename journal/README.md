@@ -146,7 +146,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
-- [outside-runs](outside-runs.md): every run of the outside check up to 0f3f3aec, and what broke
+- [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise

@@ -18,13 +18,13 @@ A SQLSTATE that has no number breaks "only documented errors". The port was writ
 
 ## That it can fail
 
-Each run had three members and under half a minute of faults.
+Each run had three members, seed 2, and one or two faults.
 
 | Build | Broken |
 |---|---|
 | 3394f2f1 with the planted bug `no-gate` | B1, B2, B6, B9, B15 and seven more: acknowledged commits were missing, and reads showed what was never agreed |
 | 3394f2f1 with `no-barrier` | D37: a deposed primary had written unchosen WAL, and was rebuilt |
-| 46296382, with no planted bug | B3, B10, D7 and D15: a replica's snapshot lacked commits below the position that it reported. 7b860d7b had made those positions exact by the time of the next run, which found none |
+| 46296382, with no planted bug | B3, B10, D7 and D15: a replica's snapshot lacked commits below the position that it reported. (D28 broke too, by a mistake in the check's own SQL.) 7b860d7b had made those positions exact by the time of the next run, which found none |
 
 ## What the check had missed on MariaDB
 

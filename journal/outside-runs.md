@@ -1,4 +1,4 @@
-# Runs of the outside check up to 0f3f3aec
+# Earlier runs of the outside check
 
 The latest runs are in [its results](../tests/outside/RESULTS.md), and the numbers are those of [its promises](../tests/outside/PROMISES.md). "The README" is the project's, as it was then.
 
@@ -488,3 +488,31 @@ But `DESCRIBE`, `SHOW COLUMNS`, `SHOW INDEX` and `CREATE TABLE ... LIKE` still s
 
 **By hand, D15 broke,** as it does at da5c29de. If the primary cannot look up a table's `.TRG` file as it opens the table, it commits inserts without their trigger, and goes on doing so after the fault has ended.
 All members get those rows. A link to itself shows it, and so does an `EIO` injected into `access`. Without the fault the trigger runs. No run of the check showed it. It has [since been fixed](bugs/failing-disk-hides-a-trigger.md).
+
+## At 575cbd70 and 7aa95c17: before early commit
+
+Two ran at a time, each on four cores of a busy 32-core machine, at a load average of about 30 to 170. **All had `--lease 3`, so they do not show that a failover takes under a second.**
+Each run was made once, and the check was not changed. Each played every fault of its engine, the hostile ones too: 58 on MariaDB, and 43 on the row store.
+
+| build | engine | members | seed | seconds | faults in sum | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 7aa95c17 | mariadb | 3 | 9202 | 690 | 63 | 61,512 | 3.69 s | B14 D37 |
+| 7aa95c17 | mariadb | 5 | 9201 | 740 | 86 | 40,993 | 2.22 s | D37 |
+| 7aa95c17 | rowstore | 3 | 9203 | 290 | 46 | 54,621 | 2.87 s | none |
+| 7aa95c17 | rowstore | 5 | 9204 | 320 | 48 | 52,661 | 2.14 s | none |
+| 575cbd70 | mariadb | 3 | 9101 | 900 | 86 | 63,183 | 2.81 s | D28 D37 |
+| 575cbd70 | mariadb | 5 | 9102 | 900 | 73 | 44,186 | 2.34 s | D37 |
+| 575cbd70 | rowstore | 3 | 9104 | 420 | 67 | 57,757 | 2.71 s | none |
+| 575cbd70 | rowstore | 5 | 9103 | 420 | 64 | 64,061 | 2.06 s | none |
+
+No acknowledged commit was lost, no read or lookup was wrong, and all members ended with the same rows. The writes are the recording clients'. `synod load` made 300 payments a second beside them.
+
+| cause, all on MariaDB | broke | a [known issue](../docs/known-issues.md) |
+|---|---|---|
+| A former primary had finished a schema change that became void, and was rebuilt: 2, 3, 7 and 4 times, in the table's order | D37 | yes |
+| Seed 9202: a kill beside a follower of three at 400 ms a sync stopped writes for 3.69 s, with 55% of the cores idle | B14 | yes |
+| Seed 9101: 0.1 s into `failed-sync` a `CREATE TABLE` got error 27, MariaDB's own for a sync that has failed. It took no effect, its ID read `aborted`, and the store exited | D28 | no. The check excuses that error only in a power cut, and was left as it is |
+
+- The slow follower cost 2.5 to 2.9 s in the other runs with three members. That is within this lease, and would not be within the default one.
+- 8 to 12 alarms in each run on MariaDB came after a crash in the middle of a schema change, and were [excused](../tests/outside/README.md#how-to-read-it).
+- PostgreSQL was not run: this check did not speak its protocol.
