@@ -4,11 +4,31 @@ With early commit, a row is locked only while its transaction runs. The hottest 
 so 30,000 a second leave each of its holders **182 µs, hand-over included**, and 20,000 leave 275.
 
 **The aim was 20,000 at a p99 of 10 ms, and it was missed: the cluster held 8,000 for 60 s, at 7.6 ms.** With the inserts first it held
-11,000 for 25 s, at 8.4 ms. Neither came from a search, but 10,000 and 12,000 both failed.
+11,000 for 25 s, at 8.4 ms. Neither came from a search, but 10,000 and 12,000 both failed. [Later searches](#the-main-number) found a median of 8,200.
 
 Unless it says otherwise, a figure is one run of 2 or 3 s, in a closed loop of 256 connections. Three members and the client shared 32 virtual cores of an
 AMD EPYC of family 25, with `bench/peers/innodb.cnf`. Every payment was checked. Equal runs differ by about 4%. A star marks a sitting in which the host took two to five cores.
 a7bce0e6 has the switches.
+
+## The main number
+
+These are all the searches, in order, by `bench/run --rows main --runs 1`. The three systems took turns on 32 virtual cores of an AMD EPYC of family 25, with the script and load generator of c7bfe9b4.
+No search failed its checks. [runs.txt](../bench/results/runs.txt) has the whole lines.
+
+| | c7bfe9b4 | 0f3f3aec, before early commit | Galera |
+|---|--:|--:|--:|
+| The search began at | 8,500 | 2,000 | 2,200 |
+| **Held p99 ≤ 10 ms for 60 s** | **8,610, 8,200, 7,440** | 2,670, 2,540, 3,240 | 2,200, 2,200, 2,800 |
+| p99 at that rate, ms | 9.0, 8.1, 5.9 | 5.6, 4.8, 9.3 | 6.7, 5.8, 9.0 |
+| Held for a probe of 2 s | 9,040, 8,200, 8,610 | 3,580, 2,540, 3,240 | 2,940, 2,940, 2,800 |
+| Closed loop | 10,500, 8,948, 9,484 | 3,959, 3,510, 4,218 | 3,128, 3,499, 3,358 |
+| The primary's CPU for a payment, µs | 764, 775, 752 | 1,965, 2,043, 1,744 | 1,078, 930, 986 |
+| Stolen by the host, s | 10, 2, 2 | 4, 1, 0 | 7, 13, 1 |
+
+- The median is 3.1 times the old build's and 3.7 times Galera's, and the worst run is over twice the best of either. That is the gain of all changes between the two commits together.
+- It is far below 30,000. But one plain MariaDB without replicas made only about 12,600 a second in a closed loop on this kind of machine, so most of the gap is the server's own.
+- Galera's two low searches are those in which the host took most. Against its best, the median is 2.9 times as high.
+- The third search of c7bfe9b4 fell from 8,610 to 7,440, where its p99 was only 5.9 ms. That suggests that [a bad second](#the-tail) ended the higher rates, but their output was not kept.
 
 ## The roofline
 

@@ -75,3 +75,32 @@ These come from the same runs, **before the second wrong guess was fixed,** so t
 | Point reads on 64 connections, of which only ours are strong | 32,085, 33,149, 36,068 | 46,683, 45,152, 46,909 | 0.71 |
 
 So round trips miss their goal too, which is to be no slower. The step from about 970 to 1,330 is probably the keyed gate's gain, but the two figures are from different sittings.
+
+## The main number
+
+**Synod held 2,090 a second, against a goal of 12,000 and stock quorum commit's 2,200.** This is 47005a8a with `bench/run --rows main --runs 1`, on 32 virtual cores of an AMD EPYC of family 25.
+Three searches of each were planned, and time allowed only these, in this order. None failed its checks, which for Synod include `synod verify`. Stock's [three earlier searches](before-early-commit.md) found 1,900 to 2,200.
+
+| | Synod | Stock | Synod |
+|---|--:|--:|--:|
+| The search began at | 6,000 | 2,000 | 6,000 |
+| **Held p99 ≤ 10 ms for 60 s** | **2,090** | **2,200** | **2,090** |
+| Connections | 1,000 | 32 | 1,000 |
+| p50, p99 and p99.9 at that rate, ms | 3.5, 8.8, 19 | 1.9, 9.1, 79 | 3.4, 9.2, 21 |
+| Held for a probe of 2 s | 2,800 | 2,310 | 2,800 |
+| Closed loop on 64 connections | 9,395 | 3,017 | 9,332 |
+| The primary's CPU for a payment, µs | 1,231 | 816 | 1,207 |
+| Stolen by the host, s | 3 | 0 | 6 |
+
+We expected about 6,000, since an earlier build had held that for 12 s on 32 connections. On 1,000 connections the median latency rises long before the server is full:
+
+| Offered to Synod, in both searches | p50, ms | p99, ms |
+|---|--:|--:|
+| 1,420, in probes | 2.7, 3.1 | 5.1, 8.6 |
+| 2,420, stopped after 33 and 16 s | 4.3, 4.7 | 12, 19 |
+| 2,800, stopped after 15 s | 5.0, 5.0 | 15, 16 |
+| 4,570, in probes | 6.1, 6.6 | 14, 14 |
+| 5,550, in probes | 6.7, 139 | 71, 286 |
+
+In the same searches, closed loops of 2 s on 32 connections made 9,160 and 7,701 a second, at a p99 of 9.3 and 12.6 ms. So the number of connections is the first suspect, but the cause was not traced.
+The next step is to offer one rate over 32 and over 1,000 connections, with and without turns.
