@@ -6,12 +6,13 @@ from collections import defaultdict
 from contextlib import suppress
 
 from systems import SYSTEMS, Synod
-from work import P99_LIMIT_MS, PAYMENTS
+from work import P99_LIMIT_MS, PAYMENTS, POOL
 
 BEGIN, END = "<!-- bench/run writes from here -->", "<!-- to here -->"
 PAGE, PLOT = "benchmarks.md", "benchmarks.png"
 # A commit's hash may happen to read as a number.
 NOT_NUMBERS = {"commit"}
+SPREAD = ["Worst", "Median", "Best", "Connections"]
 
 
 def to_line(result):
@@ -72,19 +73,27 @@ def payment_tables(groups):
         stolen = ", ".join(str(run["stolen"]) for run in sorted(runs, key=lambda run: run["rate"]) if "stolen" in run)
         return [title, count(runs), *spread, *details, stolen]
 
-    def unlimited(title, runs):
+    searches = {title: [run for run in runs if "seconds" in run or "failed" in run] for title, runs in groups.items()}
+    rows = [limited(title, runs) for title, runs in searches.items() if runs]
+    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
+    open_loop = [
+        f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {distinct(groups.values(), 'seconds')} s.",
+        table(["Payments a second", "Runs", *SPREAD, *details], rows),
+    ]
+    return (open_loop if rows else []) + closed_loop_table(groups, "Payments")
+
+
+def closed_loop_table(groups, unit="Transactions"):
+    has_pool = bool(distinct(groups.values(), "pool"))
+
+    def line(title, runs):
         rates = [run.get("max", 0) for run in runs]
         spread = [f"{rate:,}" for rate in (min(rates), statistics.median_low(rates), max(rates))]
-        return [title, *spread, *cells(median_run(runs, "max"), max_conns=",", max_p99=".1f", max_lag=".2f")]
+        pool = cells(median_run(runs, "pool"), pool=",") * has_pool
+        return [title, *spread, *cells(median_run(runs, "max"), max_conns=",", max_p99=".1f", max_lag=".2f"), *pool]
 
-    spread, seconds = ["Worst", "Median", "Best", "Connections"], distinct(groups.values(), "seconds")
-    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
-    return [
-        f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {seconds} s.",
-        table(["Payments a second", "Runs", *spread, *details], [limited(*group) for group in groups.items()]),
-        "Closed loop: the highest rate at any latency.",
-        table(["Payments a second", *spread, "p99, ms", "Lag, s"], [unlimited(*group) for group in groups.items()]),
-    ]
+    header = [f"{unit} a second", *SPREAD, "p99, ms", "Lag, s"] + [f"Median with {POOL} connections"] * has_pool
+    return ["Closed loop: the highest rate at any latency.", table(header, [line(*group) for group in groups.items()])]
 
 
 def round_table(groups):
@@ -131,6 +140,7 @@ def markdown(results):
     )
     parts = [setting, f"![The highest rates within the limit]({PLOT})"]
     sections = [(row, work.title, payment_tables) for row, work in PAYMENTS.items()]
+    sections += [("oltp", "sysbench's oltp_read_write", closed_loop_table)]
     sections += [("round", "One round of the log", round_table), ("steady", "A steady run", steady_tables)]
     for row, title, tables in sections:
         if groups := by_system(results, row):

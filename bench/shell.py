@@ -17,11 +17,13 @@ class Failure(Exception):
     """A system did not start, did not finish its work, or gave a wrong answer."""
 
 
-def say(line):
+def say(line: str) -> None:
     print(line, file=sys.stderr, flush=True)
 
 
-def run(*command, good_exits=(0,), patience=PATIENCE_SECONDS, **environment):
+def run(
+    *command: object, good_exits: tuple[int, ...] = (0,), patience: float | None = PATIENCE_SECONDS, **environment: str
+) -> str:
     """Returns what the command printed."""
     command = [str(word) for word in command]
     try:

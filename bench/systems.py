@@ -1,6 +1,7 @@
 """The systems under test. Each runs on loopback, and knows how to start, stop, and be asked about its replicas."""
 
 import tempfile
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,7 +14,8 @@ HOST, LOGIN = "127.0.0.1", "bench"
 class System:
     title = None
     protocol = "mysql"
-    members = (1, 2, 3)
+    members: tuple[int, ...] = (1, 2, 3)
+    primary = 1
 
     def __init__(self, folder, options):
         self.folder, self.options = folder, options
@@ -39,8 +41,30 @@ class System:
         login = [f"--{option}={LOGIN}" for option in ("user", "password", "database")]
         return [f"--protocol={self.protocol}", f"--address={addresses}", *login]
 
-    def settle(self):
+    def sysbench_options(self) -> list[str]:
+        driver = {"mysql": "mysql", "postgres": "pgsql"}[self.protocol]
+        login = {"host": HOST, "port": self.port(self.primary), "user": LOGIN, "password": LOGIN, "db": LOGIN}
+        return [f"--db-driver={driver}", *(f"--{driver}-{option}={value}" for option, value in login.items())]
+
+    def ask(self, member: int, sql: str) -> list[str]:
+        if self.protocol == "postgres":
+            return run("psql", "-XAtF ", "-c", sql, f"postgresql://{LOGIN}:{LOGIN}@{HOST}:{self.port(member)}").split()
+        login = [f"-h{HOST}", f"-P{self.port(member)}", f"-u{LOGIN}", f"-p{LOGIN}", LOGIN]
+        return run("mariadb", "--no-defaults", *login, "-NBe", sql).split()
+
+    def settle(self) -> None:
         wait_until(f"the replicas of {self.title} to catch up", self.is_settled)
+
+    def seconds_to_settle(self) -> float:
+        began = time.monotonic()
+        self.settle()
+        return round(time.monotonic() - began, 2)
+
+    def check_replicas(self, totals: str) -> None:
+        """Each member must give the same answer to the query `totals`."""
+        answers = [self.ask(member, totals) for member in self.members]
+        if any(answer != answers[0] for answer in answers):
+            raise Failure(f"the members' totals differ: {answers}")
 
 
 class Synod(System):
@@ -76,7 +100,7 @@ class Synod(System):
         members = self.cluster.status()["members"]
         return len({member[position] for member in members for position in ("chosen", "applied")}) == 1
 
-    def check_replicas(self, _tables):
+    def check_replicas(self, _totals):
         self.cluster.synod("verify")
         self.expect_no_failover()
 
@@ -120,22 +144,9 @@ class Peer(System):
     def primary_pids(self):
         return [int((self.folder / "n1.pid").read_text())]
 
-    def check_replicas(self, tables):
-        """`synod load` has read everything back from the primary. The replicas' totals must be the same as its."""
-        totals = (
-            f"SELECT COUNT(*), SUM(amount * payer), (SELECT SUM(id * balance) FROM {tables}_accounts)"
-            f" FROM {tables}_payments"
-        )
-        answers = [self.ask(member, totals) for member in self.members]
-        if any(answer != answers[0] for answer in answers):
-            raise Failure(f"the members' totals differ: {answers}")
-
 
 class Postgres(Peer):
     title, kind, protocol = "Stock PostgreSQL", "postgres", "postgres"
-
-    def ask(self, member, sql):
-        return run("psql", "-XAtF ", "-c", sql, f"postgresql://{LOGIN}:{LOGIN}@{HOST}:{self.port(member)}").split()
 
     def logged(self):
         return map(int, self.ask(1, "SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot())"))
@@ -151,10 +162,6 @@ class MariaDB(Peer):
     title, kind, members = "one MariaDB, unreplicated", "mariadb", (1,)
     progress = "SELECT @@gtid_current_pos"
     log_counters = ("Binlog_bytes_written", "Binlog_commits")
-
-    def ask(self, member, sql):
-        login = [f"-h{HOST}", f"-P{self.port(member)}", f"-u{LOGIN}", f"-p{LOGIN}", LOGIN]
-        return run("mariadb", "--no-defaults", *login, "-NBe", sql).split()
 
     def logged(self):
         words = self.ask(1, f"SHOW GLOBAL STATUS WHERE Variable_name IN {self.log_counters}")
@@ -178,6 +185,16 @@ class Galera(MariaDB):
     log_counters = ("wsrep_replicated_bytes", "wsrep_replicated")
 
 
+class GroupReplication(MariaDB):
+    title, kind, members = "MySQL Group Replication", "group", System.members
+    progress = "SELECT @@gtid_executed"
+
+    def logged(self):
+        sizes = self.ask(1, "SHOW BINARY LOGS")[1::3]
+        count = "SELECT MAX(count_transactions_local_proposed) FROM performance_schema.replication_group_member_stats"
+        return sum(map(int, sizes)), int(*self.ask(1, count))
+
+
 SYSTEMS = {
     "synod": Synod,
     "synod-mariadb": SynodOnMariaDB,
@@ -188,5 +205,6 @@ SYSTEMS = {
     "semisync": SemiSync,
     "semisync-synced": SemiSyncSynced,
     "galera": Galera,
+    "group": GroupReplication,
     "mariadb": MariaDB,
 }

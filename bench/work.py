@@ -3,11 +3,11 @@
 import json
 import subprocess
 import tempfile
-import time
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import oltp
 import search
 from shell import PATIENCE_SECONDS, Failure, cpu_seconds, disk_megabytes, resident_megabytes, run, say
 from systems import Synod
@@ -19,7 +19,9 @@ CONNECTIONS = 1000
 CONNECTION_COUNTS = [2, 4, 8, 16, 32, 64, 128, 256, 512, CONNECTIONS]
 SWEEP_SECONDS, CLOSED_LOOP_SECONDS = 2, 5
 PROBE_SECONDS, WARMUP_SECONDS = 2, 3
-ROUND_SECONDS = 5
+ROUND_SECONDS, OLTP_SECONDS = 5, 10
+# The size of a usual pool of connections.
+POOL = 64
 STEADY_SECONDS, STEADY_SAMPLES = 600, 10
 
 
@@ -28,9 +30,11 @@ class Work(NamedTuple):
     load: str  # Options of `synod load`.
     seconds: int = 10
     runs: int = 1
+    with_pool: bool = False  # Whether the closed loop is also measured with `POOL` connections.
 
 
 DOUBLE_ENTRY = "--payment=double-entry --skew=zipf"
+FOR_UPDATE = "--skew=zipf --style=interactive --for-update"
 PAYMENTS = {
     "main": Work("The main number: double-entry Zipf payments", DOUBLE_ENTRY, 60, runs=3),
     "inserts-first": Work("The same with their inserts first", f"{DOUBLE_ENTRY} --inserts-first"),
@@ -40,14 +44,19 @@ PAYMENTS = {
     "zipf": Work("Zipf transfers", "--skew=zipf"),
     "hot": Work("Transfers to one hot account", "--skew=hot"),
     "five-trips": Work("Zipf transfers in five round trips", "--skew=zipf --style=interactive"),
-    "for-update": Work("Zipf transfers that read FOR UPDATE", "--skew=zipf --style=interactive --for-update"),
+    "for-update": Work("Zipf transfers that read FOR UPDATE", FOR_UPDATE),
+    "orm": Work("An ORM's service: nine reads of a balance to each such transfer", f"{FOR_UPDATE} --read-percent=90"),
+    "reads": Work("Reads of one balance, which only Synod confirms", "--skew=zipf --read-percent=100", with_pool=True),
 }
-ROWS = [*PAYMENTS, "round", "steady"]
+ROWS = [*PAYMENTS, "oltp", "round", "steady"]
 
 
 def applies(row, kind):
-    """Peers have only the rows of payments. A round of the log is measured without any engine, so once is enough."""
-    return row in PAYMENTS or (issubclass(kind, Synod) and not (row == "round" and kind.up))
+    """The row store has no stored programs or subqueries. A round of the log needs no engine, so once is enough."""
+    is_row_store = issubclass(kind, Synod) and not kind.up
+    if row in ("call", "oltp"):
+        return not is_row_store
+    return {"round": is_row_store, "steady": issubclass(kind, Synod)}.get(row, True)
 
 
 def measure(kind, row, options, hint):
@@ -56,9 +65,20 @@ def measure(kind, row, options, hint):
         return measure_round(kind, options)
     if row == "steady":
         return measure_steady(kind, options)
+    if row == "oltp":
+        return measure_oltp(kind, options, hint)
     work, seconds = PAYMENTS[row], options.seconds or PAYMENTS[row].seconds
     with kind.started(options) as system:
-        counts, closed_loop = measure_closed_loop(system, work, hint.get("max_conns"))
+
+        def loop(connections, seconds):
+            return pay_briefly(system, work, connections, "max", seconds)
+
+        closed_seconds = min(CLOSED_LOOP_SECONDS, seconds)
+        counts, closed_loop = measure_closed_loop(system, loop, closed_seconds, hint.get("max_conns"))
+        if work.with_pool:
+            closed_loop["pool"] = round(loop(POOL, closed_seconds)["rate"])
+        if options.closed_loop:
+            return closed_loop
         counts = [CONNECTIONS] if issubclass(kind, Synod) else counts
         start = search.step_near(hint.get("rate") or closed_loop["max"] * 0.6)
         connections, step = search.best_probe(partial(probe, system, work), counts, start)
@@ -103,9 +123,7 @@ def follow(progress, system, each_second):
         if " p99 " in line:
             each_second(second := second + 1)
         elif line.startswith("Reading everything back"):
-            began = time.monotonic()
-            system.settle()
-            lag = round(time.monotonic() - began, 2)
+            lag = system.seconds_to_settle()
     return lag, line.strip()
 
 
@@ -114,21 +132,21 @@ def pay_briefly(system, work, connections, rate, seconds, *flags):
     return pay(system, work, connections, rate, seconds, "--keep-accounts=accounts", *flags)
 
 
-def measure_closed_loop(system, work, start):
-    """Returns the three best counts of connections, and the figures of a longer run with the best."""
+def measure_closed_loop(system, loop, seconds, start, counts=CONNECTION_COUNTS):
+    """Returns the three best counts of connections, and the figures of a longer run of `loop` with the best."""
     rates = {}
 
     def rate_with(count):
         if count not in rates:
-            rates[count] = pay_briefly(system, work, count, "max", SWEEP_SECONDS)["rate"]
+            rates[count] = loop(count, SWEEP_SECONDS)["rate"]
         return rates[count]
 
     # It climbs to a count that is better than both its neighbours.
     best, count = None, start or (256 if isinstance(system, Synod) else 32)
     while count != best:
-        best, at = count, CONNECTION_COUNTS.index(count)
-        count = max(CONNECTION_COUNTS[max(at - 1, 0) : at + 2], key=rate_with)
-    report = pay_briefly(system, work, best, "max", min(CLOSED_LOOP_SECONDS, system.options.seconds or work.seconds))
+        best, at = count, counts.index(count)
+        count = max(counts[max(at - 1, 0) : at + 2], key=rate_with)
+    report = loop(best, seconds)
     figures = {"max": round(report["rate"]), "max_conns": best, "max_p99": report["p99_ms"], "max_lag": report["lag_s"]}
     return sorted(rates, key=rates.get, reverse=True)[:3], figures
 
@@ -153,7 +171,9 @@ def confirm(system, work, connections, rate, seconds):
     report = pay(system, work, connections, rate, seconds, STOP_EARLY, warmup=WARMUP_SECONDS, each_second=meter.sample)
     if not has_held(report, seconds):
         return None
-    system.check_replicas(report["tables"])
+    # `synod load` has read everything back, but only from the primary.
+    balances = f"SELECT SUM(id * balance) FROM {report['tables']}_accounts"
+    system.check_replicas(f"SELECT COUNT(*), SUM(amount * payer), ({balances}) FROM {report['tables']}_payments")
     return meter.figures(report)
 
 
@@ -182,6 +202,18 @@ class Meter:
 
 def latencies(report):
     return {name: report[f"{name}_ms"] for name in ("p50", "p99", "p999")}
+
+
+def measure_oltp(kind, options, hint):
+    """Only a closed loop, since sysbench's own pacing adds to the latency."""
+    # Each connection prepares 38 statements, and a server allows 16,382.
+    counts = [count for count in CONNECTION_COUNTS if count <= 256]
+    with kind.started(options) as system:
+        oltp.prepare(system)
+        loop, seconds = partial(oltp.transact, system), options.seconds or OLTP_SECONDS
+        _, figures = measure_closed_loop(system, loop, seconds, hint.get("max_conns", POOL), counts)
+        oltp.check(system)
+    return figures
 
 
 def measure_round(kind, options):
