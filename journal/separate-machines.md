@@ -97,3 +97,11 @@ of disk. A column family for the tip would avoid all that.
 In the first trials a fault lasted 4 s. The old primary's return then raised one second's p99, mostly to 25 to 45 ms, and one member had a slow machine, so only 15 of 60 trials
 counted as normal within 3 s. The faults now last 7 s, so that the two events can be told apart, and the page gives both sets.
 What remains is the queue: a gap of 0.7 s leaves 21,000 payments waiting, and the new primary works them off only with what it has to spare.
+
+## Questions that one machine left open
+
+1. Does a real power cut lose an acknowledged commit with early commit, or on PostgreSQL? On one machine a power cut is only imitated, and both designs rest on what reaches the disk.
+2. At the highest rate that a primary admits, does a crash, a freeze or a cut-off stop writes for at most a lease period? On one machine the successor inherits the cores of the member that failed.
+3. Does the row store hold 30,000 payments a second for 30 minutes on data eight times its memory? On one machine three members share a disk and a page cache.
+
+Each takes three members of 8 cores and a client, with 2 ms on every hop.
