@@ -111,6 +111,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mysql-server](mysql-server.md): the protocol, and the threads that serve it
 - [session-limits](session-limits.md): deadlines, KILL, the budget of memory, panics and users
 - [router](router.md): finding the primary, and leaving a former one
+- [last-call](last-call.md): letting open transactions finish at a switchover
 
 ## Speed and scale
 

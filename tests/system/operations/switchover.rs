@@ -1,6 +1,10 @@
 //! Planned changes of primary, and what must not cause an unplanned one.
 
+use std::cell::Cell;
 use std::time::Duration;
+
+use futures_util::future::join_all;
+use synod_mysql_protocol::client::Connection;
 
 use crate::support::*;
 
@@ -27,6 +31,42 @@ async fn a_switchover_sees_every_sequenced_commit_through(engine: Engine) {
     ledger.check(&cluster).await;
     assert_eq!(total(&cluster, "synod_store_refused_transactions_total").await, 0.0);
     assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
+}
+
+for_each_engine!(a_switchover_lets_open_transactions_finish_but_not_for_ever, and_postgres);
+async fn a_switchover_lets_open_transactions_finish_but_not_for_ever(engine: Engine) {
+    let cluster = engine.cluster(3).set("lease=6s").start().await;
+    cluster.write(&(engine.create_database)("synod")).await;
+    cluster.write("CREATE TABLE synod.paid (id INT PRIMARY KEY)").await;
+    let (issued, paid, is_over) = (Cell::new(0), Cell::new(0), Cell::new(false));
+    let pay = async || {
+        while !is_over.get() {
+            let Ok(mut session) = Connection::open(&cluster.router_options()).await else { continue };
+            while !is_over.get() && session.query("BEGIN").await.is_ok() {
+                issued.update(|id| id + 1);
+                session.query(format!("INSERT INTO synod.paid VALUES ({})", issued.get())).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                session.query("COMMIT").await.unwrap();
+                paid.update(|count| count + 1);
+            }
+        }
+    };
+    let switch = async {
+        for round in 0..3 {
+            cluster.wait_until_settled().await;
+            let before = paid.get();
+            wait_until("more payments", async || paid.get() > before + 200).await;
+            let mut forgotten = cluster.connect_primary().await;
+            if round == 2 {
+                forgotten.query("BEGIN; INSERT INTO synod.paid VALUES (0)").await.unwrap();
+            }
+            cluster.synod("switchover").await.ok();
+            assert!(forgotten.query("COMMIT").await.is_err());
+        }
+        is_over.set(true);
+    };
+    tokio::join!(join_all((0..50).map(|_| pay())), switch);
+    assert_eq!(cluster.write("SELECT COUNT(*) FROM synod.paid").await.text(), [[paid.get().to_string()]]);
 }
 
 for_each_engine!(a_primary_hands_over_before_it_stops, and_postgres);

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::compare::Shared;
 use crate::dispute::{Dispute, Mismatch, ProvenanceFile};
+use crate::last_call::{AtWork, LastCall};
 use crate::pressure::Pressure;
 use crate::progress::Meter;
 use crate::{Engine, Error, Holdup, KeptRows, Lineage};
@@ -56,6 +57,7 @@ struct RoleState<E: Engine> {
     primary: Option<E::Writer>,
     over: AtomicBool,
     ended: Notify,
+    last_call: Arc<LastCall>,
 }
 
 impl<E: Engine> Admission<E> {
@@ -73,6 +75,22 @@ impl<E: Engine> Admission<E> {
     /// Whether the store has left the role since.
     pub fn is_over(&self) -> bool {
         self.0.over.load(Acquire)
+    }
+
+    /// Call this as a request arrives outside a transaction, and keep the result until the session is idle outside one again.
+    /// A planned change of primary waits for that. `None` means that one has begun, and the request is to be refused.
+    pub fn begin_work(&self) -> Option<AtWork> {
+        self.0.last_call.begin_work()
+    }
+
+    /// Whether a planned change of primary has begun. The store must then no longer pass for the primary with a router.
+    pub fn is_ending(&self) -> bool {
+        self.0.last_call.is_made()
+    }
+
+    /// Lets no session begin work, and says whether any is still at work.
+    pub(crate) fn make_last_call(&self) -> bool {
+        self.0.last_call.make()
     }
 
     /// Waits until [`is_over`](Self::is_over).
@@ -258,7 +276,13 @@ impl<E: Engine> State<E> {
     /// Lets sessions in: as the primary, or else as a replica.
     pub fn serve(&self, primary: Option<E::Writer>) {
         let role = if primary.is_some() { Role::Primary } else { Role::Replica };
-        let state = RoleState { engine: self.engine(), primary, over: false.into(), ended: Notify::new() };
+        let state = RoleState {
+            engine: self.engine(),
+            primary,
+            over: false.into(),
+            ended: Notify::new(),
+            last_call: Arc::default(),
+        };
         self.change(role, Some(Admission(Arc::new(state))));
     }
 

@@ -57,6 +57,7 @@ pub struct Memory {
     door: AtomicU64,
     is_over: AtomicU32,
     is_disk_full: AtomicU32,
+    is_last_call: AtomicU32,
     /// The code of the first error that brought the server down, as PostgreSQL packs it.
     pub fatal_error: AtomicU32,
     /// Set if that error came from replaying the WAL.
@@ -194,6 +195,17 @@ impl Memory {
     /// Whether commits are to be refused for lack of room.
     pub fn is_disk_full(&self) -> bool {
         self.is_disk_full.load(SeqCst) != 0
+    }
+
+    /// Lets no further transaction begin, and says whether any session is still at work.
+    pub fn make_last_call(&self) -> bool {
+        self.is_last_call.store(1, SeqCst);
+        self.slots().iter().any(|slot| slot.is_at_work.load(SeqCst) != 0)
+    }
+
+    /// Whether the primary is about to hand over.
+    pub fn is_last_call(&self) -> bool {
+        self.is_last_call.load(SeqCst) != 0
     }
 
     /// A number for a transaction that no other in this epoch has.

@@ -32,6 +32,8 @@ pub struct Slot {
     owner: AtomicU32,
     /// The session's process, or 0 once it has exited or has been told to.
     pub pid: AtomicU32,
+    /// Set from the arrival of a request until an answer has left outside a transaction.
+    pub is_at_work: AtomicU32,
     /// Where the WAL ended after the commit that the claim is about.
     committed_by: SharedLsn,
     /// Where the WAL ended when the process last joined [`Memory::committing`].

@@ -100,12 +100,12 @@ async fn open(
     call: &mut Call,
 ) -> Option<Connection> {
     let mut link = new_link(socket);
-    let admission = shared.runtime.admit();
+    let admission = shared.runtime.admit().ok().filter(|it| !it.is_ending());
     // During a failover routers call and hang up until they are greeted by a primary.
-    if !admission.as_ref().is_ok_and(|it| it.primary().is_some()) {
+    if admission.as_ref().is_none_or(|it| it.primary().is_none()) {
         call.excuse();
     }
-    let Ok(admission) = admission else {
+    let Some(admission) = admission else {
         link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };
@@ -143,6 +143,7 @@ impl Connection {
         self.acknowledge();
         let mut closing = pin!(self.session.closing());
         subscribe(closing.as_mut()).await;
+        let mut at_work = None;
         while !self.session.must_close() {
             // The last request's answer, a commit's OK included, has only been buffered. It leaves here.
             self.session.rest();
@@ -151,7 +152,16 @@ impl Connection {
             if let Some((&command::CHANGE_USER, body)) = request.payload.split_first() {
                 return Box::pin(self.change_user(body)).await;
             }
+            at_work = at_work.or_else(|| self.client.admission.begin_work());
+            if at_work.is_none() {
+                // The primary is handing over. A pool that tests this connection should open another.
+                if request.payload.first() == Some(&command::PING) {
+                    return Err(End::Answered);
+                }
+                Box::pin(self.client.admission.ended()).await;
+            }
             self.answer(&request.payload).await?;
+            at_work = at_work.filter(|_| self.session.status().in_transaction);
         }
 
         // The session must close. Read all that the client has sent before answering any of it, or a

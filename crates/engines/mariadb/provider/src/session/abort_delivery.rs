@@ -107,7 +107,7 @@ pub fn report_abort(thread: &Thread) {
     });
 }
 
-fn command(thread: &Thread) -> u8 {
+pub(super) fn command(thread: &Thread) -> u8 {
     thread.with_request(|command, _| command)
 }
 

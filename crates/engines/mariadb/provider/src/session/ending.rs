@@ -7,7 +7,7 @@ use wsrep::Thread;
 use crate::client_error;
 use crate::session::held_id::Ending;
 use crate::session::statements::{addresses, has_denial, only_explains, only_reads};
-use crate::session::{Local, Request, with};
+use crate::session::{Local, Request, last_call, with};
 use crate::state::ProviderState;
 
 pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: bool, ends_request: bool) {
@@ -20,6 +20,7 @@ pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: b
     with(thread, |local| local.end_statement(thread, failed, ends_request));
     if ends_request {
         provider.schema.reply_gate.end_request(thread);
+        last_call::end_request(thread);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::session::confirmation::confirm_late;
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
 use crate::session::statements::{addresses, has_denial, is_unsound_write, only_reads};
-use crate::session::{LOCAL, Local, verdict, with};
+use crate::session::{LOCAL, Local, last_call, verdict, with};
 use crate::state::ProviderState;
 
 pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
@@ -121,6 +121,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
 /// Stops the statement that has just begun, if it may not run.
 fn check_statement(provider: &ProviderState, thread: &Thread) {
     let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| last_call::begin_statement(provider, thread).err())
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
     // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither. And a
     // prepared write would first fail in its wait for the majority, with another error.

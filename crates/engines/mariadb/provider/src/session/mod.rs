@@ -11,6 +11,7 @@ pub mod events;
 pub mod functions;
 pub mod gate;
 pub mod held_id;
+pub mod last_call;
 pub mod lookup;
 pub mod shared;
 mod statements;
@@ -20,7 +21,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use synod_runtime::Admission;
+use synod_runtime::{Admission, AtWork};
 use synod_types::{Position, Tip, TxnId};
 use wsrep::Thread;
 
@@ -69,6 +70,7 @@ pub struct Local {
     unconfirmed: Option<Admission<MariaDb>>,
     /// The commit whose verdict it has yet to wait for, with what `last_commit` and [`Request::committed`] were before.
     unsettled: Option<(Unsettled, (Position, Option<TxnId>))>,
+    at_work: Option<AtWork>,
     pub gate: Gate,
     request: Request,
 }
@@ -140,6 +142,7 @@ impl Local {
             is_in_transaction: false,
             unconfirmed: None,
             unsettled: None,
+            at_work: None,
             gate: Gate::default(),
             request,
         }

@@ -153,7 +153,10 @@ impl Sessions {
 /// On the primary, gives a session its role before it is greeted. The router relays no other, so none of its sessions can
 /// turn into a replica's during the login.
 pub fn admit_if_primary(provider: &ProviderState, thread: &Thread) -> bool {
-    let admission =
-        provider.standing.runtime().and_then(|it| it.admit().ok()).filter(|it| it.primary().is_some());
+    let admission = provider
+        .standing
+        .runtime()
+        .and_then(|it| it.admit().ok())
+        .filter(|it| it.primary().is_some() && !it.is_ending());
     admission.is_some_and(|it| with(thread, |local| local.session.admission.set(it).is_ok()))
 }

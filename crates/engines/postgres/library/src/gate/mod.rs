@@ -109,9 +109,7 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
         rest = after;
     }
     status = status.and(next());
-    if let Some(slot) = session::slot() {
-        slot.answering.set(Lsn(0));
-    }
+    session::after_answering();
     held.clear();
     HELD.set(Some(std::mem::take(&mut held)));
     status

@@ -13,7 +13,7 @@ use std::time::Duration;
 use synod_postgres_shared::{Door, Lsn, Slot, probe};
 
 pub use self::id::end_request;
-use crate::ffi::server;
+use crate::ffi::{process, server};
 use crate::refusal::{Refusal, SqlState};
 use crate::{gate, store, turns};
 
@@ -53,15 +53,37 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
 /// Bytes have come from the client, and the server has not seen them yet.
 pub fn after_receiving() {
     HAS_RECEIVED.set(true);
+    begin_work();
     gate::note_receiving();
     visibility::wait_for_commits(store::memory().chosen());
     turns::take();
 }
 
+/// A primary that is about to hand over ends a session rather than let it begin a transaction. The server looks for that
+/// signal before it runs what it has read.
+fn begin_work() {
+    let Some(slot) = SLOT.get() else { return };
+    if slot.is_at_work.swap(1, SeqCst) == 0
+        && store::memory().is_last_call()
+        && server::is_between_transactions()
+    {
+        process::terminate(std::process::id());
+    }
+}
+
+/// All that the session had to say has left.
+pub fn after_answering() {
+    let Some(slot) = SLOT.get() else { return };
+    slot.answering.set(Lsn(0));
+    slot.is_at_work.store((!server::is_between_transactions()).into(), SeqCst);
+}
+
 /// The end of a router's [`probe`].
 pub fn answer_probe() -> Refusal {
     match store::memory().door() {
-        Door::Primary => Refusal::fatal(SqlState(probe::IS_PRIMARY), "this member is the primary"),
+        Door::Primary if !store::memory().is_last_call() => {
+            Refusal::fatal(SqlState(probe::IS_PRIMARY), "this member is the primary")
+        }
         _ => Refusal::fatal(SqlState(probe::IS_NOT_PRIMARY), "this member is not the primary"),
     }
 }
@@ -91,6 +113,7 @@ pub fn leave() {
     turns::give_back();
     if let Some(slot) = SLOT.get() {
         slot.pid.store(0, SeqCst);
+        slot.is_at_work.store(0, SeqCst);
         slot.answering.set(Lsn(0));
     }
     id::release();

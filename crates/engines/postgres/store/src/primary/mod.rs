@@ -108,6 +108,10 @@ impl Term for WalTerm {
         self.0.sequencer.lock().clock = clock;
     }
 
+    fn make_last_call(&self) -> bool {
+        self.0.instance.server.memory().make_last_call()
+    }
+
     fn depose(&self) {
         if !self.change(|sequencer| std::mem::replace(&mut sequencer.is_deposed, true)) {
             self.0.instance.spawn("last answers", |instance| {
