@@ -35,7 +35,7 @@ class MySql:
 
     def digest(self, session, table):
         """Of every row, and on MariaDB of the definition. It owes nothing to `synod verify`."""
-        client = f"mariadb -h10.77.0.{session.at} -P{self.cluster.port + session.at} -utest -ptest --skip-ssl -BNe"
+        client = f"mariadb -h192.0.2.{session.at} -P{self.cluster.port + session.at} -utest -ptest --skip-ssl -BNe"
         done = subprocess.run([*client.split(), self.dump.format(table)], capture_output=True, check=False)
         return summed(done.stderr.decode(), re.sub(rb" AUTO_INCREMENT=\d+", b"", done.stdout).splitlines())
 

@@ -14,7 +14,7 @@ import time
 import tomllib
 from pathlib import Path
 
-HERE = "10.77.0.254"  # the clients, the router and the tools
+HERE = "192.0.2.254"  # the clients, the router and the tools
 EXT4_IOC_SHUTDOWN, NOLOGFLUSH = 0x8004587D, 2
 BAD_DISK = r"""
 #include <errno.h>
@@ -49,7 +49,7 @@ def serves(member):
 class Member:
     def __init__(self, cluster, number, has_store=True):
         self.has_store = has_store
-        self.cluster, self.id, self.host = cluster, number, f"10.77.0.{number}"
+        self.cluster, self.id, self.host = cluster, number, f"192.0.2.{number}"
         self.dir = f"{cluster.out}/data/m{number}"
         self.image, self.net = self.dir + ".img", f"/run/netns/m{number}"
         self.processes, self.harmed, self.lock = {}, False, threading.RLock()

@@ -46,7 +46,7 @@ class Session:
     def __init__(self, at, port, emit, timeout=12, database="test", user="test", password=None):
         self.at, self.emit, self.ready, self.timeout = at, emit, False, timeout
         self.open(
-            database, host=f"10.77.0.{at}" if at else "127.0.0.1", port=port + at, user=user, password=password or user
+            database, host=f"192.0.2.{at}" if at else "127.0.0.1", port=port + at, user=user, password=password or user
         )
 
     def results(self, sql):
