@@ -5,6 +5,7 @@ mod backups;
 mod damage;
 mod escapes;
 mod failover;
+mod forks;
 mod full_disk;
 mod functions;
 mod gate;

@@ -4,13 +4,13 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use synod_postgres_shared::{Lsn, PAGE_BYTES, SEGMENT_BYTES};
+use synod_postgres_shared::{Lsn, SEGMENT_BYTES};
 
 use super::open_folder::OpenFolder;
 use super::saved::Saved;
 use crate::progress::Mark;
 use crate::server::Account;
-use crate::wal::Cutter;
+use crate::wal::{Cutter, Timeline};
 
 const READ_BYTES: u64 = 1 << 20;
 
@@ -25,6 +25,11 @@ impl PgWal {
     pub fn keep_chosen(&self, Saved { mark, timelines, .. }: &Saved, checkpoint: Lsn) -> io::Result<Lsn> {
         let last = timelines.last();
         self.remove_timelines_after(last.number)?;
+        let mut parent = mark.timeline;
+        while let Some(timeline) = timelines.after(parent) {
+            self.fill_up_to_fork(parent, timeline)?;
+            parent = timeline.number;
+        }
         let end = self.end_of_records(last.number, mark.lsn.max(last.start).max(checkpoint))?;
         self.erase_after(last.number, end).map(|()| end)
     }
@@ -58,6 +63,20 @@ impl PgWal {
         self.0.sync()
     }
 
+    /// Copies the WAL before the fork into the first file of `timeline`, if the standby has made that.
+    ///
+    /// The standby makes the file once it has flushed all of `parent`, and then receives the segment again from its start.
+    /// If that is interrupted, it would still prefer the new file, fail to read the older records in it, and stop for good.
+    fn fill_up_to_fork(&self, parent: u32, Timeline { number, start, .. }: Timeline) -> io::Result<()> {
+        if let Some(file) = self.0.file(&segment_name(number, start), File::options().write(true))?
+            && let Some(wal) = self.read(parent, start.segment_start(), start)?
+        {
+            file.write_all_at(&wal, 0)?;
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+
     /// Where the whole records end that follow `from`, which is the start or the end of one.
     pub fn end_of_records(&self, timeline: u32, from: Lsn) -> io::Result<Lsn> {
         let mut cutter = Cutter::new(from);
@@ -70,16 +89,17 @@ impl PgWal {
         Ok(cutter.whole())
     }
 
-    /// Wipes out the start of whatever follows the last whole record, which ends at `end`.
+    /// Wipes out the rest of the segment after the last whole record, which ends at `end`.
     ///
     /// A deposed primary may have written the first segments of a record that was never chosen. A standby would read
-    /// those, and then wait for the rest at an LSN that the next timeline may never reach.
+    /// those, and then wait for the rest at an LSN that the next timeline may never reach. That record need not begin at `end`,
+    /// since a power cut can lose a page of the segment and keep later ones.
     fn erase_after(&self, timeline: u32, end: Lsn) -> io::Result<()> {
         let Some(file) = self.0.file(&segment_name(timeline, end), File::options().write(true))? else {
             return Ok(());
         };
         file.write_all_at(
-            &vec![0; (end.page_start() + PAGE_BYTES - end) as usize],
+            &vec![0; (end.segment_start() + SEGMENT_BYTES - end) as usize],
             end - end.segment_start(),
         )?;
         file.sync_data()
@@ -115,4 +135,46 @@ impl PgWal {
 
 fn segment_name(timeline: u32, lsn: Lsn) -> String {
     format!("{timeline:08X}{:08X}{:08X}", lsn.0 >> 32, u64::from(lsn.0 as u32) / SEGMENT_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_types::{ClusterId, Epoch, Position, Tip};
+
+    use super::*;
+    use crate::wal::Timelines;
+
+    const START: Lsn = Lsn(SEGMENT_BYTES);
+
+    /// Gives each timeline a file of one segment, which is full of its byte in `fillings`. Returns how many bytes of each file
+    /// are not zero after a start. The `forks` count from the start of that segment, and only that start was saved as flushed.
+    fn bytes_after_start(fillings: &[u8], forks: &[u64]) -> Vec<usize> {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |timeline| folder.path().join(segment_name(timeline, START));
+        for (timeline, &byte) in (1..).zip(fillings) {
+            fs::write(path(timeline), vec![byte; SEGMENT_BYTES as usize]).unwrap();
+        }
+        let forks = Vec::from_iter((1..).zip(forks.iter().map(|&offset| START + offset)));
+        let saved = Saved {
+            mark: Mark { tip: Tip::inherited(ClusterId(1), Epoch(1), Position(1)), lsn: START, timeline: 1 },
+            timelines: Timelines::inherited(Epoch(1), &forks, forks.len() as u32 + 1),
+            tried: 0,
+        };
+        PgWal(OpenFolder::open(folder.path()).unwrap()).keep_chosen(&saved, START).unwrap();
+        let count = |timeline| fs::read(path(timeline)).unwrap().iter().filter(|&&byte| byte != 0).count();
+        (1..=fillings.len() as u32).map(count).collect()
+    }
+
+    #[test]
+    fn each_timeline_that_the_standby_has_begun_gets_the_wal_before_its_fork() {
+        assert_eq!(bytes_after_start(&[7, 0], &[8192])[1], 8192);
+        assert_eq!(bytes_after_start(&[7, 0], &[800, 9000])[1], 800, "it is not the last timeline");
+        assert_eq!(bytes_after_start(&[7, 7, 0], &[800, 9000])[2], 9000);
+        assert_eq!(bytes_after_start(&[7, 0], &[0])[1], 0);
+    }
+
+    #[test]
+    fn nothing_is_left_in_the_segment_after_the_last_whole_record() {
+        assert_eq!(bytes_after_start(&[7], &[]), [0]);
+    }
 }
