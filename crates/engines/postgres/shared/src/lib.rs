@@ -30,7 +30,7 @@ pub use bell::Bell;
 pub use call::{Answer, Call};
 pub use inheritance::Inheritance;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
-pub use mapping::Mapping;
+pub use mapping::{HUGE_PAGE_BYTES, Mapping, place_for_huge_pages};
 pub use memory::{Door, Memory};
 pub use note::IdNote;
 pub use recent_commits::RecentCommits;
@@ -39,4 +39,4 @@ pub use slot_set::SlotSet;
 pub use turns::Turns;
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 2;
+pub const PROTOCOL: u32 = 3;

@@ -1,16 +1,31 @@
 //! Mapping a [`Memory`] into a process.
 
+use std::ffi::c_void;
 use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
 use crate::Memory;
 
 const BYTES: usize = size_of::<Memory>();
+
+/// The size of a huge page, where the small ones have 4 KiB.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// An address at which `bytes` were free just now, and which huge pages can have. It is null if there is none.
+pub fn place_for_huge_pages(bytes: usize) -> *mut c_void {
+    let room = bytes.saturating_add(HUGE_PAGE_BYTES);
+    // SAFETY: the kernel chooses the address, and nothing uses the mapping.
+    let start = unsafe {
+        mmap_anonymous(null_mut(), room, ProtFlags::empty(), MapFlags::PRIVATE)
+            .and_then(|start| munmap(start, room).map(|()| start))
+    };
+    start.map_or(null_mut(), |start| start.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES)))
+}
 
 /// A [`Memory`] that is mapped for as long as this lives.
 pub struct Mapping(NonNull<Memory>);
@@ -35,8 +50,8 @@ impl Mapping {
             return Err(io::Error::other("the shared memory has another size than this build expects"));
         }
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses the address, so nothing that exists is replaced.
-        let start = unsafe { mmap(null_mut(), BYTES, access, MapFlags::SHARED, file, 0)? };
+        // SAFETY: the kernel takes the address only if it is free, so nothing that exists is replaced.
+        let start = unsafe { mmap(place_for_huge_pages(BYTES), BYTES, access, MapFlags::SHARED, file, 0)? };
         Ok(Self(NonNull::new(start.cast()).expect("nothing is mapped at address 0")))
     }
 }

@@ -1,8 +1,8 @@
 //! A queue that lets a few sessions run at once, in the order of their arrival.
 
 use std::num::NonZeroU32;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use crate::{Bell, SlotSet};
 
@@ -15,6 +15,8 @@ pub struct Turns {
     pub drawn: AtomicU64,
     /// How many turns have ended.
     pub ended: AtomicU64,
+    /// How many processes spin instead of sleeping, with a turn or without.
+    pub spinners: AtomicU32,
     /// The sessions that have a turn.
     pub holders: SlotSet,
     bells: [Bell; BELLS as usize],

@@ -12,7 +12,7 @@ use super::{interposed, keyed, pg, process, socket, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, pulse, session, store, tap, turns};
+use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -92,6 +92,7 @@ fn register_tap() -> Result<(), Refusal> {
 extern "C" fn synod_tap(_: pg::Datum) {
     pulse::start();
     turns::start_keeper();
+    huge_pages::start();
     // SAFETY: every background worker begins so.
     unsafe { pg::BackgroundWorkerUnblockSignals() };
     tap::run()
@@ -101,6 +102,7 @@ extern "C" fn on_startup() {
     // SAFETY: the next hook is called as the server would call it.
     unsafe { { NEXT_STARTUP }.inspect(|next| next()) };
     or_raise(wal::find_buffers());
+    spinning::allow();
 }
 
 unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {

@@ -1,7 +1,7 @@
 //! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
 //!
-//! - `server`, `wal`, `snapshot`, `socket` and `process` are safe calls into the server and the C library.
-//! - `hooks`, `interposed`, `keyed` and `sql` are the ways in which the server calls the library. They only translate.
+//! - `server`, `wal`, `snapshot`, `socket`, `memory` and `process` are safe calls into the server and the C library.
+//! - `hooks`, `interposed`, `keyed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
@@ -9,9 +9,11 @@
 mod hooks;
 mod interposed;
 mod keyed;
+pub mod memory;
 pub mod process;
 pub mod server;
 mod shrinking;
+mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
