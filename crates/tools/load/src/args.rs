@@ -163,6 +163,8 @@ impl Args {
         };
         let wanted = match self.rate {
             Rate::PerSecond(rate) => (rate * round_trips).div_ceil(15_000) as u32,
+            // Short requests are answered so soon that a few connections keep a thread busy.
+            Rate::Max if round_trips > 1 || self.read_percent > 0 => self.connections.div_ceil(8),
             Rate::Max => self.connections.div_ceil(64),
         };
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
