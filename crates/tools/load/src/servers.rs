@@ -56,7 +56,8 @@ impl Servers {
             Self { addresses: target.addresses.clone(), protocol, login, first: 0, timeout: args.timeout };
         let (first, connection) = servers.primary(FIRST_CONNECT_TIMEOUT).await.with_context(|| {
             let addresses = target.addresses.borrow().join(" or ");
-            format!("cannot write at {addresses}; is the cluster up, and the login right?")
+            let protocol = crate::args::spelled(protocol);
+            format!("cannot write at {addresses}; is the cluster up, and are the login and `--protocol {protocol}` right?")
         })?;
         servers.first = first;
 
