@@ -10,7 +10,7 @@ use synod_mariadb_record::Version;
 
 use crate::innodb::changing::Change;
 use crate::innodb::transaction::{IMAGE, Insert, Kind, NO_FOREIGN_KEY_CHECKS, Session, TRANSACTION};
-use crate::innodb::{cascades, chosen, generated, old_rows};
+use crate::innodb::{cascades, chosen, generated, old_rows, sight};
 use crate::server::fields::Fields;
 use crate::server::provider::{allows, calls};
 use crate::server::search;
@@ -150,6 +150,15 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         _ => session.fields.locking_gaps(&session.thread, watched),
     });
     let after = session.undo();
+    // A cascade changes rows that are not seen here. Each has an undo record.
+    let has_cascaded = after > before + 1;
+    if has_cascaded {
+        TRANSACTION.with_borrow_mut(|it| it.written.cover_everything());
+    }
+    // InnoDB's own checks of keys read rows that are not seen here either.
+    if has_cascaded || ![0, UNCHANGED].contains(&error) || (sight::is_narrow() && !changing.keeps_keys()) {
+        sight::note_everything();
+    }
     changing.removed_documents =
         Some(fulltext::notes::removed_since(before)).filter(|&it| error == 0 && it > 0);
     if changing.removed_documents.is_some() && !allows(Step::Changing(&changing)) {
@@ -253,6 +262,12 @@ impl Row<'_> {
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
             it.last_insert = None;
+            let new = match change {
+                Change::Insert(new) | Change::Update { new, .. } => Some(new),
+                Change::Delete(_) => None,
+            };
+            // SAFETY: the table is open, and the caller vouches for the record.
+            unsafe { it.written.add_write(self.table, new) };
             it.tally.effort.add(undo.saturating_sub(undo_before), indexes, key_bytes, time);
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {

@@ -2,8 +2,10 @@
 
 use std::ptr::null_mut;
 
+use crate::innodb::generated::IN_KEY;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
+use crate::sys::layout::{FIELD_FLAGS, TABLE_COLUMNS, TABLE_GENERATED_COLUMNS, field};
 
 /// A change of one row, with the server's records for it.
 #[derive(Clone, Copy)]
@@ -64,6 +66,21 @@ impl<'a> ChangingRow<'a> {
     /// Whether the column will have other bytes than it has.
     pub fn changes(&self, column: usize) -> bool {
         self.value(0, column) != self.value(1, column)
+    }
+
+    /// Whether it is an update that leaves every index entry as it is. InnoDB then checks no unique key and no foreign key.
+    pub(crate) fn keeps_keys(&self) -> bool {
+        // SAFETY: the maker has vouched for the table, whose list of columns ends with a null.
+        unsafe {
+            let list = field::<*const Opaque>(self.open_table, TABLE_COLUMNS);
+            let mut columns =
+                (0..).map(|number| (number, *list.add(number))).take_while(|it| !it.1.is_null());
+            !self.is_new()
+                && self.remains()
+                && field::<Opaque>(self.open_table, TABLE_GENERATED_COLUMNS).is_null()
+                && columns
+                    .all(|(number, it)| field::<u32>(it, FIELD_FLAGS) & IN_KEY == 0 || !self.changes(number))
+        }
     }
 
     /// Whether the column will have a value that is not `NULL`.

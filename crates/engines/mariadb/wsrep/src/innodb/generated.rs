@@ -35,7 +35,7 @@ use crate::{Sql, Thread};
 
 // The flags of a column.
 const BLOB: u32 = 1 << 4;
-const IN_KEY: u32 = 1 << 14;
+pub(crate) const IN_KEY: u32 = 1 << 14;
 const IN_PARTITION_FUNCTION: u32 = 1 << 19;
 const BEHIND_VIRTUAL_KEY: u32 = 1 << 20;
 const HASH_OF_KEY: u32 = 1 << 30;

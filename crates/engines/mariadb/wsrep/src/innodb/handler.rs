@@ -13,7 +13,9 @@ use std::sync::OnceLock;
 
 use crate::innodb::changing::Change;
 use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
-use crate::innodb::{cascades, changes, children, generated, old_rows, row_locks, transaction};
+use crate::innodb::{
+    cascades, changes, children, footprint, generated, old_rows, row_locks, sight, transaction,
+};
 use crate::schema::table_cache::release;
 use crate::schema::{alarm, build};
 use crate::server::thread::Isolation;
@@ -250,7 +252,7 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
             snapshot::expect_read();
         }
         if lock != libc::F_UNLCK {
-            crate::innodb::sight::note(&thread, Table(table).mode() == Mode::Plain);
+            sight::note(&thread, Table(table).mode() == Mode::Plain);
         }
         if must_fail { FAILED } else { error }
     })
@@ -270,7 +272,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         let error =
             if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own).0 } else { own() };
         snapshot::may_be_dropped();
-        crate::innodb::sight::note(&thread, false);
+        sight::note(&thread, false);
         if table.mode() != Mode::Plain {
             let is_plain =
                 thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
@@ -334,7 +336,7 @@ unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -
 unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) -> c_int {
     // SAFETY: see above. InnoDB has filled the record unless it gives an error.
     guarded(|| unsafe {
-        cascades::note_read(table);
+        note_read(table, None);
         match old_rows::read(table, record.cast(), || (subclass().own.fetch_row)(table, record, place)) {
             0 => crate::innodb::images::after_fetch(table, record),
             error => error,
@@ -345,7 +347,8 @@ unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) ->
 /// A scan reads a row.
 unsafe extern "C" fn scan_next(table: Opaque, record: Opaque) -> c_int {
     guarded(|| {
-        cascades::note_read(table);
+        // SAFETY: see above.
+        unsafe { note_read(table, None) };
         // SAFETY: see above.
         let error = unsafe { old_rows::read(table, record, || (subclass().own.scan_next)(table, record)) };
         if error == END_OF_FILE {
@@ -379,7 +382,8 @@ unsafe extern "C" fn search(table: Opaque, flags: c_uint, key: c_uint, words: Op
     // SAFETY: see above.
     guarded(|| unsafe {
         // The index is outside the snapshot.
-        crate::innodb::sight::note(&Thread::current(), false);
+        sight::note(&Thread::current(), false);
+        sight::note_everything();
         crate::fulltext::searches::run(table, || (subclass().own.search)(table, flags, key, words))
     })
 }
@@ -388,13 +392,25 @@ unsafe extern "C" fn search(table: Opaque, flags: c_uint, key: c_uint, words: Op
 unsafe extern "C" fn seek(table: Opaque, record: Opaque, key: Opaque, parts: c_ulong, how: c_int) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
-        cascades::note_read(table);
         let own = || (subclass().own.seek)(table, record, key, parts, how);
-        old_rows::read(table, record, || match Table(table).mode() {
+        let error = old_rows::read(table, record, || match Table(table).mode() {
             Mode::Exclusive => row_locks::seek(table, key, parts, how, own),
             _ => own(),
-        })
+        });
+        let is_worth_naming = error == 0 && sight::is_narrow();
+        note_read(
+            table,
+            is_worth_naming.then(|| footprint::as_primary_key(table, record, key, parts, how)).flatten(),
+        );
+        error
     })
+}
+
+/// Each method that reads a row calls this. `key` is the row's primary key, if the search was for that.
+unsafe fn note_read(table: Opaque, key: Option<&[u8]>) {
+    cascades::note_read(table);
+    // SAFETY: see above.
+    unsafe { sight::note_read(table_of(table), key) };
 }
 
 /// Defines the other methods that read a row.
@@ -404,7 +420,7 @@ macro_rules! readers {
             // SAFETY: see above.
             guarded(|| unsafe {
                 $($first(table);)?
-                cascades::note_read(table);
+                note_read(table, None);
                 old_rows::read(table, record, || (subclass().own.$name)(table, record, $($argument),*))
             })
         }

@@ -8,6 +8,7 @@ pub(crate) mod chosen;
 pub(crate) mod commits;
 pub(crate) mod defaults;
 pub(crate) mod denial;
+pub(crate) mod footprint;
 pub(crate) mod generated;
 pub(crate) mod handler;
 pub(crate) mod history;

@@ -13,7 +13,7 @@ use crate::sys::symbols::symbols;
 use crate::workarounds::skip_locked;
 
 /// `HA_READ_KEY_EXACT`.
-const EXACT: c_int = 0;
+pub(crate) const EXACT: c_int = 0;
 
 thread_local! {
     /// The last handler that has begun to read by an index, and that index.
@@ -41,6 +41,11 @@ pub(crate) fn note_index(handler: Opaque, index: u32) {
     INDEX.set(Some((handler, index)));
 }
 
+/// The index by which `handler` reads, if no other has begun to read since.
+pub(crate) fn index_of(handler: Opaque) -> Option<u32> {
+    INDEX.get().filter(|it| it.0 == handler).map(|it| it.1)
+}
+
 /// Has InnoDB search for a key and lock the row exclusively, which is what `own` does.
 ///
 /// # Safety
@@ -55,7 +60,7 @@ pub(crate) unsafe fn seek(
     let thread = Thread::current();
     let may_wait =
         || how == EXACT && !key.is_null() && is_client(&thread) && skip_locked::waits_for_rows(&thread);
-    let Some((_, index)) = INDEX.get().filter(|it| it.0 == handler && may_wait()) else { return own() };
+    let Some(index) = index_of(handler).filter(|_| may_wait()) else { return own() };
     // SAFETY: `index_read_map` itself takes the key's length from this function.
     let (table, key) = unsafe {
         let table = table_of(handler);

@@ -21,7 +21,7 @@ use crate::server::thread::BEGUN;
 use crate::session::interruptions;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::{engine, innodb};
-use crate::{Event, Thread, fulltext};
+use crate::{Event, Footprint, Thread, fulltext};
 
 pub(super) const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 
@@ -53,6 +53,8 @@ pub(super) struct Transaction {
     /// The server's number for it, as of its last change.
     pub number: Option<u64>,
     pub tally: Tally,
+    /// All that it has written, including what it has rolled back since.
+    pub written: Footprint,
     /// A moment before InnoDB began its first change.
     pub first_change: Option<Instant>,
     /// The checks that were off for the last change.
@@ -231,6 +233,11 @@ impl Thread {
     pub fn changed_rows(&self) -> Option<Digest> {
         Session::of(Thread(self.0))?.observe();
         TRANSACTION.with_borrow(|it| it.tally.digest())
+    }
+
+    /// Gives `read` all that the transaction has written.
+    pub fn with_written<T>(&self, read: impl FnOnce(&Footprint) -> T) -> T {
+        TRANSACTION.with_borrow(|it| read(&it.written))
     }
 
     /// What the transaction's changes have cost so far.

@@ -420,6 +420,11 @@ impl Thread {
         INSPECTIONS.contains(&command) || (COPIES.contains(&command) && !self.locks_what_writes_read())
     }
 
+    /// Whether the current statement is a `BEGIN` or a `START TRANSACTION`.
+    pub fn is_beginning(&self) -> bool {
+        ask!(self, thd_sql_command) == BEGIN
+    }
+
     /// Whether the current statement is a `COMMIT`, or a `ROLLBACK` of the whole transaction.
     pub fn is_ending_transaction(&self) -> bool {
         [COMMIT, ROLLBACK].contains(&ask!(self, thd_sql_command))

@@ -27,6 +27,11 @@ pub(crate) const LONGEST_KEY_AFTER_INDEXES: usize = 3;
 /// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
 pub(crate) const BITMAP_WORDS: usize = 4;
 
+// `TABLE::key_info`, and the `KEY` to which it points. `prove_sight` tries these out.
+pub(crate) const TABLE_INDEXES: usize = TABLE_COLUMNS - size_of::<usize>();
+pub(crate) const INDEX_LENGTH: usize = 0;
+pub(crate) const INDEX_FLAGS: usize = 8;
+
 // `Field` and `Virtual_column_info`. `prove_definitions`, `prove_generated_columns` and `prove_comparisons` try these out.
 pub(crate) const FIELD_VALUE: usize = 8;
 pub(crate) const FIELD_TABLE: usize = 24;

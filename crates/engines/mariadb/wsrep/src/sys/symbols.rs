@@ -48,6 +48,7 @@ symbols! {
     thd_get_error_message: unsafe extern "C" fn(Opaque) -> Opaque,
     reset_outcome = "_ZN16Diagnostics_area22reset_diagnostics_areaEv": unsafe extern "C" fn(Opaque),
     is_connection_alive = "_Z23thd_is_connection_aliveP3THD": unsafe extern "C" fn(Opaque) -> bool,
+    copy_key = "_Z8key_copyPhPKhPK6st_keyjb": unsafe extern "C" fn(*mut u8, Opaque, Opaque, c_uint, bool),
     key_length = "_Z17calculate_key_lenP5TABLEjPKhm": unsafe extern "C" fn(Opaque, c_uint, Opaque, c_ulong) -> c_uint,
     my_net_write: unsafe extern "C" fn(Opaque, *const u8, usize) -> c_char,
     net_flush: unsafe extern "C" fn(Opaque) -> c_char,
