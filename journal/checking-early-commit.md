@@ -50,4 +50,4 @@ Bulk execution (the tests' client lacks the capability), session tracking, the q
 No backup, streamed copy or comparison was taken from a primary while it had an unchosen commit. By reading, a copy has only what the fence has let into the files, and a comparison waits until its position is chosen.
 
 One doubt is left from reading. A strong read waits for what InnoDB has committed, and on a deposed primary an abandoned commit can have the position that its successor confirms. The gate stops any rows.
-For an answer that uses no table, such as `SHOW TABLES`, only the check of the session's role does.
+For an answer that uses no table, such as `SHOW TABLES`, only the check of the session's role does. [That was real, and is fixed](bugs/deposed-primary-took-its-own-commit-for-the-confirmed-one.md).

@@ -183,7 +183,7 @@ async fn wait_for_lock_waits(session: &mut Connection, count: usize) {
     wait_until("the clients to wait", async || ask(session, waits).await == count.to_string()).await;
 }
 
-async fn start(options: &str, planted: Option<&str>) -> Cluster {
+pub(super) async fn start(options: &str, planted: Option<&str>) -> Cluster {
     let planted = planted.map(|bug| (bug, &*PLANTED_BINARY));
     let cluster = mariadb(3).options(&["--lease", "3s"]).proxied().create();
     let file = cluster.folder.path().join("own.cnf");
@@ -225,7 +225,8 @@ static PLANTED_BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
     binary
 });
 
-enum Heard {
+#[derive(Debug, PartialEq)]
+pub(super) enum Heard {
     Something,
     /// One that says only that this is no primary, or that an outcome is unknown.
     Error(u16),
@@ -233,7 +234,7 @@ enum Heard {
 }
 
 /// It reads packets, since a client's library drops the rows that come before an error or the end of the connection.
-async fn hear(name: &'static str, mut session: Connection) -> (&'static str, Heard) {
+pub(super) async fn hear(name: &'static str, mut session: Connection) -> (&'static str, Heard) {
     let is_passing_ok = |packet: &[u8]| {
         packet[0] == Done::OK && Done::decode(packet).is_ok_and(|it| it.status & status::MORE_RESULTS != 0)
     };

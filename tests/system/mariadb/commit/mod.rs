@@ -7,6 +7,7 @@ mod denials;
 mod dropped_errors;
 mod escapes;
 mod failing_disks;
+mod footprints;
 mod fulltext_turns;
 mod generated;
 mod history;

@@ -101,8 +101,7 @@ pub fn forever() -> ! {
     }
 }
 
-/// An answer that one thread waits for. Giving the answer does not wake the thread. Whoever gives it also gets
-/// the waker, and can leave that with the commit order, so that the thread sleeps until it can go on.
+/// An answer that one thread waits for. Giving the answer does not wake the thread. Whoever gives it gets the waker.
 pub struct Ticket<T> {
     answer: OnceLock<T>,
     waker: Waker,
@@ -128,13 +127,6 @@ impl<T: Copy> Ticket<T> {
                 None => thread::park(),
             }
         }
-    }
-
-    /// Ready once there is an answer that `accept` takes. Only the ticket's own thread may wait for this.
-    pub fn answered(&self, accept: impl Fn(T) -> bool) -> impl Future<Output = T> {
-        std::future::poll_fn(move |_| {
-            self.answer.get().copied().filter(|&answer| accept(answer)).map_or(Poll::Pending, Poll::Ready)
-        })
     }
 }
 

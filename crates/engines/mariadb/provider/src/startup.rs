@@ -27,8 +27,8 @@ use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::{SqlThread, flush_redo};
 use crate::park::{POLL, WAIT, Wakers, block_on, wait_up_to};
 use crate::process::{Process, exit, exit_on_panic, stop_at_once};
+use crate::reads;
 use crate::reads::snapshots::Snapshots;
-use crate::reads::{self, Reads};
 use crate::schema::Schema;
 use crate::session::shared::{Session, Sessions};
 use crate::standing::Standing;
@@ -66,7 +66,8 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         schema: Schema::new(marker),
         void_changes: VoidChanges::read(".".as_ref()).map_err(|error| error.to_string())?.0.into(),
         sequences: Caches::default(),
-        reads: Reads::default(),
+        rounds: Default::default(),
+        writers: Default::default(),
         sessions: Sessions::default(),
         logins: Logins::new(&metrics),
         victims: Victims::default(),

@@ -25,10 +25,11 @@ use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::SqlThread;
 use crate::park::{Wakers, wait_up_to};
 use crate::process::Process;
-use crate::reads::Reads;
+use crate::reads::rounds::Rounds;
 use crate::reads::snapshots::Snapshots;
 use crate::schema::Schema;
 use crate::session::shared::Sessions;
+use crate::session::writers::Writers;
 use crate::standing::Standing;
 use crate::{apply, commit};
 
@@ -53,7 +54,8 @@ pub struct ProviderState {
     /// The schema changes that are void because they lost their primary.
     pub void_changes: Mutex<Vec<TxnId>>,
     pub sequences: Caches,
-    pub reads: Reads,
+    pub rounds: Rounds,
+    pub writers: Writers,
     pub sessions: Sessions,
     pub logins: Logins,
     pub victims: Victims,

@@ -36,6 +36,14 @@ impl Freshness {
         self.is_request_fresh = true;
     }
 
+    pub fn note_transaction(&mut self, thread: &Thread) {
+        self.fresh_transaction = thread.transaction();
+    }
+
+    pub fn has_waited(&self) -> bool {
+        self.is_request_fresh
+    }
+
     pub fn end_request(&mut self, thread: &Thread) {
         if std::mem::take(&mut self.is_request_fresh) {
             self.fresh_transaction = thread.transaction().filter(|_| !thread.is_autocommitting());
@@ -143,7 +151,7 @@ pub fn may_send_fields(provider: &ProviderState, thread: &Thread, is_last: bool)
 
 /// A statement is about to use a table.
 pub fn before_table(provider: &ProviderState, thread: &Thread) {
-    // A one-shot request is confirmed by its commit, or else before it is answered.
+    // A transaction that only writes is confirmed by its commit, or else before it is answered.
     if !session::with(thread, |local| local.is_confirmed_later())
         && let Err(failure) = catch_up(provider, thread)
     {

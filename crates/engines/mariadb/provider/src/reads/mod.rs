@@ -3,40 +3,28 @@
 
 pub mod freshness;
 pub mod one_shot;
+pub mod rounds;
 pub mod snapshots;
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use synod_runtime::Runtime;
+use synod_runtime::{Admission, Runtime};
 use synod_types::Position;
-use tokio::sync::Notify;
 use wsrep::Thread;
 
 use crate::client_error::{self, ClientError};
 use crate::engine::MariaDb;
-use crate::park::{Ticket, WAIT, block_on_unless};
+use crate::park::WAIT;
+use crate::reads::rounds::Round;
 use crate::session;
 use crate::state::ProviderState;
-
-#[derive(Default)]
-pub struct Reads {
-    /// Those that wait for the next round. One that is under way may have missed a commit from before they came.
-    waiting: Mutex<Vec<Arc<Ticket<Position>>>>,
-    has_waiters: Notify,
-}
 
 /// Runs one round after another, while there is anybody to wait for them.
 pub async fn confirm_rounds(provider: &ProviderState, runtime: &Runtime<MariaDb>) {
     loop {
-        provider.reads.has_waiters.notified().await;
-        let tickets = std::mem::take(&mut *provider.reads.waiting.lock());
-        if !tickets.is_empty() {
-            let (confirmed, epoch) = runtime.confirm_in_epoch().await;
-            let position = provider.schema.needed_for_reads(confirmed, epoch);
-            provider.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
-        }
+        let round = provider.rounds.begin().await;
+        let (confirmed, epoch) = runtime.confirm_in_epoch().await;
+        round.finish(&provider.order, provider.schema.needed_for_reads(confirmed, epoch));
     }
 }
 
@@ -58,28 +46,27 @@ pub fn confirm_within(
     limit: Duration,
 ) -> Result<Position, ClientError> {
     let admission = session::with(thread, |local| local.session.admission(&provider.standing))?;
-    let (ticket, began) = (Ticket::new(), Instant::now());
-    let mut waiting = provider.reads.waiting.lock();
-    if waiting.len() == waiting.capacity() {
-        // A round lasts as long as there is no majority, and sessions give up and come back meanwhile.
-        waiting.retain(|ticket| Arc::strong_count(ticket) > 1);
-    }
-    waiting.push(ticket.clone());
-    let is_first = waiting.len() == 1;
-    drop(waiting);
-    if is_first {
-        provider.reads.has_waiters.notify_one();
-    }
-    let role_changed = || admission.is_over().then(|| provider.standing.role_changed(&admission));
-    let position = block_on_unless(
-        ticket.answered(|position| provider.order.committed() >= position),
-        || {
-            let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
-            role_changed()
-                .or_else(|| ClientError::of_interruption(thread))
-                .or_else(|| (began.elapsed() > limit).then(|| ClientError::new(client_error::TIMED_OUT, why)))
-        },
-    )?;
+    wait_for_round(provider, &admission, &provider.rounds.join(), limit, || {
+        ClientError::of_interruption(thread)
+    })
+}
+
+/// Waits until this member shows all that `round` confirms. It fails if the role of `admission` is over by then.
+pub fn wait_for_round(
+    provider: &ProviderState,
+    admission: &Admission<MariaDb>,
+    round: &Round,
+    limit: Duration,
+    give_up: impl Fn() -> Option<ClientError>,
+) -> Result<Position, ClientError> {
+    let began = Instant::now();
+    let role_changed = || admission.is_over().then(|| provider.standing.role_changed(admission));
+    let position = round.wait(&provider.order, || {
+        let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
+        role_changed()
+            .or_else(&give_up)
+            .or_else(|| (began.elapsed() > limit).then(|| ClientError::new(client_error::TIMED_OUT, why)))
+    })?;
     role_changed().map_or(Ok(position), Err)
 }
 

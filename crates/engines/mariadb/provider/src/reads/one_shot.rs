@@ -9,8 +9,7 @@
 /// It cuts at every semicolon, even inside a string. So it sees the start of every statement however the server
 /// reads quotes and comments, and at worst it takes a one-shot request for an ordinary one.
 pub fn is_one_shot(request: &[u8], is_autocommitting: bool) -> bool {
-    let mut statements =
-        request.split(|&byte| byte == b';').map(<[u8]>::trim_ascii).filter(|it| !it.is_empty());
+    let mut statements = statements(request);
     let Some(first) = statements.next() else { return false };
     match statements.next_back() {
         None => is_autocommitting && is_write(first),
@@ -22,6 +21,17 @@ pub fn is_one_shot(request: &[u8], is_autocommitting: bool) -> bool {
                 && last.eq_ignore_ascii_case(b"commit")
         }
     }
+}
+
+/// Whether `request` has nothing but writes, and perhaps a `COMMIT` at its end.
+pub fn only_writes(request: &[u8]) -> bool {
+    let mut statements = statements(request);
+    statements.next_back().is_some_and(|last| is_write(last) || last.eq_ignore_ascii_case(b"commit"))
+        && statements.all(is_write)
+}
+
+fn statements(request: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    request.split(|&byte| byte == b';').map(<[u8]>::trim_ascii).filter(|it| !it.is_empty())
 }
 
 /// Whether it changes rows, and returns none.

@@ -81,6 +81,7 @@ impl Local {
         });
         if ends_request {
             self.freshness.end_request(thread);
+            self.unconfirmed.iter_mut().for_each(|it| it.end_request(thread));
             self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
             self.session.is_at_gate.store(false, Release);

@@ -14,7 +14,7 @@ use crate::rules::{self, Occasion, examined, unlogged};
 use crate::schema::{collations, primary, time_limit};
 use crate::session::abort_delivery::report_rollback;
 use crate::session::answers::{is_raising, raise, refuse};
-use crate::session::confirmation::confirm_late;
+use crate::session::confirmation::{self, confirm_late};
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
 use crate::session::statements::{addresses, has_denial, is_unsound_write, only_reads};
@@ -128,11 +128,10 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
     if let Some(failure) = &at_once {
         raise(thread, failure);
     }
-    // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
     let refusal = at_once
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
         .or_else(|| provider.sequences.before_request(&provider.standing, thread).err())
-        .or_else(|| confirm_late(provider, thread).err())
+        .or_else(|| confirmation::before_statement(provider, thread).err())
         .or_else(|| freshness::before_request(provider, thread).err());
     if let Some(refusal) = refusal {
         with(thread, |local| local.request.refusal = Some(local.make_truthful(refusal)));

@@ -1,7 +1,8 @@
 //! The gate: no answer leaves before the log has chosen every commit that it can rest on.
 //!
 //! A primary's InnoDB is ahead of the log, so a statement can see rows that may yet be undone. [`Gate::rests_on`] is the last
-//! position that the session can have seen, and an answer waits until that is chosen. Only these do not wait:
+//! commit that [wrote](crate::session::writers) anything that the session has read, and an answer waits until that is chosen. Only
+//! these do not wait:
 //!
 //! - The OK of a write that has changed rows in an open transaction. It means nothing unless the commit succeeds, and that comes later in the log.
 //! - An answer that cannot depend on anything that the session has seen, such as that of `SELECT synod_role()`.
@@ -13,10 +14,9 @@ use synod_types::Position;
 use wsrep::{Sight, Thread};
 
 use crate::client_error::{NOT_PRIMARY, UNKNOWN_OUTCOME};
-use crate::commit::order::Order;
-use crate::planted;
-use crate::session::{verdict, with};
+use crate::session::{confirmation, verdict, with};
 use crate::state::ProviderState;
+use crate::{admission, planted};
 
 #[derive(Default)]
 pub struct Gate {
@@ -31,14 +31,17 @@ impl Gate {
     }
 }
 
-/// The last early commit that can be among what the thread has seen. A finer bound, as by table or by row, belongs here.
-fn last_seen(order: &Order, thread: &Thread, sight: Sight) -> Position {
-    match sight {
-        Sight::Nothing => Position(0),
+/// The last early commit that can have made a difference to what the thread has seen.
+fn last_seen(provider: &ProviderState, thread: &Thread, sight: Sight) -> Position {
+    let exposed = provider.order.exposed();
+    let visible = match sight {
+        Sight::Nothing => return Position(0),
         // The snapshots of the socket file need not have exact positions.
-        Sight::Snapshot(position) if thread.is_remote() => Position(position).min(order.exposed()),
-        Sight::Snapshot(_) | Sight::Changed | Sight::Latest => order.exposed(),
-    }
+        Sight::Snapshot(position) if thread.is_remote() => Position(position).min(exposed),
+        Sight::Snapshot(_) | Sight::Changed | Sight::Latest => exposed,
+    };
+    let writer = thread.with_read(|read| provider.writers.last(read));
+    writer.filter(|_| thread.error() == 0).map_or(visible, |writer| writer.min(visible))
 }
 
 /// Waits until the thread may send a part of its answer, and says whether it may. With `is_last`, its request is over.
@@ -46,9 +49,9 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     if verdict::wait(thread).is_err() {
         return false;
     }
-    let (order, sight) = (&provider.order, thread.sight());
+    let sight = thread.sight();
     let (rests_on, is_first) = with(thread, |local| {
-        local.gate.note(last_seen(order, thread, sight));
+        local.gate.note(last_seen(provider, thread, sight));
         (local.gate.rests_on, !std::mem::replace(&mut local.request.has_sent, true))
     });
     let ends_statement =
@@ -56,20 +59,31 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     if ends_statement {
         thread.forget_sight();
     }
-    if order.is_chosen(rests_on) || is_exempt(thread, sight, ends_statement) || planted::is_on("no-gate") {
-        return true;
-    }
+    let is_exempt = || is_exempt(thread, sight, ends_statement);
+    // An error has had its confirmation as it was raised.
+    let is_read =
+        thread.error() == 0 && (thread.is_in_prepare_request() || (sight != Sight::Nothing && !is_exempt()));
+    let may_pass = || provider.order.is_chosen(rests_on) || is_exempt() || planted::is_on("no-gate");
+    let failure = match is_read.then(|| confirmation::before_answer(provider, thread)) {
+        Some(Err(failure)) if failure.code == NOT_PRIMARY => failure,
+        // Any other error would deny a transaction that could still commit.
+        Some(Err(_)) => return false,
+        _ if may_pass() || wait_until_chosen(provider, thread, rests_on) => return true,
+        _ => provider.standing.not_primary(),
+    };
+    // The answer is void. If no error can take its place, the connection is closed.
+    let failure = with(thread, |local| local.make_truthful(failure));
+    is_first && is_last && thread.answer_with_error(failure.code, &failure.message)
+}
+
+fn wait_until_chosen(provider: &ProviderState, thread: &Thread, position: Position) -> bool {
     // A session that waits for the log should keep no other out.
-    crate::admission::give_up_permit();
+    admission::give_up_permit();
     let session = with(thread, |local| local.session.clone());
     session.is_at_gate.store(true, SeqCst);
-    if order.wait_until_chosen(rests_on) {
-        session.is_at_gate.store(false, SeqCst);
-        return true;
-    }
-    // The answer is void. If no error can take its place, the connection is closed.
-    let failure = with(thread, |local| local.make_truthful(provider.standing.not_primary()));
-    is_first && is_last && thread.answer_with_error(failure.code, &failure.message)
+    let is_chosen = provider.order.wait_until_chosen(position);
+    session.is_at_gate.store(!is_chosen, SeqCst);
+    is_chosen
 }
 
 fn is_exempt(thread: &Thread, sight: Sight, ends_statement: bool) -> bool {

@@ -16,20 +16,21 @@ pub mod lookup;
 pub mod shared;
 mod statements;
 pub mod verdict;
+pub mod writers;
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use synod_runtime::{Admission, AtWork};
+use synod_runtime::AtWork;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::Thread;
 
 use crate::client_error::ClientError;
 use crate::commit::sequencer::Unsettled;
-use crate::engine::MariaDb;
 use crate::reads::freshness::Freshness;
 use crate::rules::variables::Program;
+use crate::session::confirmation::Unconfirmed;
 use crate::session::gate::Gate;
 use crate::session::held_id::HeldId;
 use crate::session::shared::Session;
@@ -65,9 +66,7 @@ pub struct Local {
     prepared_read: Option<u64>,
     /// Whether its last statement left it where a `COMMIT` is needed.
     is_in_transaction: bool,
-    /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
-    /// This is the role in which it began, which a session on the socket file may outlive.
-    unconfirmed: Option<Admission<MariaDb>>,
+    unconfirmed: Option<Unconfirmed>,
     /// The commit whose verdict it has yet to wait for, with what `last_commit` and [`Request::committed`] were before.
     unsettled: Option<(Unsettled, (Position, Option<TxnId>))>,
     at_work: Option<AtWork>,

@@ -79,6 +79,10 @@ impl Term for MariaDbTerm {
 
     fn depose(&self) {
         self.0.depose();
+        if crate::planted::is_on("lasting-role") {
+            // The runtime ends the sessions' role next, and no answer may count on how soon it does.
+            crate::park::forever();
+        }
         // If it hears nothing more from the log, it gives up after a while, and tells its sessions so.
         let sequencer = Arc::downgrade(&self.0);
         self.0.parts.tasks.spawn(async move {
