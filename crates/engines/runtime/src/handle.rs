@@ -115,12 +115,13 @@ impl<E: Engine> Runtime<E> {
         self.state.view.borrow().as_ref().map(|view| view.epoch)
     }
 
-    /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.
+    /// The other members' stores, without standbys, if the local log node leads and answers within `wait`. This too is only a hint.
     pub async fn peer_stores(&self, wait: Duration) -> Vec<PeerStore> {
         match &self.log {
             Log::Node(client) => {
-                let status = timeout(wait, client.status()).await.ok().and_then(Result::ok);
-                status.map(|status| status.peer_stores).unwrap_or_default()
+                let Ok(Ok(status)) = timeout(wait, client.status()).await else { return Vec::new() };
+                let stores = status.followers.into_iter().zip(status.peer_stores);
+                stores.filter(|(id, _)| status.view.membership.kind(*id).may_vote()).map(|it| it.1).collect()
             }
             #[cfg(feature = "solo")]
             Log::Solo(_) => Vec::new(),
@@ -169,7 +170,7 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// How far another member's rows must be for the log to go on from them, in case this member loses its own. Gives `None` if
-    /// there is no other member, or if the log alone can make the rows again. Without an answer within `wait`, no rows will do.
+    /// all other members are standbys, or if the log alone can make the rows again. Without an answer within `wait`, no rows will do.
     pub async fn oldest_useful_copy(&self, founded_at: Option<Position>, wait: Duration) -> Option<Position> {
         let status = match &self.log {
             Log::Node(client) => timeout(wait, client.status()).await.ok().and_then(Result::ok),
@@ -180,7 +181,9 @@ impl<E: Engine> Runtime<E> {
         // `trimmed` moves only once the disk has removed the files, but the log has given them up before.
         let held_after = status.holdings.log.first().map(|(after, _)| *after);
         let oldest = status.history.trimmed.max(held_after.max(founded_at).unwrap_or_default());
-        (status.view.membership.members().len() > 1 && oldest > Position(0)).then_some(oldest)
+        let membership = &status.view.membership;
+        let count = membership.members().iter().filter(|it| membership.kind(it.id).may_vote()).count();
+        (count > 1 && oldest > Position(0)).then_some(oldest)
     }
 
     /// Lets a session in.

@@ -510,3 +510,20 @@ async fn a_sole_member_comes_back_unaided_from_half_a_change() {
     outgrow_the_log(&cluster).await;
     crash_between(&cluster, "DROP TABLE a, b", "synod/a", "synod/b").await;
 }
+
+#[tokio::test]
+async fn no_change_waits_for_a_standby() {
+    let cluster = mariadb(1).options(&["--standbys", "1"]).trimming().start().await;
+    cluster.write(TABLES).await;
+    outgrow_the_log(&cluster).await;
+    cluster.wait_until_settled().await;
+    let mut session = cluster.connect(1).await;
+    let copy = "LOCK TABLES p WRITE; ALTER TABLE p FORCE, ALGORITHM = COPY; UNLOCK TABLES";
+
+    // A named pipe keeps the standby inside the first change.
+    let marker = cluster.data(store(2)).join("engine/synod-schema-change.draft");
+    run("mkfifo", &[marker.to_str().unwrap()]).await.ok();
+    session.query(format!("{copy}; {copy}")).await.unwrap();
+    cluster.kill_member(2);
+    session.query(copy).await.unwrap();
+}

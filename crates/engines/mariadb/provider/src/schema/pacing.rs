@@ -1,4 +1,4 @@
-//! Makes a schema change wait for the replicas. Writes of rows never wait here.
+//! Makes a schema change wait for the replicas. Writes of rows never wait here, and nothing waits for a standby.
 //!
 //! - A replica merges transactions, but pays several fsyncs for each schema change. A member with a slow disk would never
 //!   catch up with a stream of them, and would be rebuilt again and again. So while one lags, such a stream is slowed.
