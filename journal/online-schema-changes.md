@@ -81,10 +81,6 @@ Each start now proves the numbers of the hints and locks, on a temporary table. 
 
 Other schema changes wait for the whole build. A switchover cancels it. Each member needs the room and the processor at the same time, and a replica has one applier less.
 
-## Two faults that a third reading found
+## A third reading
 
-Neither has been provoked, and both are open.
-
-- The order of changes to a unique key that is being built is kept only within a job. Between jobs the primary's `depends_on` decides, and that knows only the keys that exist.
-  The likely fix is to leave such a table out of the exact ones in `maintenance/inspect.rs` while its build adds a unique key.
-- `has_rows` looks for a first row before the change lets commits go on, and passes every row that purge has yet to remove. It needs a time limit, and an error there already counts as "has rows".
+It found that [writes could overtake each other under a new unique key](bugs/a-new-unique-key-orders-no-writes.md), and that [the look for a first row had no limit](bugs/an-emptied-table-could-not-be-built.md#the-look-had-no-limit).

@@ -1,7 +1,8 @@
 //! Comparing the members, and freeing the log from sessions that hold it up.
 
 pub mod audit;
-pub mod false_alarms;
+pub mod events;
+mod false_alarms;
 mod holdups;
 mod sums;
 mod views;

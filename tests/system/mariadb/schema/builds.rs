@@ -2,7 +2,9 @@
 
 use std::cell::OnceCell;
 
+use synod_mariadb_record::Record;
 use synod_mysql_protocol::client::Connection;
+use synod_types::Position;
 
 use crate::mariadb::schema::assert_no_rows_were_replaced;
 use crate::mariadb::{as_owner, ask, error_of, mariadb};
@@ -270,6 +272,34 @@ async fn a_unique_key_is_built_while_rows_swap_its_values() {
             "member {member} has lost a build"
         );
     }
+}
+
+/// No write set names the values of a key that does not exist yet, so nothing else keeps these updates in their order.
+#[tokio::test]
+async fn writes_to_a_table_wait_for_each_other_while_it_gains_a_unique_key() {
+    let cluster = mariadb(2).options(&["--lease", "5s"]).start().await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let (mut session, mut writer) = (cluster.connect(primary).await, cluster.connect(primary).await);
+    let tables = "CREATE TABLE slow (id INT PRIMARY KEY, k INT); CREATE TABLE other LIKE slow;
+        INSERT slow VALUES (1, 1), (2, 1000000); INSERT other SELECT * FROM slow";
+    session.query(format!("{tables}; {PATIENT}")).await.unwrap();
+    let mut are_ordered = async |table: &str| {
+        let update = |id| format!("UPDATE {table} SET k = k + 1 WHERE id = {id}");
+        let both = format!("{}; {}; SELECT synod_position()", update(1), update(2));
+        let last = Position(ask(&mut writer, &both).await.parse().unwrap());
+        let batch = cluster.admin(primary).subscribe(last.previous()).await.unwrap().next().await.unwrap();
+        let payload = batch.txns().find(|it| it.position == last).unwrap().payload;
+        matches!(Record::decode(payload), Ok(Record::WriteSet { depends_on, .. }) if depends_on == last.previous())
+    };
+    let writing = async {
+        session.send("ALTER TABLE slow ADD UNIQUE (k)");
+        session.flush().await.unwrap();
+        cluster.wait_for_output(store(primary), "is being built").await;
+        while are_ordered("other").await {}
+        assert!(are_ordered("slow").await);
+    };
+    keeping_from_build(&cluster, cluster.others(primary)[0], writing).await;
+    assert_eq!(answer(session).await, None);
 }
 
 /// The server takes no lock on `near` or `slow` for this deletion, which reaches them as an update.

@@ -44,6 +44,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     let config = Config::load(&paths[1]).map_err(|error| error.to_string())?;
     let numbering = Numbering::begin(config.member, Timestamp::now());
     server.number_from(numbering.first_connection, numbering.first_statement);
+    let runs_events = server.hold_event_scheduler();
     let marker = Marker::read(".".as_ref()).map_err(|error| error.to_string())?;
     let feed = Feed::of_this_server().map_err(|error| error.to_string())?;
     let mut tasks = tokio::runtime::Builder::new_multi_thread();
@@ -92,6 +93,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
 
         joined: SetOnce::new(),
         closed: SetOnce::new(),
+        runs_events,
         is_replaying: feed.is_some(),
         feed: Mutex::new(feed),
         metrics,
@@ -186,6 +188,9 @@ pub async fn run(provider: &'static ProviderState) {
     tokio::spawn(inspect::follow_catalog(provider));
     tokio::spawn(inspect::follow_definitions(provider));
     tokio::spawn(follow_roles(provider, runtime));
+    if provider.runs_events {
+        tokio::spawn(crate::maintenance::scheduler::follow_role(provider, runtime));
+    }
     exit(&runtime.failed().await)
 }
 

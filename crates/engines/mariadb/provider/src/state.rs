@@ -72,6 +72,8 @@ pub struct ProviderState {
     pub closed: SetOnce<()>,
     /// Whether the server replays an archive for `synod restore`, and so belongs to no cluster.
     pub is_replaying: bool,
+    /// Whether the operator's options turn the event scheduler on.
+    pub runs_events: bool,
     /// Where that archive comes from, until the replay begins.
     pub feed: Mutex<Option<Feed>>,
     pub metrics: Metrics,

@@ -166,6 +166,11 @@ impl Indexes {
         self.keys.iter().filter(|key| key.is_unique).map(|key| key.parts.iter().map(|it| it.0).collect())
     }
 
+    /// Whether no unique key is on a prefix of a column.
+    pub fn are_unique_keys_whole(&self) -> bool {
+        self.keys.iter().filter(|key| key.is_unique).flat_map(|key| &key.parts).all(|it| it.1)
+    }
+
     /// Whether no index is hashed, `SPATIAL` or `FULLTEXT`.
     pub fn are_all_ordered(&self) -> bool {
         self.keys.iter().all(|key| key.is_ordered)

@@ -276,8 +276,10 @@ pub async fn follow_unreadable_tables(provider: &'static ProviderState) {
 /// Keeps a primary's conflict table informed of the tables' keys. Until it is, replicas apply more slowly, and more cascades are refused.
 pub async fn follow_catalog(provider: &'static ProviderState) {
     let read = move || {
-        in_session(provider, "synod-catalog", |sql| {
-            let exact = audit::tables_with_exact_keys(sql)?;
+        let gaining = provider.schema.builds.table_with_new_unique_key();
+        in_session(provider, "synod-catalog", move |sql| {
+            let mut exact = audit::tables_with_exact_keys(sql)?;
+            exact.retain(|table| Some(table) != gaining.as_ref());
             let tables = Tables::new(&exact, &audit::parents_of_silent_children(sql)?);
             let tables = tables.with_children(&audit::referenced_columns(sql)?);
             audit::children_of_many_parents(sql)

@@ -3,4 +3,5 @@
 pub mod blockers;
 pub mod holdups;
 pub mod inspect;
+pub mod scheduler;
 pub mod sql_thread;

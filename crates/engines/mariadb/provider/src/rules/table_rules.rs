@@ -4,6 +4,7 @@
 //! replica that runs it without a result applies the same rules, and so comes to the same end.
 
 use std::path::Path;
+use std::time::Duration;
 
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
 use wsrep::{HarmOfDefaults, NewTable, Thread};
@@ -15,6 +16,9 @@ use crate::rules::expressions::{is_listed, is_repeatable};
 
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;
+
+/// How long a rule may take to find that a table is empty. All writes wait meanwhile, but a busy machine must not fail a migration.
+pub const EMPTY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn check(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
     definitions::if_all_are_read(|| check_as_read(catalog, table))?
@@ -85,7 +89,7 @@ fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> 
     crate::rules::foreign_keys::check_table(catalog, table)?;
     check_versioning(catalog, table, &definition)?;
     match unrepeatable_filling(table, &definition) {
-        Some(why) if has_rows(catalog, table) => Err(ClientError::unrepeatable(why)),
+        Some(why) if has_rows(catalog, table, EMPTY_WAIT) => Err(ClientError::unrepeatable(why)),
         _ => Ok(()),
     }
 }
@@ -229,11 +233,13 @@ fn original_definition(table: &NewTable) -> Option<Definition> {
     Definition::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)
 }
 
-pub fn has_rows(catalog: Catalog, table: &NewTable) -> bool {
+/// Is also true if it cannot tell within `wait`. InnoDB passes every deleted row that it has yet to purge.
+pub fn has_rows(catalog: Catalog, table: &NewTable, wait: Duration) -> bool {
     let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
     let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
     let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
-    catalog.may_find(format!("SELECT 1 FROM {name} {history} LIMIT 1"))
+    let limit = format!("SET STATEMENT max_statement_time = {} FOR", wait.as_secs_f64());
+    catalog.may_find(format!("{limit} SELECT 1 FROM {name} {history} LIMIT 1"))
 }
 
 fn has_cascade(catalog: Catalog, table: &NewTable) -> bool {

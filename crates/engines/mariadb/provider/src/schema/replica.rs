@@ -15,7 +15,7 @@ use crate::apply;
 use crate::apply::queue::Job;
 use crate::client_error;
 use crate::legacy::replay_accounts;
-use crate::maintenance::inspect;
+use crate::maintenance::{inspect, scheduler};
 use crate::park::block_on;
 use crate::rules::foreign_keys;
 use crate::schema::outcome::{Ending, is_digest_of_earlier_build};
@@ -83,8 +83,11 @@ fn apply_change(
         // A build can fail for reasons of its own, such as a duplicate that has come and gone meanwhile.
         let is_right =
             |errors: &Vec<u32>| errors.is_empty() || ending.is_some_and(|it| errors.contains(&it.error));
+        let run = || apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default();
         let errors = builds::replica::swap(provider).filter(is_right).unwrap_or_else(|| {
-            apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default()
+            // A restored cluster must not run the old one's events unasked.
+            let is_event = !provider.is_replaying && scheduler::defines_event(&statement_of(events));
+            if is_event { applier.keeping_event_status(run) } else { run() }
         });
         provider.schema.first_statement_after.store(provider.server.next_statement(), SeqCst);
         errors

@@ -4,6 +4,7 @@ pub(crate) mod alarm;
 pub(crate) mod build;
 pub(crate) mod creations;
 pub(crate) mod definition;
+pub(crate) mod events;
 pub(crate) mod parsing;
 pub(crate) mod programs;
 pub(crate) mod routine_grants;

@@ -59,8 +59,11 @@ impl Sequencer {
     /// Tells the replicas that the build of the change at `first` has failed with `error`. The end of the term does that too.
     pub fn give_up_build(&self, first: Position, error: u32) {
         let payload = Bytes::copy_from_slice(Draft::default().schema_result(first, error, true));
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         if state.last_change(self.parts.schema).is_some() {
+            // The table's keys may be exact again.
+            let result = state.batches.tip().position.next();
+            state.conflicts.change_schema(result);
             self.push(state, None, &payload, false, payload.clone());
         }
     }

@@ -22,6 +22,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use synod_mariadb_server::Indexes;
 use synod_runtime::SchemaBuild;
 use synod_types::{Position, Tip};
 use wsrep::{NewTable, Step, Thread};
@@ -88,6 +89,11 @@ impl Builds {
         self.is_running().then(|| self.table.lock().clone())?
     }
 
+    /// The name of the table that is being built, if that may gain a unique key. No write set names the values of that key yet.
+    pub fn table_with_new_unique_key(&self) -> Option<[String; 2]> {
+        self.report().and(self.table()).filter(|table| keeps_unique_keys(table) != Some(true)).map(|table| table.name)
+    }
+
     pub fn report(&self) -> Option<SchemaBuild> {
         let current = self.current.lock();
         let current = current.as_ref().filter(|it| it.stage != Stage::Failed)?;
@@ -116,6 +122,18 @@ impl Builds {
     fn with<T>(&self, work: impl FnOnce(&mut Current) -> T) -> T {
         work(self.current.lock().as_mut().expect("a build has begun"))
     }
+}
+
+/// Whether each unique key that the table will have covers the columns of one that it has.
+fn keeps_unique_keys(table: &NewTable) -> Option<bool> {
+    let present = Indexes::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)?;
+    let planned = Indexes::parse(&table.definition)?;
+    let is_implied = |key: Vec<usize>| {
+        let names = Vec::from_iter(key.iter().filter_map(|&it| Some(table.former_names.get(it)?.to_lowercase())));
+        let places = present.places(&names);
+        present.unique_keys().any(|old| old.iter().all(|it| places.contains(it)))
+    };
+    Some(planned.are_unique_keys_whole() && planned.unique_keys().all(is_implied))
 }
 
 /// Judges the steps with which a build begins, ends and takes effect.

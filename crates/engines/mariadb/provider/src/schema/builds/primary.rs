@@ -18,6 +18,9 @@ use crate::state::ProviderState;
 /// A member of an earlier release would not build, and so would stand still for the whole statement.
 const LEVEL: Level = Level(4);
 
+/// How long it may take to find that a table is empty. All writes wait meanwhile.
+const EMPTY_WAIT: Duration = Duration::from_millis(250);
+
 const WAITERS: &str = "SELECT 1 FROM information_schema.PROCESSLIST \
     WHERE STATE = 'Waiting for table metadata lock' AND ID <> 0 LIMIT 1";
 const WAITERS_POLL: Duration = Duration::from_millis(100);
@@ -42,7 +45,7 @@ pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) ->
     let path = build.table.original.as_deref().expect("a build alters a table");
     let is_wanted = is_possible(provider, thread, build) && time_limit::may_take_long(provider, thread, path)
         // A replica that has purged the last deleted row would keep the table to itself, and so could not build.
-        && has_rows(provider.catalog(), build.table);
+        && has_rows(provider.catalog(), build.table, EMPTY_WAIT);
     if !is_wanted || !parents::lock(provider, thread, build)? {
         time_limit::start(provider, thread, path, Pass::Rebuild);
         return Ok(());
