@@ -86,6 +86,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [server-crashes](server-crashes.md): a primary voids the schema change that crashes it
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
 - [online-schema-changes](online-schema-changes.md): all members build a long `ALTER TABLE` at once, and only its swap is in the log
+- [keyless-tables](keyless-tables.md): tables without a primary key, and what they may not do
 - [private-state](private-state.md): caches and other state of one server that made a schema change end otherwise there
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [text-results](text-results.md): making loadable functions return text

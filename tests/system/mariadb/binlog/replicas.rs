@@ -28,6 +28,20 @@ async fn a_replica_gets_the_effect_of_each_schema_change() {
 }
 
 #[tokio::test]
+async fn a_replica_follows_a_table_without_a_key() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (v VARCHAR(9)); INSERT t VALUES ('a'), ('a')").await;
+    let mut replica = Replica::seed(&cluster, true).await;
+    let changes = "INSERT t VALUES ('A'), (NULL), (NULL); UPDATE t SET v = 'b' WHERE v = BINARY 'A';
+        DELETE FROM t WHERE v IS NULL LIMIT 1";
+    cluster.connect(1).await.query(changes).await.unwrap();
+    replica.catch_up(&cluster).await;
+    let all = "SELECT GROUP_CONCAT(IFNULL(v, '-') ORDER BY v) FROM t";
+    assert_eq!(ask(&mut replica.session, all).await, "-,a,a,b");
+    assert!(cluster.synod("tail").await.ok().contains(r#"{"v":"b"}"#));
+}
+
+#[tokio::test]
 async fn a_replica_resumes_inside_a_large_transaction() {
     let cluster = mariadb(1).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY, text LONGTEXT)").await;

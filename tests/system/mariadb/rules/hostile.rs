@@ -40,7 +40,7 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
             Some(1235),
         ),
         ("CREATE EVENT do ON SCHEDULE EVERY 1 + 999 * RAND() DAY DO DO 1", Some(1235)),
-        ("CREATE TABLE synod.key (id INT)", Some(1173)),
+        ("CREATE TABLE synod.key (id INT, v INT AS (id))", Some(1173)),
         ("ALTER TABLE t ADD user INT, ADD payer INT DEFAULT (user)", None),
         ("CREATE PROCEDURE p() SELECT event, schedule, user FROM t", None),
         ("ALTER PROCEDURE p SQL SECURITY INVOKER", Some(1235)),

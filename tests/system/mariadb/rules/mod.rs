@@ -6,6 +6,7 @@ pub mod definitions;
 mod depth;
 pub mod foreign_keys;
 mod hostile;
+mod keyless;
 mod replacements;
 mod unrepeatable;
 mod variables;

@@ -360,7 +360,7 @@ async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
     let script = "CREATE DATABASE shop; USE shop; CREATE USER clerk IDENTIFIED BY 'pen'; GRANT ALL ON shop.* TO clerk;
         CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, total INT) SELECT seq AS total FROM seq_1_to_1000;
         CREATE TRIGGER doubled BEFORE INSERT ON orders FOR EACH ROW SET NEW.total = 2 * NEW.total;
-        CREATE TABLE notes (body TEXT);
+        CREATE TABLE notes (body TEXT, FULLTEXT (body)); CREATE TABLE keyless (n INT UNIQUE);
         CREATE TABLE pages (FTS_DOC_ID BIGINT UNSIGNED PRIMARY KEY, body TEXT, FULLTEXT (body))";
     let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
     let dir = home.path().join("cluster");
@@ -407,7 +407,7 @@ async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
     let total = cluster.write("SELECT COUNT(*), SUM(total) FROM shop.orders FOR UPDATE").await;
     assert_eq!(total.text(), [["1001", "501000"]]);
     cluster.wait_until_settled().await;
-    assert!(cluster.synod("verify").await.ok().contains("the same 1001 rows"));
+    assert!(cluster.synod("verify").await.ok().contains("the same 1002 rows"));
 }
 
 #[tokio::test]

@@ -177,16 +177,16 @@ async fn copies_and_temporary_tables_need_name_no_key_but_an_unfit_table_is_refu
     let mut session = cluster.connect_primary().await;
     let accepted =
         "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE copy LIKE t;
-        CREATE TEMPORARY TABLE keyless SELECT id FROM t; BEGIN; DELETE FROM keyless; ROLLBACK;
+        CREATE TEMPORARY TABLE keyless (v INT AS (1)) SELECT id FROM t; BEGIN; DELETE FROM keyless; ROLLBACK;
         INSERT INTO copy SELECT id FROM keyless;
         CREATE TEMPORARY TABLE keyed LIKE t; CREATE TABLE kept LIKE keyed;
         ALTER TABLE t ADD n INT NOT NULL, DROP PRIMARY KEY, ADD PRIMARY KEY (id, n)";
     session.query(accepted).await.unwrap();
     for (statement, error) in [
-        ("CREATE TABLE u (id INT UNIQUE KEY)", 1173),
-        ("EXECUTE IMMEDIATE CONCAT('CREATE TABLE u ', '(id INT)')", 1173),
+        ("CREATE TABLE u (id INT UNIQUE KEY, v INT AS (id))", 1173),
+        ("EXECUTE IMMEDIATE CONCAT('CREATE TABLE u ', '(id INT, v INT AS (id))')", 1173),
         ("CREATE TABLE u LIKE keyless", 1173),
-        ("ALTER TABLE t DROP PRIMARY KEY", 1173),
+        ("ALTER TABLE t DROP PRIMARY KEY, ADD v INT AS (id)", 1173),
         ("CREATE TEMPORARY TABLE volatile (id INT PRIMARY KEY) ENGINE = MEMORY", 1235),
         ("CREATE TABLE u LIKE `information_schema`.ENGINES", 1235),
         ("USE information_schema; CREATE TABLE synod.u (LIKE ENGINES)", 1235),

@@ -38,6 +38,15 @@ const TABLE_PROBLEMS: [(&str, &str); 7] = [
     ),
 ];
 
+/// Each query gives tables that cannot do without a primary key.
+const NEED_A_KEY: [&str; 3] = [
+    "FROM information_schema.columns WHERE extra LIKE '%VIRTUAL%'",
+    "FROM information_schema.statistics WHERE index_type IN ('FULLTEXT', 'HASH')",
+    "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'",
+];
+const NEEDS_KEY: &str = "it has no primary key, which it needs for a virtual column, system versioning, a FULLTEXT index, \
+    or a UNIQUE key that is hashed or WITHOUT OVERLAPS; add one, which may be an INVISIBLE column";
+
 /// A range over more parts of an index than this crashes the server.
 pub const MOST_KEY_PARTS: usize = 31;
 
@@ -77,6 +86,10 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     let sequences = tables(sql, "FROM information_schema.tables WHERE table_type = 'SEQUENCE'")?;
     // This also marks a unique key of columns that are NOT NULL, which the server takes for the primary key.
     let keyed = tables(sql, "FROM information_schema.columns WHERE column_key = 'PRI'")?;
+    let mut needy = BTreeSet::new();
+    for source in NEED_A_KEY {
+        needy.extend(tables(sql, source)?);
+    }
     for table in &all {
         if sequences.binary_search(table).is_ok() {
             let [database, name] = table.each_ref().map(|name| quote(name));
@@ -85,7 +98,11 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
                 note(table.join("."), "it is a cached sequence; change it with ALTER SEQUENCE ... NOCACHE");
             }
         } else if keyed.binary_search(table).is_err() {
-            note(table.join("."), "it has no primary key; add one, which may be an INVISIBLE column");
+            let [database, name] = table.each_ref().map(|name| quote(name));
+            let definition = texts(sql, &format!("SHOW CREATE TABLE {database}.{name}"))?;
+            if needy.contains(table) || definition.iter().any(|[_, text]| text.contains(" WITHOUT OVERLAPS)")) {
+                note(table.join("."), NEEDS_KEY);
+            }
         }
     }
     for (source, problem) in TABLE_PROBLEMS {

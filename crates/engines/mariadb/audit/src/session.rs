@@ -65,7 +65,7 @@ pub(crate) fn literal(character_set: &str, bytes: &[u8]) -> String {
 }
 
 /// A condition that picks one table from a view in `information_schema`, without opening any other.
-pub(crate) fn is_table(database: &str, table: &str) -> String {
+pub fn is_table(database: &str, table: &str) -> String {
     let [database, table] = [database, table].map(|name| literal("utf8mb3", name.as_bytes()));
     format!("table_schema = {database} AND table_name = {table}")
 }

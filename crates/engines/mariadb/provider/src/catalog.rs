@@ -3,23 +3,30 @@
 use std::collections::HashSet;
 use std::io;
 
-use synod_types::Position;
+use synod_types::{Level, Position};
 use wsrep::{NewTable, Server, Sql, SqlError};
 
 use crate::commit::order::Order;
 use crate::maintenance::inspect;
 use crate::schema::Schema;
+use crate::standing::Standing;
 
 #[derive(Clone, Copy)]
 pub struct Catalog<'a> {
     server: &'a Server,
     order: &'a Order,
     schema: &'a Schema,
+    standing: &'a Standing,
 }
 
 impl<'a> Catalog<'a> {
-    pub fn new(server: &'a Server, order: &'a Order, schema: &'a Schema) -> Self {
-        Self { server, order, schema }
+    pub fn new(server: &'a Server, order: &'a Order, schema: &'a Schema, standing: &'a Standing) -> Self {
+        Self { server, order, schema, standing }
+    }
+
+    /// Whether the cluster is known to have this format level or a later one.
+    pub fn has_level(self, level: Level) -> bool {
+        self.standing.runtime().is_some_and(|runtime| runtime.level() >= Some(level))
     }
 
     /// The position of the last schema change that has begun in this process, or 0.

@@ -103,7 +103,7 @@ impl ProviderState {
     }
 
     pub fn catalog(&self) -> Catalog<'_> {
-        Catalog::new(&self.server, &self.order, &self.schema)
+        Catalog::new(&self.server, &self.order, &self.schema, &self.standing)
     }
 
     pub fn commit_parts(&'static self) -> commit::Parts {

@@ -27,7 +27,7 @@ const AUTO_INCREMENT: usize = 15;
 pub struct Indexes {
     columns: Vec<Column>,
     keys: Vec<Key>,
-    has_primary_key: bool,
+    has_row_key: bool,
 }
 
 #[derive(Debug)]
@@ -122,7 +122,16 @@ impl Indexes {
             });
             rest = &rest[8 + records.len()..];
         }
-        Some(Self { columns, keys, has_primary_key: rest.starts_with(b"\xffPRIMARY\xff") })
+        let is_plain =
+            |&(place, is_whole): &(usize, bool)| is_whole && !columns[place].is_nullable && !columns[place].is_virtual;
+        let has_row_key = rest.starts_with(b"\xffPRIMARY\xff")
+            || keys.first().is_some_and(|key| key.is_unique && key.is_ordered && key.parts.iter().all(is_plain));
+        Some(Self { columns, keys, has_row_key })
+    }
+
+    /// Whether it has a primary key, or a unique key that the server takes for one: on whole columns that are `NOT NULL`.
+    pub fn has_row_key(&self) -> bool {
+        self.has_row_key
     }
 
     /// The columns' names in lower case, in their order.
@@ -148,7 +157,7 @@ impl Indexes {
 
     /// The parts of each ordered index. InnoDB ends each with the rest of the primary key.
     fn ordered(&self) -> impl Iterator<Item = Vec<(usize, bool)>> {
-        let primary = self.keys.first().filter(|_| self.has_primary_key).map_or(&[][..], |key| &key.parts);
+        let primary = self.keys.first().filter(|_| self.has_row_key).map_or(&[][..], |key| &key.parts);
         self.keys.iter().filter(|key| key.is_ordered).map(move |key| {
             let is_missing =
                 |it: &&(usize, bool)| !key.parts.contains(it) && !key.parts.contains(&(it.0, true));

@@ -20,6 +20,7 @@ use crate::commit::fulltext_turns;
 use crate::commit::victims::Victims;
 use crate::rules::definitions;
 use crate::rules::foreign_keys::{self, Key, is_listed_as, stored};
+use crate::rules::keyless::{SearchLimit, is_keyless};
 use crate::rules::table_rules::may_vary_by_default;
 
 // The server's errors for a row that has children, and for one that has no parent.
@@ -122,11 +123,16 @@ struct TableRules {
     bans: Vec<Ban>,
     /// The changes for which InnoDB may number a new document, in this table or at the end of a cascade.
     new_documents: Vec<Rule>,
+    /// Is set if the table has no primary key.
+    search_limit: Option<SearchLimit>,
 }
 
 impl TableRules {
     /// Returns whether the row needs the [turn](crate::commit::fulltext_turns).
-    fn judge(&self, row: &ChangingRow) -> Result<bool, ClientError> {
+    fn judge(&self, catalog: Catalog, thread: &Thread, row: &ChangingRow) -> Result<bool, ClientError> {
+        if let Some(limit) = &self.search_limit {
+            limit.check(catalog, thread, row)?;
+        }
         match self.bans.iter().find(|it| it.forbids(row)) {
             Some(ban) => Err(ban.refusal.clone()),
             None => Ok(self.new_documents.iter().any(|it| it.covers(row))),
@@ -158,7 +164,7 @@ pub fn check(
     let mut deadline = None;
     loop {
         let version @ (_, has_ended) = catalog.version();
-        let verdict = check_as_known(catalog, row, !has_ended && is_new_use(thread, row));
+        let verdict = check_as_known(catalog, thread, row, !has_ended && is_new_use(thread, row));
         if verdict.is_ok() || (has_ended && version == catalog.version()) {
             return if verdict? { fulltext_turns::take(catalog, victims, thread) } else { Ok(()) };
         }
@@ -183,19 +189,19 @@ fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
 }
 
 /// Nothing is kept that rests on a failed read, and no row passes meanwhile.
-fn check_as_known(catalog: Catalog, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
+fn check_as_known(catalog: Catalog, thread: &Thread, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
     let is_current = |it: &Known| it.version == catalog.version();
     if !reads_table_again
         && let Some(rules) =
             KNOWN.read().as_ref().filter(|it| is_current(it)).and_then(|it| it.tables.get(row.table))
     {
-        return rules.judge(row);
+        return rules.judge(catalog, thread, row);
     }
     let mut kept = KNOWN.write();
     let known = kept.take().filter(is_current).map_or_else(|| Known::read(catalog), Ok)?;
     let known = kept.insert(known);
     let rules = definitions::if_all_are_read(|| known.rules_for(row.table))?;
-    known.tables.entry(row.table.into()).insert_entry(rules).get().judge(row)
+    known.tables.entry(row.table.into()).insert_entry(rules).get().judge(catalog, thread, row)
 }
 
 impl Known {
@@ -208,7 +214,8 @@ impl Known {
 
     fn rules_for(&self, table: &[u8]) -> TableRules {
         let mut names = table.split(|&byte| byte == 0);
-        let path = wsrep::file_name([(); 2].map(|()| names.next().unwrap_or_default()));
+        let names = [(); 2].map(|()| names.next().unwrap_or_default());
+        let path = wsrep::file_name(names);
         let file = definitions::read(format!("{path}.frm")).unwrap_or_default();
         let Some((definition, indexes)) = Definition::parse(&file).zip(Indexes::parse(&file)) else {
             return TableRules::default();
@@ -307,7 +314,8 @@ impl Known {
                 }
             }
         }
-        TableRules { bans, new_documents }
+        let search_limit = is_keyless(&definition, &indexes).then(|| SearchLimit::new(names));
+        TableRules { bans, new_documents, search_limit }
     }
 }
 

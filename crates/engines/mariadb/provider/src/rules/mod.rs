@@ -9,6 +9,7 @@ mod depth;
 pub mod examined;
 pub mod expressions;
 pub mod foreign_keys;
+pub mod keyless;
 mod portions;
 mod replacements;
 mod statement_text;

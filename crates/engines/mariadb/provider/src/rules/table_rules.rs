@@ -11,14 +11,14 @@ use wsrep::{HarmOfDefaults, NewTable, Thread};
 
 use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
-use crate::rules::definitions;
+use crate::rules::{definitions, keyless};
 use crate::rules::expressions::{is_listed, is_repeatable};
 
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;
 
 /// How long a rule may take to find that a table is empty. All writes wait meanwhile, but a busy machine must not fail a migration.
-pub const EMPTY_WAIT: Duration = Duration::from_secs(1);
+const EMPTY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn check(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
     definitions::if_all_are_read(|| check_as_read(catalog, table))?
@@ -30,13 +30,7 @@ fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> 
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
         ));
     };
-    // A replica would scan all of a table without a key for each row that changes, and keep its rows in another order.
-    if !definition.has_primary_key && !definition.is_sequence {
-        return Err(ClientError::new(
-            client_error::NO_PRIMARY_KEY,
-            "a table needs a primary key to be replicated",
-        ));
-    }
+    keyless::check_table(catalog, table, &definition)?;
     // Sessions share an open table, whose default keeps a pointer to the variable of a session that may have ended.
     if definition.defaults.iter().any(|(_, default)| names_user_variable(default)) {
         return Err(ClientError::new(
@@ -217,6 +211,11 @@ fn unrepeatable_filling(table: &NewTable, definition: &Definition) -> Option<&'s
     table.original.as_ref()?;
     if table.columns.iter().any(|column| column.gains_auto_increment) {
         return Some("each member might number the rows otherwise; make a new table, and insert into that");
+    }
+    if keyless::may_drop_by_order(table) {
+        return Some(
+            "without a primary key, IGNORE might keep other rows on each member; make a new table, and insert into that",
+        );
     }
     for (index, default) in &definition.defaults {
         let is_used = table.columns.get(*index).is_none_or(|column| column.is_new || column.loses_nulls);

@@ -89,7 +89,7 @@ fn is_possible(provider: &ProviderState, thread: &Thread, build: Build) -> bool 
         && !thread.has_locked_tables()
         && !paths.into_iter().any(|path| path.with_extension("par").exists())
         && provider.schema.builds.has_spare_applier()
-        && provider.standing.runtime().is_some_and(|runtime| runtime.level() >= Some(LEVEL))
+        && provider.catalog().has_level(LEVEL)
         // A lookup would call the first record committed, whatever became of the build.
         && !primary::running(&provider.schema, |it| it.is_id_known)
 }
