@@ -88,6 +88,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [online-schema-changes](online-schema-changes.md): all members build a long `ALTER TABLE` at once, and only its swap is in the log
 - [keyless-tables](keyless-tables.md): tables without a primary key, and what they may not do
 - [private-state](private-state.md): caches and other state of one server that made a schema change end otherwise there
+- [scheduled-events](scheduled-events.md): all members store an event's status, and the primary runs the scheduler
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [text-results](text-results.md): making loadable functions return text
 - [mariadb-software](mariadb-software.md): stock software, keyless tables, and the count from MariaDB's Galera suite

@@ -44,7 +44,7 @@ async fn enabled_events_run_on_the_primary_alone_and_follow_it() {
     let second = cluster.primary_other_than(first).await;
     cluster.spawn(store(first));
     runs_only_on(second).await;
-    cluster.synod(&format!("switchover {first}")).await.ok();
+    cluster.synod(&format!("switchover --to {first}")).await.ok();
     runs_only_on(first).await;
 
     let others = "SELECT GROUP_CONCAT(event ORDER BY event) FROM runs WHERE event <> 'tick'";

@@ -1,8 +1,8 @@
 //! Comparing the members, and freeing the log from sessions that hold it up.
 
 pub mod audit;
-pub mod events;
-mod false_alarms;
+mod events;
+pub mod false_alarms;
 mod holdups;
 mod sums;
 mod views;

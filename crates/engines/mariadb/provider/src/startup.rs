@@ -147,6 +147,7 @@ pub async fn run(provider: &'static ProviderState) {
         wsrep::prove_progress(sql)?;
         wsrep::prove_waits()?;
         wsrep::prove_builds(sql)?;
+        wsrep::prove_events()?;
         wsrep::prove_generated_columns(sql)?;
         wsrep::prove_ranges(sql)?;
         wsrep::prove_comparisons(sql)?;
