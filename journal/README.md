@@ -84,6 +84,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fulltext](fulltext.md): InnoDB's list of a transaction's documents, made anew after a partial rollback
 - [fulltext-turns](fulltext-turns.md): one transaction at a time adds `FULLTEXT` documents
 - [server-crashes](server-crashes.md): a primary voids the schema change that crashes it
+- [taking-over-schema-changes](taking-over-schema-changes.md): the next primary finishes an approved change, so the former one keeps its rows
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
 - [online-schema-changes](online-schema-changes.md): all members build a long `ALTER TABLE` at once, and only its swap is in the log
 - [keyless-tables](keyless-tables.md): tables without a primary key, and what they may not do

@@ -2537,3 +2537,14 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 - **`a_build_does_not_wait_for_a_standby`** has half as long (c7bfe9b4). *Check: stricter.*
 - **`a_standby_has_no_say_in_when_a_build_takes_effect`** was removed because it passed without its fix (39fe7aa2). It is back unchanged, and `keeping_from_build` no longer rests on a session that the replica may close (beec3f00). *Check: stricter.*
 - **The outside check's doctor** spoils only an answer that is a count, for D16 (110d5fdb). *Check: as strict.* The checker must still notice it.
+
+## Approvals of schema changes
+
+[The next primary now finishes an approved change](taking-over-schema-changes.md).
+
+- **The outside check** no longer sets rebuilds, alarms and disputes "after a void change" apart. They break D37 like any other, and a dispute breaks B3 too. Its doctor has two more cases for that.
+- **`a_primary_that_is_cut_off_in_a_change_keeps_its_rows`** is no longer expected to fail.
+- **Four tests of `schema::provisional`, and `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`,** need a void change that has taken effect. They now cut the links from the primary to the other stores first, so that no approval arrives. Their assertions are the same.
+- **`a_denied_statement_takes_effect_nowhere_...`** also demands that none of its statements is approved.
+
+*Check: pending*

@@ -46,6 +46,8 @@ or refuse every grant of a role and every `DEFINER` until the upgrade is finishe
 
 ## The rebuild of the former primary
 
+The common kinds of change are now [taken over by the next primary](../taking-over-schema-changes.md). The rest of this section is from before that.
+
 It is ended for a change that has succeeded and changed nothing: `OPTIMIZE` and its like, which can run for long, and a `CREATE` or `DROP` that has found nothing to do. The primary tells that from the kind
 of statement, the definitions and the server's own tables, and puts the ID in its marker. If the change is then void, it lists that ID as void and goes on. Nobody can have read anything of it.
 The test is `mariadb::schema::provisional::a_primary_keeps_its_rows_if_its_void_change_has_changed_nothing`, in which a `TRUNCATE` must still cost the rows. It costs a line in the marker, which earlier builds ignore,

@@ -153,6 +153,7 @@ def spoil_a_look(promise):
 
 
 DIFFERS = dict(health="degraded", differences=[1], disputes=[])
+DISPUTES = dict(health="degraded", differences=[], disputes=[1])
 CASES = [
     ("B1 B2 D34 D38", "a commit lost everywhere", lose),
     ("D3", "a lost update", lambda h: lose(h, "read first")),
@@ -259,6 +260,8 @@ CASES = [
     ("D36", "an exit", add("exit", harmed=False)),
     ("D36", "a panic", add("said", during="well", text="panicked")),
     ("D37", "a needless rebuild", add("said", t1=0, during="booted", text="the rows are damaged")),
+    ("D37", "a void change excuses its primary", beside("lost change", dict(at=1), "kept", at=1)),
+    ("B3 D37", "a void change excuses a dispute", beside("lost change", dict(at=1), "status", **DISPUTES)),
     ("D37", "a void change excuses another member", beside("lost change", dict(at=1), "kept", at=2)),
     ("D37", "a void change excuses for ever", beside("lost change", dict(at=1), "kept", at=1, t1=10**9)),
     ("B3 D37", "a void change excuses a difference", beside("lost change", dict(at=1), "status", **DIFFERS)),

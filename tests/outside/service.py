@@ -3,7 +3,6 @@
 import bisect
 import collections
 import itertools
-import re
 
 DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
 DOCUMENTED = DENIALS | {1180, 1412}
@@ -61,12 +60,6 @@ class ServiceCheck:
     def is_for_a_plant(self, event, at=None):
         return any(self.is_beside(event, it) and at in [None, *it["suspects"]] for it in self.h["planted"])
 
-    def is_for_a_void(self, event, what, *members):
-        """A former primary that holds a void change is rebuilt. That breaks D37, and is told from other causes."""
-        holds = any(self.is_beside(event, it) and (not members or it.get("at") in members) for it in self.void)
-        self.hold("D37", not holds, f"{what} after a void change", event)
-        return holds
-
     def is_cut(self, request):
         """Whether the server passed on the I/O error of its own disk in a power cut. Nothing may then be committed."""
         if not (self.engine != "rowstore" and request.get("txn") and "Input/output error" in request.get("text", "")):
@@ -111,9 +104,7 @@ class ServiceCheck:
                 )
             self.hold(
                 "B3 D37",
-                not (status["differences"] or status["disputes"])
-                or self.is_for_a_plant(status)
-                or (not status["differences"] and self.is_for_a_void(status, "disputes in status")),
+                not (status["differences"] or status["disputes"]) or self.is_for_a_plant(status),
                 "status names a difference or a dispute",
                 status,
             )
@@ -122,7 +113,7 @@ class ServiceCheck:
         for said in h["said"]:
             self.alarm(said)
         for kept in h["kept"]:
-            is_due = self.is_for_a_plant(kept, kept["at"]) or self.is_for_a_void(kept, "rebuilds", kept["at"])
+            is_due = self.is_for_a_plant(kept, kept["at"])
             self.hold("D37", is_due, "a member kept rows that differed", kept)
         self.hold("D36 D37", True, "")
         for order in h["order"]:
@@ -142,9 +133,7 @@ class ServiceCheck:
         if any(word in said["text"] for word in CRASHES):
             self.hold("D36", False, "a process crashed", said)
         elif not said.get("split"):  # mariadb.md allows a rebuild after a crash in the middle of some schema changes
-            about = map(int, re.findall(r"(?:^log|^store|member )(\d)", f"{said.get('by')} {said['text']}") or [0])
             is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said)
-            is_due = is_due or self.is_for_a_void(said, "alarms", *about)
             self.hold("D37", is_due, "rows were set aside, or said to differ", said)
 
     def failover(self, hurt, before, after):

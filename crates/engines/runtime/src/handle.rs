@@ -128,25 +128,30 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
-    /// What each store that a failover would go to says of itself, if it answers within `wait`. Those are the other voters' stores,
-    /// and barred ones only if there are no others.
+    /// What each store that a failover would go to says of itself, if it answers within `wait`.
     pub async fn successor_statuses(&self, config: &Config, wait: Duration) -> Vec<Option<StoreStatus>> {
-        let membership = self.state.view.borrow().as_ref().map(|view| view.membership.clone());
-        let (Some(membership), Some(credentials)) = (membership, self.credentials()) else {
-            return Vec::new();
-        };
+        let Some(credentials) = self.credentials() else { return Vec::new() };
         let mut asking = JoinSet::new();
-        let others = Vec::from_iter(membership.voting_stores().filter(|&id| id != self.member));
-        let is_barred = |id: &MemberId| membership.candidacy(*id).is_barred();
-        let are_all_barred = others.iter().all(is_barred);
-        for id in others.into_iter().filter(|id| are_all_barred || !is_barred(id)) {
-            let address = config.addresses_of(id, &membership).map(|it| it.store.clone());
+        for (id, address) in self.successors(config) {
             let credentials = credentials.clone();
             asking.spawn(async move {
                 timeout(wait, admin::status(&credentials, &address?, id)).await.ok()?.ok()
             });
         }
         asking.join_all().await
+    }
+
+    /// Those stores, with their addresses. They are the other voters', and barred ones only if there are no others.
+    pub(crate) fn successors(&self, config: &Config) -> Vec<(MemberId, Option<String>)> {
+        let view = self.state.view.borrow();
+        let Some(membership) = view.as_ref().map(|view| &view.membership) else { return Vec::new() };
+        let mut others = Vec::from_iter(membership.voting_stores().filter(|&id| id != self.member));
+        let is_barred = |id: &MemberId| membership.candidacy(*id).is_barred();
+        if !others.iter().all(is_barred) {
+            others.retain(|id| !is_barred(id));
+        }
+        let address_of = |id| config.addresses_of(id, membership).map(|it| it.store.clone());
+        others.into_iter().map(|id| (id, address_of(id))).collect()
     }
 
     /// The cluster's format level, as the local log node knows it.

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 use crate::compare::Shared;
 use crate::dispute::{Dispute, Mismatch, ProvenanceFile};
 use crate::last_call::{AtWork, LastCall};
+use crate::port::approval::LastApproval;
 use crate::pressure::Pressure;
 use crate::progress::Meter;
 use crate::{Engine, Error, Holdup, KeptRows, Lineage};
@@ -186,6 +187,7 @@ pub(crate) struct State<E: Engine> {
     pub disputes: watch::Sender<Vec<Dispute>>,
     /// Notified when a store says that there is such a record.
     pub objection: Notify,
+    pub approval: LastApproval,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -217,6 +219,7 @@ impl<E: Engine> State<E> {
             condition: Mutex::new(Condition::Following),
             disputes: watch::Sender::default(),
             objection: Notify::new(),
+            approval: LastApproval::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }

@@ -9,6 +9,7 @@ pub mod parsing;
 mod power_cuts;
 mod private_state;
 mod provisional;
+mod takeover;
 
 use std::time::Duration;
 

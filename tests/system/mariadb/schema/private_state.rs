@@ -132,6 +132,7 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     let cluster = mariadb(3).proxied().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    super::provisional::withhold_approvals(&cluster, primary);
     fail_after_a_drop(&cluster, || cluster.isolate(primary)).await;
     cluster.heal();
     cluster.wait_for_output(store(primary), "rebuilding them").await;

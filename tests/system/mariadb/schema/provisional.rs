@@ -94,12 +94,12 @@ async fn state(cluster: &Cluster, member: u8) -> String {
     eventually("the member to serve", look).await.ok()
 }
 
-async fn position(session: &mut Connection) -> u64 {
+pub async fn position(session: &mut Connection) -> u64 {
     ask(session, "SELECT synod_position()").await.parse().unwrap()
 }
 
 /// Has the primary log `sql`, and get no further. A named pipe holds it where it marks the change as begun.
-async fn hold(cluster: &Cluster, primary: u8, mut session: Connection, sql: &str) -> Connection {
+pub async fn hold(cluster: &Cluster, primary: u8, mut session: Connection, sql: &str) -> Connection {
     let change = Position(position(&mut session).await + 1);
     run("mkfifo", &[pipe(cluster, primary).to_str().unwrap()]).await.ok();
     session.send(sql);
@@ -110,11 +110,15 @@ async fn hold(cluster: &Cluster, primary: u8, mut session: Connection, sql: &str
     session
 }
 
-fn pipe(cluster: &Cluster, member: u8) -> std::path::PathBuf {
+pub async fn approvals(cluster: &Cluster, member: u8) -> f64 {
+    cluster.metric(store(member), "synod_mariadb_approvals_total").await
+}
+
+pub fn pipe(cluster: &Cluster, member: u8) -> std::path::PathBuf {
     cluster.data(store(member)).join("engine/synod-schema-change.draft")
 }
 
-async fn status_of(cluster: &Cluster, member: u8, id: &str) -> String {
+pub async fn status_of(cluster: &Cluster, member: u8, id: &str) -> String {
     let question = format!("SELECT synod_txn_status('{id}')");
     let answer =
         async || Some(cluster.connect(member).await.query(&question).await.ok()?.text().remove(0).remove(0));
@@ -146,7 +150,7 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
     place.back_up(&cluster).await;
     let _archiver = place.follow(&cluster).await;
 
-    let mut logged = Vec::new();
+    let (mut logged, approved) = (Vec::new(), approvals(&cluster, primary).await);
     for user in [USER, "reader"] {
         let mut session =
             Connection::open(&Options { user: user.into(), ..cluster.options(primary) }).await.unwrap();
@@ -159,6 +163,7 @@ async fn a_denied_statement_takes_effect_nowhere_even_if_its_primary_is_lost_bef
             }
         }
     }
+    assert_eq!(approvals(&cluster, primary).await, approved, "a successor could have run one");
     assert!(logged.len() >= 2, "the server now checks nearly all of them first: {logged:?}");
 
     for (user, sql) in logged {
@@ -247,6 +252,11 @@ async fn a_denial_is_void_even_if_the_primary_cannot_tell_what_it_has_changed() 
     }
 }
 
+/// Keeps the primary's approvals from the other stores, so that a change which loses it is void.
+pub fn withhold_approvals(cluster: &Cluster, primary: u8) {
+    cluster.others(primary).into_iter().for_each(|other| cluster.link(Link::Store(primary, other)).cut());
+}
+
 /// The primary is cut off inside a `RENAME`, and finishes it afterwards. Returns the change's ID and position.
 async fn finish_too_late(cluster: &Cluster, primary: u8) -> (String, Position) {
     let (mut session, mut reader) = (cluster.connect(primary).await, cluster.connect(primary).await);
@@ -287,6 +297,7 @@ async fn no_strong_read_sees_a_change_that_is_then_void_and_its_primary_is_rebui
     let cluster = mariadb(3).proxied().start().await;
     cluster.write(TABLES).await;
     let holder = cluster.wait_until_settled().await.primary.unwrap().get();
+    withhold_approvals(&cluster, holder);
     let (id, _) = finish_too_late(&cluster, holder).await;
     let heir = cluster.primary_other_than(holder).await;
     cluster.write("REPLACE t VALUES (2)").await;
@@ -306,6 +317,7 @@ async fn no_strong_read_sees_a_change_that_is_then_void_and_its_primary_is_rebui
 
 /// `sql` waits for the owner's lock until its primary has been cut off, and then succeeds. Returns its ID.
 async fn succeed_too_late(cluster: &Cluster, holder: u8, sql: &str) -> String {
+    withhold_approvals(cluster, holder);
     let (mut session, mut watcher) = (cluster.connect(holder).await, cluster.connect(holder).await);
     let change = Position(position(&mut session).await + 1);
     let id = ask(&mut session, "SELECT synod_txn_id()").await;
@@ -401,9 +413,7 @@ async fn a_restarted_member_does_not_call_a_change_committed_that_has_no_result(
     assert_eq!(eventually("an answer", answer).await.stdout, "committed\tpending\n");
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "a cut link has cost the primary its rows")]
 async fn a_primary_that_is_cut_off_in_a_change_keeps_its_rows() {
     let cluster = mariadb(3).proxied().start().await;
     cluster.write(TABLES).await;
@@ -428,6 +438,7 @@ async fn a_member_that_lags_copies_a_change_whose_void_result_is_overruled_and_d
     place.back_up(&cluster).await;
     let [heir, lagging] = cluster.others(holder)[..] else { unreachable!() };
     cluster.stop(store(lagging)).await;
+    withhold_approvals(&cluster, holder);
     let (id, change) = finish_too_late(&cluster, holder).await;
     cluster.primary_other_than(holder).await;
     cluster.write("REPLACE gate VALUES (1)").await;

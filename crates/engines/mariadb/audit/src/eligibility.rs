@@ -100,7 +100,8 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
         } else if keyed.binary_search(table).is_err() {
             let [database, name] = table.each_ref().map(|name| quote(name));
             let definition = texts(sql, &format!("SHOW CREATE TABLE {database}.{name}"))?;
-            if needy.contains(table) || definition.iter().any(|[_, text]| text.contains(" WITHOUT OVERLAPS)")) {
+            if needy.contains(table) || definition.iter().any(|[_, text]| text.contains(" WITHOUT OVERLAPS)"))
+            {
                 note(table.join("."), NEEDS_KEY);
             }
         }

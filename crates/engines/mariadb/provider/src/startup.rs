@@ -77,6 +77,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         counters: Counters {
             merged: metrics.sizes("synod_mariadb_merged_transactions", "Transactions applied as one"),
             schema_changes: counter("schema_changes", "Schema changes run"),
+            approvals: counter("approvals", "Schema changes that a successor was allowed to finish"),
             aborted: counter("aborted_transactions", "Open transactions aborted by a schema change or KILL"),
             refused_write_sets: counter(
                 "refused_write_sets",

@@ -89,6 +89,7 @@ pub struct Counters {
     pub refused_write_sets: Counter,
     pub evicted: Counter,
     pub restored_settings: Counter,
+    pub approvals: Counter,
     pub snapshot_waits: Counter,
 }
 

@@ -122,10 +122,13 @@ impl Indexes {
             });
             rest = &rest[8 + records.len()..];
         }
-        let is_plain =
-            |&(place, is_whole): &(usize, bool)| is_whole && !columns[place].is_nullable && !columns[place].is_virtual;
+        let is_plain = |&(place, is_whole): &(usize, bool)| {
+            is_whole && !columns[place].is_nullable && !columns[place].is_virtual
+        };
         let has_row_key = rest.starts_with(b"\xffPRIMARY\xff")
-            || keys.first().is_some_and(|key| key.is_unique && key.is_ordered && key.parts.iter().all(is_plain));
+            || keys
+                .first()
+                .is_some_and(|key| key.is_unique && key.is_ordered && key.parts.iter().all(is_plain));
         Some(Self { columns, keys, has_row_key })
     }
 

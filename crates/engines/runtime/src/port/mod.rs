@@ -2,6 +2,7 @@
 //! in, and only members and administrators may fetch rows in bulk.
 
 pub mod admin;
+pub(crate) mod approval;
 pub(crate) mod protocol;
 
 use std::sync::Arc;
@@ -68,6 +69,11 @@ pub(crate) async fn serve<E: Engine>(
                         state.objection.notify_one();
                         continue;
                     }
+                    Call::Approval(approval) => {
+                        state.approval.note(approval);
+                        connection.sender.post(&());
+                        continue;
+                    }
                     Call::Verify => &mut verifies,
                     Call::Checkpoint | Call::Backup { .. } => &mut transfers,
                 };
@@ -77,6 +83,9 @@ pub(crate) async fn serve<E: Engine>(
                 }
             }
             Ok(()) = views.changed() => {
+                if let Some(view) = &*views.borrow() {
+                    state.approval.observe(view, credentials.identity());
+                }
                 // A log node with an empty disk has no membership yet, and knows nothing of revocations.
                 let membership = views.borrow_and_update().as_ref().map(|view| view.membership.clone());
                 if let Some(membership) = membership.filter(|membership| !membership.members().is_empty()) {

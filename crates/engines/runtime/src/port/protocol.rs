@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose};
 
+use super::approval::Approval;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     /// The store sends its status, and again for each `()` that the caller sends.
@@ -15,6 +17,8 @@ pub(crate) enum Call {
     Backup { place: u64 },
     /// A peer that cannot apply a record asks for the status, and has the store look into the dispute.
     Objection,
+    /// The primary tells a store that may succeed it. The store answers with `()`.
+    Approval(Approval),
 }
 
 impl Purpose for Call {
@@ -23,7 +27,9 @@ impl Purpose for Call {
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
             Self::Status | Self::Verify => matches!(caller, Identity::Member(_) | Identity::Admin),
-            Self::Checkpoint | Self::Objection => matches!(caller, Identity::Member(_)) && caller != listener,
+            Self::Checkpoint | Self::Objection | Self::Approval(_) => {
+                matches!(caller, Identity::Member(_)) && caller != listener
+            }
             Self::Backup { .. } => caller == Identity::Admin,
         }
     }

@@ -132,6 +132,8 @@ struct State {
     apart_through: Position,
     /// The schema change that a session of this member runs, or is about to. Appliers stop before it.
     own_change: Option<Position>,
+    /// The last schema change that was [released](Queue::release_change), until an applier has it.
+    released: Option<Position>,
     window: Window,
     is_closed: bool,
 }
@@ -144,6 +146,7 @@ impl Queue {
             tip,
             apart_through: Position(0),
             own_change: None,
+            released: None,
             window: Window::default(),
             is_closed: false,
         };
@@ -218,16 +221,22 @@ impl Queue {
         self.has_room.notify_one();
     }
 
+    /// Gives the schema change at `position` to an applier, though nothing follows it.
+    pub fn release_change(&self, position: Position) {
+        self.state.lock().released = Some(position);
+        self.has_work.notify_one();
+    }
+
     /// A hold has ended, for which an applier may be waiting.
     pub fn wake(&self) {
         let _state = self.state.lock();
         self.has_work.notify_one();
     }
 
-    /// The schema change that is all that is queued, unless a session of this member runs it.
+    /// The schema change that is all that is queued, unless this member is running it.
     pub fn lone_change(&self) -> Option<Tip> {
         let state = self.state.lock();
-        let is_alone = state.entries.len() == 1 && state.own_change.is_none();
+        let is_alone = state.entries.len() == 1 && state.own_change.or(state.released).is_none();
         state.entries.front().filter(|it| is_alone && it.is_schema_change()).map(|it| it.tip)
     }
 
@@ -246,7 +255,8 @@ impl Queue {
                 continue;
             };
             let position = first.after.next();
-            let is_last_change = first.is_schema_change() && state.entries.len() == 1;
+            let is_last_change =
+                first.is_schema_change() && state.entries.len() == 1 && state.released != Some(position);
             let is_early = state.own_change == Some(position) || is_last_change;
             let last = state.entries[state.mergeable() - 1].tip.position;
             match (!is_early).then(|| order.try_claim(position, last)).flatten() {
@@ -254,6 +264,7 @@ impl Queue {
                 Some(last) => {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
                     let mut job = state.pop(count);
+                    state.released = None;
                     let first = &job.entries[0];
                     if first.is_plain() && !job.is_apart && first.payload.len() <= MAX_MERGED_BYTES {
                         job.place = Some(state.window.add(first.after, last, order.position()));

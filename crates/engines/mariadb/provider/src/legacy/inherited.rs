@@ -189,7 +189,12 @@ fn is_new_use(thread: &Thread, row: &ChangingRow) -> bool {
 }
 
 /// Nothing is kept that rests on a failed read, and no row passes meanwhile.
-fn check_as_known(catalog: Catalog, thread: &Thread, row: &ChangingRow, reads_table_again: bool) -> Result<bool, ClientError> {
+fn check_as_known(
+    catalog: Catalog,
+    thread: &Thread,
+    row: &ChangingRow,
+    reads_table_again: bool,
+) -> Result<bool, ClientError> {
     let is_current = |it: &Known| it.version == catalog.version();
     if !reads_table_again
         && let Some(rules) =

@@ -19,14 +19,16 @@ use crate::state::ProviderState;
 const DELAY: Duration = Duration::from_secs(2);
 
 /// Gives a statement for each event that is to run once, and was due before `@since`.
-const OVERDUE: &str = "SELECT CONCAT('ALTER DEFINER = `', REPLACE(REGEXP_REPLACE(definer, '@[^@]*$', ''), '`', '``'),
+const OVERDUE: &str =
+    "SELECT CONCAT('ALTER DEFINER = `', REPLACE(REGEXP_REPLACE(definer, '@[^@]*$', ''), '`', '``'),
         IF(definer LIKE '%@', '', CONCAT('`@`', REPLACE(SUBSTRING_INDEX(definer, '@', -1), '`', '``'))),
         '` EVENT `', REPLACE(db, '`', '``'), '`.`', REPLACE(name COLLATE utf8mb3_bin, '`', '``'), '` DISABLE')
     FROM mysql.event WHERE status = 'ENABLED' AND execute_at <= @since";
 
 /// Whether `statement` is a `CREATE EVENT` or an `ALTER EVENT`, as it is in the log.
 pub fn defines_event(statement: &[u8]) -> bool {
-    let kinds = "database event function index package procedure role schema sequence server table trigger user view";
+    let kinds =
+        "database event function index package procedure role schema sequence server table trigger user view";
     let mut words = tokens(statement);
     words.next().is_some_and(|first| is_listed("alter create", first))
         && words.find(|word| is_listed(kinds, word)).is_some_and(|kind| is_listed("event", kind))
@@ -55,7 +57,9 @@ fn start(sql: &mut dyn Session, tenure: Duration) -> Result<(), QueryError> {
     sql.query(&format!("SET NAMES utf8mb4, sql_mode = '', @since = {since}"))?;
     for statement in sql.query(OVERDUE)?.into_iter().flatten().flatten() {
         let statement = String::from_utf8_lossy(&statement);
-        tracing::warn!("an event was due before this member became the primary, and may have run: {statement}");
+        tracing::warn!(
+            "an event was due before this member became the primary, and may have run: {statement}"
+        );
         sql.query(&statement)?;
     }
     sql.query("SET GLOBAL event_scheduler = ON").map(drop)

@@ -11,8 +11,8 @@ use wsrep::{HarmOfDefaults, NewTable, Thread};
 
 use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
-use crate::rules::{definitions, keyless};
 use crate::rules::expressions::{is_listed, is_repeatable};
+use crate::rules::{definitions, keyless};
 
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;

@@ -6,8 +6,9 @@
 //! 4. Replicas then run it in the same way. One whose [`Outcome`] is not the primary's stops.
 //!
 //! Appliers have every privilege, and the server checks some of the sender's only in step 2. So the statement is
-//! *provisional*: if the primary is lost before step 3, nobody else runs it. The next primary logs a void result, unless its
-//! own rows hold the change. A member whose rows hold a void change is rebuilt, unless that has changed nothing.
+//! *provisional*: if the primary is lost before step 3, no replica runs it. The next primary logs a void result, unless its
+//! own rows hold the change, or it may [take the change over](takeover).
+//! A member whose rows hold a void change is rebuilt, unless that has changed nothing.
 //!
 //! A long `ALTER TABLE` goes through these steps twice, and is [built](builds) in between.
 //!
@@ -33,6 +34,7 @@ pub mod replica;
 pub mod reply_gate;
 pub mod rewrites;
 pub mod shortage;
+pub mod takeover;
 pub mod time_limit;
 
 use std::sync::OnceLock;
@@ -54,6 +56,7 @@ use crate::schema::pacing::Pacing;
 use crate::schema::primary::Running;
 use crate::schema::reply_gate::ReplyGate;
 use crate::schema::shortage::Shortage;
+use crate::schema::takeover::Takeover;
 use crate::state::ProviderState;
 
 pub struct Schema {
@@ -91,6 +94,7 @@ pub struct Schema {
     pacing: Pacing,
     pub builds: Builds,
     pub orphans: Orphans,
+    pub takeover: Takeover,
     pub reply_gate: ReplyGate,
     pub roster: Roster,
     /// Is set once an applier's change has not fitted on the disk.
@@ -120,6 +124,7 @@ impl Schema {
             pacing: Pacing::default(),
             builds: Builds::default(),
             orphans: Orphans::default(),
+            takeover: Takeover::default(),
             roster: Roster::default(),
             shortage: OnceLock::new(),
             reply_gate: ReplyGate::of(last.as_ref().map(|(position, _)| *position)),

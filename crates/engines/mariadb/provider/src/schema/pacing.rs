@@ -8,6 +8,8 @@
 //!   If no replica is running, it is refused.
 //! - The same goes for an `ALTER TABLE` where there are foreign keys, since a crash at its end can cost the rows too.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
@@ -39,6 +41,8 @@ pub struct Pacing {
     pace: Mutex<Pace>,
     /// Is held until its statement has ended. The sequencer alone would let another follow the first record of a build.
     turn: Mutex<()>,
+    /// Whether, as the last change was let through, the rows would have survived the loss of both this store and another.
+    has_third_copy: AtomicBool,
 }
 
 /// A token bucket, which every schema change draws on, whether or not a member lags.
@@ -65,6 +69,10 @@ impl Pace {
 }
 
 impl Pacing {
+    pub fn has_third_copy(&self) -> bool {
+        self.has_third_copy.load(SeqCst)
+    }
+
     /// Waits until the thread's statement may be logged, and gives it both locks. `is_safe` says whether a crash in it would leave
     /// this member its rows.
     pub fn wait_for_turn(
@@ -134,6 +142,8 @@ impl Pacing {
             let are_behind = are_all_before(&stores, last);
             let is_risky = (are_behind || is_last_copy) && !is_safe();
             if !is_early && !is_risky && !provider.schema.builds.is_running() {
+                let copies = stores.iter().filter(|it| has_rows(it) && Some(it.report.applied) >= oldest);
+                self.has_third_copy.store(oldest.is_none() || copies.count() > 1, SeqCst);
                 pace.pass(Instant::now());
                 return Ok(pace);
             }
@@ -195,7 +205,11 @@ fn are_all_before(stores: &[PeerStore], change: Position) -> bool {
 
 /// How far the furthest running store with rows has got.
 fn furthest(stores: &[PeerStore]) -> Option<Position> {
-    stores.iter().filter(|it| it.is_live && !it.is_rebuilding()).map(|it| it.report.applied).max()
+    stores.iter().filter(|it| has_rows(it)).map(|it| it.report.applied).max()
+}
+
+fn has_rows(store: &PeerStore) -> bool {
+    store.is_live && !store.is_rebuilding()
 }
 
 #[cfg(test)]

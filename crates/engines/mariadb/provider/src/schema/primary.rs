@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use parking_lot::MutexGuard;
 use synod_mariadb_record::Draft;
@@ -18,7 +19,7 @@ use crate::park::block_on;
 use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
-use crate::schema::{Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of};
+use crate::schema::{Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of, takeover};
 use crate::session;
 use crate::state::ProviderState;
 
@@ -32,6 +33,9 @@ pub struct Running {
     /// Whether its client was told its ID beforehand.
     pub is_id_known: bool,
     pub connection: u64,
+    pub began: Instant,
+    /// Whether it [may take effect](takeover::approve_before), once that is decided.
+    pub approval: Option<Result<(), ClientError>>,
     /// Whether it is about a view or a trigger.
     is_of_view: bool,
     /// Whether all that it may do shows in the definitions.
@@ -104,6 +108,9 @@ pub fn begin(
         };
         *provider.schema.users_before.lock() = Some((tip.position, users));
     }
+    if let Err(failure) = takeover::approve_at_start(provider, thread, tip, events, names) {
+        return Err(call_off(provider, thread, &sequencer, tip, failure));
+    }
     provider.order.claim(tip.position);
     drop(no_copy);
     start(provider, thread, sequencer, tip, exact, is_id_known);
@@ -141,6 +148,8 @@ fn start(
         tip,
         sequencer,
         connection: thread.connection(),
+        began: Instant::now(),
+        approval: None,
         is_of_view: thread.subject() == Some(Subject::ViewOrTrigger),
         shows_in_definitions: is_shown && shows_in_definitions(&statement_of(&events)),
         events,

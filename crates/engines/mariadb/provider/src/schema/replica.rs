@@ -20,7 +20,7 @@ use crate::park::block_on;
 use crate::rules::foreign_keys;
 use crate::schema::outcome::{Ending, is_digest_of_earlier_build};
 use crate::schema::shortage::Shortage;
-use crate::schema::{builds, is_old, recovery, statement_of};
+use crate::schema::{builds, is_old, recovery, statement_of, takeover};
 use crate::state::ProviderState;
 
 /// Applies a job that is a schema change or the result of one.
@@ -28,6 +28,10 @@ pub fn apply_job(provider: &ProviderState, applier: &Applier, job: Job) {
     let Job { entries, ending, overruled, users, ends_epoch, .. } = job;
     let tip = entries[0].tip;
     match entries[0].record() {
+        // Any record that follows it by now is of a later epoch, and decides.
+        Record::SchemaChange { events, .. } if provider.schema.takeover.is_running() && !ends_epoch => {
+            apply_change(provider, applier, tip, events, None, &[])
+        }
         Record::SchemaChange { events, .. } if ending == Some(Ending::BUILDING) => {
             wait_for_turn(provider, tip);
             if !builds::replica::run(provider, applier, tip, events) {
@@ -156,6 +160,7 @@ fn apply_change(
         provider.process.fail(Fault::Diverged(why));
     }
     recovery::finish(provider, tip, outcome);
+    takeover::end(provider, tip);
     provider.order.advance(tip.position.previous(), tip);
 }
 
@@ -171,6 +176,7 @@ fn leave_out(provider: &ProviderState, applier: &Applier, tip: Tip, is_overruled
         );
         provider.process.fail(Fault::Mismatch { position, why, is_of_void_change: true });
     }
+    takeover::end(provider, tip);
     if ends_epoch {
         crate::session::lookup::note_void(provider, tip.id);
     }

@@ -52,6 +52,12 @@ impl ReplyGate {
         self.is_set.store(true, SeqCst);
     }
 
+    /// An applier is about to run the change at `position`, which has no result yet.
+    pub fn inherit(&self, position: Position) {
+        *self.change.lock() = Some(Change { position, connection: None, statement: None });
+        self.is_set.store(true, SeqCst);
+    }
+
     pub fn end_statement(&self) {
         self.change.lock().iter_mut().for_each(|change| change.statement = None);
     }

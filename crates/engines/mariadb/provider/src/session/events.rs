@@ -131,6 +131,7 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
     let refusal = at_once
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
         .or_else(|| provider.sequences.before_request(&provider.standing, thread).err())
+        .or_else(|| provider.schema.takeover.before_request(thread).err())
         .or_else(|| confirmation::before_statement(provider, thread).err())
         .or_else(|| freshness::before_request(provider, thread).err());
     if let Some(refusal) = refusal {

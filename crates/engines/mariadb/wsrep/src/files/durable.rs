@@ -41,6 +41,10 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         let name = if path.is_null() { c"" } else { CStr::from_ptr(path) };
         let flags = if name == SCHEMA_CHANGE_LOG { flags | libc::O_DSYNC } else { flags };
         crate::schema::definition::before_open(name.to_bytes());
+        if flags & libc::O_CREAT != 0 && !crate::schema::definition::may_create(name.to_bytes()) {
+            *libc::__errno_location() = libc::ECANCELED;
+            return -1;
+        }
         let file = crate::files::room::noted(libc::openat64(AT_FDCWD, path, flags, mode));
         if file >= 0 {
             crate::files::fence::note_open(name, flags, file);

@@ -62,6 +62,14 @@ pub(crate) fn before_open(path: &[u8]) {
     }
 }
 
+/// Whether some thread may create this file. The server writes a view or a trigger under a name that ends with `~`, and renames that.
+pub(crate) fn may_create(path: &[u8]) -> bool {
+    let is_text = path.ends_with(b"~")
+        && has_provider()
+        && Thread::current_if_any().is_some_and(|thread| thread.is_changing_schema());
+    !is_text || guarded(|| allows(Step::WritingText))
+}
+
 pub(crate) fn is_rehearsing() -> bool {
     REHEARSED.with_borrow(Option::is_some)
 }

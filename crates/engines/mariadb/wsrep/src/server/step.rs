@@ -34,7 +34,9 @@ pub enum Step<'a> {
     Renaming([&'a Path; 2]),
     /// Parse the triggers of a table, of any engine. This cannot be refused.
     ReadingTriggers,
-    /// Drop such a table, or any partitioned one.
+    /// Write the file of a view or of a trigger, as a part of a schema change.
+    WritingText,
+    /// Drop a table of InnoDB's that is not temporary, or any partitioned one.
     Dropping,
     /// Read the rows of the table whose files have this path, as a part of a schema change.
     Scanning(&'a Path),

@@ -34,9 +34,11 @@ const CALL: i32 = 88;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
 const CREATE_VIEW: i32 = 99;
+const DROP_VIEW: i32 = 100;
 const DROP_TRIGGER: i32 = 102;
 const CREATE_EVENT: i32 = 120;
 const ALTER_EVENT: i32 = 121;
+const DROP_EVENT: i32 = 122;
 const BLOCK: i32 = 142;
 const CREATE_SEQUENCE: i32 = 147;
 const DROP_SEQUENCE: i32 = 148;
@@ -268,6 +270,16 @@ impl Thread {
     /// Whether the current statement is a `CREATE VIEW` or an `ALTER VIEW`.
     pub fn is_creating_view(&self) -> bool {
         ask!(self, thd_sql_command) == CREATE_VIEW
+    }
+
+    /// Whether the current statement is a `DROP VIEW`.
+    pub fn is_dropping_view(&self) -> bool {
+        ask!(self, thd_sql_command) == DROP_VIEW
+    }
+
+    /// Whether the current statement creates, alters or drops an event.
+    pub fn is_about_event(&self) -> bool {
+        self.is_defining_event() || ask!(self, thd_sql_command) == DROP_EVENT
     }
 
     /// Whether the current statement is a `DROP TRIGGER`.

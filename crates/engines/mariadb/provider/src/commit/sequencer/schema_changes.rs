@@ -33,6 +33,11 @@ impl Sequencer {
         Ok(work())
     }
 
+    /// Lets nothing follow the former primary's change at `change`, until it is [finished](Self::finish_schema_change).
+    pub fn inherit_schema_change(&self, change: Position) {
+        self.state.lock().schema_change = Some(change);
+    }
+
     /// Logs how the schema change at `change` has ended here, unless the term is over, and lets commits follow it.
     /// If `is_awaited`, the result can be [waited](Self::wait) for.
     pub fn finish_schema_change(&self, change: Position, ending: Ending, is_awaited: bool) -> Option<Sent> {

@@ -91,7 +91,10 @@ impl Builds {
 
     /// The name of the table that is being built, if that may gain a unique key. No write set names the values of that key yet.
     pub fn table_with_new_unique_key(&self) -> Option<[String; 2]> {
-        self.report().and(self.table()).filter(|table| keeps_unique_keys(table) != Some(true)).map(|table| table.name)
+        self.report()
+            .and(self.table())
+            .filter(|table| keeps_unique_keys(table) != Some(true))
+            .map(|table| table.name)
     }
 
     pub fn report(&self) -> Option<SchemaBuild> {
@@ -129,7 +132,8 @@ fn keeps_unique_keys(table: &NewTable) -> Option<bool> {
     let present = Indexes::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)?;
     let planned = Indexes::parse(&table.definition)?;
     let is_implied = |key: Vec<usize>| {
-        let names = Vec::from_iter(key.iter().filter_map(|&it| Some(table.former_names.get(it)?.to_lowercase())));
+        let names =
+            Vec::from_iter(key.iter().filter_map(|&it| Some(table.former_names.get(it)?.to_lowercase())));
         let places = present.places(&names);
         present.unique_keys().any(|old| old.iter().all(|it| places.contains(it)))
     };

@@ -98,8 +98,8 @@ pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) ->
 /// Also discards it, if no second record can come any more.
 fn is_discarded(provider: &ProviderState) -> bool {
     let epoch = provider.order.tip().id.epoch;
-    let is_over =
-        provider.standing.is_primary() || provider.closed.initialized() || provider.server.is_shutting_down();
+    let is_primary = provider.standing.is_primary() && !provider.schema.takeover.is_running();
+    let is_over = is_primary || provider.closed.initialized() || provider.server.is_shutting_down();
     provider.schema.builds.with(|current| {
         if matches!(current.verdict, Verdict::Open) && (is_over || epoch > current.first.id.epoch) {
             current.verdict = Verdict::Discard;

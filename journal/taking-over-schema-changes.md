@@ -1,0 +1,50 @@
+# The next primary finishes a schema change
+
+## The problem
+
+A change whose primary was lost before its result was void, because [the server checks some rights late](bugs/denied-role-granted-by-switchover.md) and appliers have all of them.
+If that primary had finished the change, it was rebuilt. A cut link was enough, and nearly every outside check broke D37 in this way. With 2 TB of rows that costs hours.
+
+We had argued that this cannot be avoided: the others cannot tell a cut link from a statement that crashes the server, so they may not run it. But *one* of them may. A crash then costs a second failover, and the third member voids the change.
+
+## The design
+
+Before a change takes effect, and once its rights are checked, the primary sends the possible successors an *approval*. A new primary that has one runs the change on an applier, and logs the result. Its sessions wait meanwhile.
+A primary that gets no answer asks a majority whether it still leads, and undoes the change if it does not hear so.
+
+An approval is only in memory, and decides nothing by itself: the result in the log does, as before. So nothing stored has changed, and a lost approval costs only the old rebuild.
+
+| Statement | Is approved |
+|---|---|
+| `DROP`, `RENAME`, `TRUNCATE`, databases, routines without a `DEFINER` | At its start. The server checks their rights before it offers them, and a test holds it to that |
+| `CREATE TABLE` | When InnoDB is about to make the table |
+| `ALTER TABLE` and indexes | At the swap, after the pass over the rows. One that was built is taken over only by a member whose build is ready |
+| `CREATE VIEW` and `TRIGGER` | When the server opens the new file, after it has checked the `DEFINER` |
+
+| Option, none of them built | Why not |
+|---|---|
+| Hold the redo back until the result is chosen, as early commit does | A change syncs its redo in the middle, and so would wait for its own result. Its renames, definitions and Aria tables are outside the redo |
+| Undo the change on the former primary | Nothing undoes a `DROP` |
+| Put the approval in the log | Every reader of the log expects the result right after the change |
+| Log the change only at its last step | The marker, the commit order and the ID would all rest on a position that may never be chosen |
+| Every replica runs an approved change | A crash would reach them all, and one that lacks the approval could still be elected and void it |
+
+## What is left out, and why
+
+- **Accounts, events, plugins, `ALTER SEQUENCE`, partitions, and routines with a `DEFINER`.** The server checks rights late for some of these, and we have no step between that check and the effect. Accounts would also need the primary's configured users.
+- **A change of over 4 s or 50 tables.** The failover would wait for it. The promise of 10 s comes first.
+- **A change that a crash could split, while only two stores have the rows** and the log is trimmed. The primary may have lost its rows in it, and the successor has the last.
+- **A second failover.** A store forgets the approval once another member has had its turn.
+
+## What went wrong
+
+The server passes over a refusal of the swap in `ALTER TABLE ... RENAME TO`. We skipped later steps once the statement had an error, since the server takes some of them to undo a denied statement. So the renaming went through. A refusal now holds for all later steps.
+
+An approval at the start says nothing of how long the change takes. An existing test kills a primary 7 s into a `RENAME`, and the successor ran that. An approval now lapses after 4 s and two lease periods.
+
+## Cost
+
+Each change calls the other stores while writes wait. A frozen store adds 0.1 s, and all of them 1 s. A failover inside a change waits for the successor to run it.
+A statement that crashes the server after its approval now crashes two.
+
+The tests are in `mariadb::schema::takeover`.
