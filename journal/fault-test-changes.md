@@ -2548,3 +2548,10 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 - **`a_denied_statement_takes_effect_nowhere_...`** also demands that none of its statements is approved.
 
 *Check: pending*
+
+## A change that is not built gets at most 8 s
+
+- **The scenario `held-up`** needs a change that holds up writes for 8 s. That change is now undone at that moment, so the scenario accepts error 1969, but only after the full 8 s. What it demands of status is the same.
+- **`failover-waits-for-a-schema-change.py`** needed a change of 14 s. `no_session_can_let_a_change_that_is_not_built_outlast_a_failover` takes its place.
+
+*Check: pending*

@@ -142,7 +142,7 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Those stores, with their addresses. They are the other voters', and barred ones only if there are no others.
-    pub(crate) fn successors(&self, config: &Config) -> Vec<(MemberId, Option<String>)> {
+    pub fn successors(&self, config: &Config) -> Vec<(MemberId, Option<String>)> {
         let view = self.state.view.borrow();
         let Some(membership) = view.as_ref().map(|view| &view.membership) else { return Vec::new() };
         let mut others = Vec::from_iter(membership.voting_stores().filter(|&id| id != self.member));

@@ -16,6 +16,8 @@ use crate::workload::{Context, Mix};
 const OUTAGE: Duration = Duration::from_secs(8);
 /// The table is doubled until it takes as long as [`OUTAGE`] to alter, but not beyond this many rows.
 const MOST_ROWS: u64 = 16_000_000;
+/// The error of a schema change that has held up writes for that long.
+const UNDONE: u16 = 1969;
 
 /// Stalls the disks of all log nodes, and also runs a long schema change if the engine has one.
 pub fn held_up(stage: &Stage) -> Result<Summary> {
@@ -49,8 +51,12 @@ fn alter_for_long(context: &Context, sql: &LongSchemaChange) -> Result<()> {
         }
         context.demand_health();
         let began = recorder.now();
-        recorder.injecting("Alter", format!("{rows} rows"), || session.query(sql.change))?;
-        if Duration::from_micros(recorder.now() - began) >= OUTAGE {
+        let result = recorder.injecting("Alter", format!("{rows} rows"), || session.query(sql.change));
+        let has_lasted = Duration::from_micros(recorder.now() - began) >= OUTAGE;
+        if !has_lasted || result.as_ref().is_err_and(|failure| failure.code() != Some(UNDONE)) {
+            result?;
+        }
+        if has_lasted {
             return Ok(());
         }
         ensure!(rows < MOST_ROWS, "no schema change takes {OUTAGE:?}");

@@ -12,12 +12,13 @@ use wsrep::{Allowance, Pass, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::rules::table_rules;
+use crate::schema::builds;
 use crate::state::ProviderState;
 
 pub const LIMIT: Duration = Duration::from_secs(1);
 /// The processor's time for small tables. A replica needs as much, and may have to finish the change before it first.
 const SMALL_WORK: Duration = Duration::from_secs(4);
-/// The time by the clock for small tables, in case the primary gets little of a processor.
+/// The time by the clock for small tables, in case the primary gets little of a processor. No session can allow more.
 const SMALL_LIMIT: Duration = Duration::from_secs(8);
 const _: () = assert!(SMALL_LIMIT.as_secs() < 10, "writes may not stop for 10 s");
 /// A table is small if it is so in both ways. Its files lack the rows that InnoDB has yet to write.
@@ -40,11 +41,20 @@ pub fn start(provider: &ProviderState, thread: &Thread, path: &Path, pass: Pass)
         return;
     }
     let allowances: &[_] = match thread.time_limit() {
+        Some(_) if is_capped(provider, thread) => &[Allowance::Time(SMALL_LIMIT)],
         Some(limit) => &[Allowance::Time(limit)],
         None if is_large(provider, thread.statement(), path) => &[Allowance::Time(LIMIT)],
         None => &[Allowance::Work(SMALL_WORK), Allowance::Time(SMALL_LIMIT)],
     };
     thread.limit_pass(pass, allowances);
+}
+
+/// Whether the session allows more time than a failover may wait for a replica to run the change. Without another store there is
+/// no failover, and without builds a large table could not be changed at all.
+fn is_capped(provider: &ProviderState, thread: &Thread) -> bool {
+    thread.time_limit() > Some(SMALL_LIMIT)
+        && provider.catalog().has_level(builds::LEVEL)
+        && provider.standing.runtime().is_some_and(|runtime| !runtime.successors(&provider.config).is_empty())
 }
 
 /// Whether a change of the table at `path` should not hold up all writes: it is large, or its session expects it to be slow.
@@ -77,8 +87,15 @@ fn has_many_rows(provider: &ProviderState, path: &Path) -> bool {
 /// The error to give in place of the server's, if the limit has stopped the thread's statement.
 pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
     let is_interruption = [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT].contains(&code);
-    let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();
-    (is_interruption && is_ours).then(overrun)
+    if !is_interruption || !thread.has_overrun_limit() {
+        return None;
+    }
+    if is_capped(ProviderState::get(), thread) {
+        let advice = "this change cannot be built beside the log, and was undone since a failover would wait too long for it. \
+                      Use a plain ALTER TABLE, or pt-online-schema-change for a partitioned table";
+        return Some(ClientError::new(client_error::STATEMENT_TIMEOUT, advice));
+    }
+    thread.time_limit().is_none().then(overrun)
 }
 
 pub fn overrun() -> ClientError {

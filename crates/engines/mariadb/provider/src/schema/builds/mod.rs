@@ -24,7 +24,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use synod_mariadb_server::Indexes;
 use synod_runtime::SchemaBuild;
-use synod_types::{Position, Tip};
+use synod_types::{Level, Position, Tip};
 use wsrep::{NewTable, Step, Thread};
 
 use crate::client_error::ClientError;
@@ -32,6 +32,9 @@ use crate::park::wait_up_to;
 #[cfg(doc)]
 use crate::schema::outcome::Ending;
 use crate::state::ProviderState;
+
+/// A member of an earlier release would not build, and so would stand still for the whole statement.
+pub const LEVEL: Level = Level(4);
 
 #[derive(Default)]
 pub struct Builds {

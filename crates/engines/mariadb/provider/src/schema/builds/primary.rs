@@ -4,19 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use synod_types::{Level, Position};
+use synod_types::Position;
 use wsrep::{Build, Pass, Thread, Yielding};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::Sequencer;
 use crate::rules::table_rules::{has_rows, must_be_empty};
 use crate::schema::builds::readiness::Readiness;
-use crate::schema::builds::{Stage, Verdict, parents};
+use crate::schema::builds::{LEVEL, Stage, Verdict, parents};
 use crate::schema::{primary, time_limit};
 use crate::state::ProviderState;
-
-/// A member of an earlier release would not build, and so would stand still for the whole statement.
-const LEVEL: Level = Level(4);
 
 /// How long it may take to find that a table is empty. All writes wait meanwhile.
 const EMPTY_WAIT: Duration = Duration::from_millis(250);
