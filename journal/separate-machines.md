@@ -105,3 +105,47 @@ What remains is the queue: a gap of 0.7 s leaves 21,000 payments waiting, and th
 3. Does the row store hold 30,000 payments a second for 30 minutes on data eight times its memory? On one machine three members share a disk and a page cache.
 
 Each takes three members of 8 cores and a client, with 2 ms on every hop.
+They ran at 9b856ab7, on AMD EPYCs of family 26, with the benchmarks' settings and double-entry Zipf payments. PostgreSQL had `max_wal_size = 2GB`. Every payment was read back.
+
+### Power cuts lost nothing
+
+Beside 3,000 payments a second and `synod-faults record`, 11 cuts took all three members, and 7 (MariaDB) or 9 (PostgreSQL) took one, in four minutes. The receipts were deleted each time, as a reboot would.
+
+| | payments | recorded commits | lost | rebuilds | a member served again after, s |
+|---|--:|--:|--:|--:|--:|
+| MariaDB | 810,000 | 162,273 | 0 | 0 | 1.2 to 4.0 |
+| PostgreSQL | 810,000 | 92,011 | 0 | 0 | 2.2, rising to 12.9 |
+
+`synod verify` agreed, and every promise held but one. On PostgreSQL, status said `healthy` once within 21 s in which the recorder had nothing acknowledged.
+The payments' longest gap was 11 s, so the cluster did take writes in between. We think that the recorder's clients missed a moment between a start and the next cut, and did not confirm that.
+
+A first try lost every member's `synod.toml`, which had been copied a minute before the cut and never synced. The manual's steps now include a `sync`.
+
+### Failures at the top rate
+
+The client ran a closed loop, so the primary was always full. Each fault lasted 7 s. The row store had 20 trials of each, 15 s apart, on data beyond its memory. The others had 7, 30 s apart, with 4 GB of cache.
+
+| Longest gap in writes, ms | median second's payments | crash | freeze | cut-off | back at four fifths of that rate after, s |
+|---|--:|--:|--:|--:|--:|
+| Row store | 22,100 | 126 to 363 | 694 to 860 | 650 to 899, and **1,019** | 1 to 11 |
+| MariaDB | 9,000 | 89 to 216 | 655 to 764 | 617 to 707 | 2 to 5 |
+| PostgreSQL | 8,000 | 284 to 566 | 762 to 991 | 730, 774, 786, **1,943, 2,028, 6,576, 10,359** | 2 to 23 |
+
+A crashed MariaDB served again 12 to 21 s after its start.
+
+**PostgreSQL's last trials found no successor.** A deposed primary replays all WAL since its last checkpoint. A promoted server begins a checkpoint that is spread over minutes, and was always deposed before that ended.
+So after ten minutes a restart still began at the cluster's first record, and took over a minute. By then two members were replaying at once.
+
+### The row store missed 30,000
+
+With 9 GB of accounts in 1 GiB, page cache included, it saturated at 22,900 and 21,200 in two runs, so the 30 minutes were not tried. The primary had about one idle core:
+its SQL threads took 3.2, compaction 0.6, the tunnel 0.5 and the host 0.6. That is little more than before [cold reads](cold-reads.md) were reworked, though these are other machines.
+
+| At 15,000 a second for 100 s, ms | p50 | p99 |
+|---|--:|--:|
+| A bare echo from the client to the primary | 2.0 | 6.5 |
+| From the primary to a follower | 1.5 | 6.1 |
+| A bare sync of 4 KiB on the primary | 0.4 | 2.0 |
+| A payment | 7.0 | 46 |
+
+So 3 ms of the median are left for executing, reading from disk and waiting for a batch. The rest of the tail was not traced.
