@@ -131,7 +131,10 @@ async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
         CREATE VIEW v AS TABLE t;
         CREATE FUNCTION has_ten(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE found_n int;
             BEGIN FOR found_n IN SELECT n FROM t WHERE id = 10 LOOP RETURN true; END LOOP; RETURN false; END $$;
-        CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', $1; RETURN 0; END $$";
+        CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', $1; RETURN 0; END $$;
+        CREATE FUNCTION draw(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('s'); END $$;
+        CREATE TABLE drawn (id int PRIMARY KEY, n int, number int GENERATED ALWAYS AS (draw(n)) STORED);
+        INSERT INTO drawn VALUES (1, 0); ALTER SEQUENCE s RESTART WITH 100";
     let held = [
         // The vacuum freezes this row, and counts the rows without a commit of its own.
         "SELECT n FROM t WHERE id = 1",
@@ -141,6 +144,10 @@ async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
         "SELECT left(words, 1) FROM long WHERE id = 1",
         "SELECT 1 / (n - 7) FROM t WHERE id = 1",
         "SELECT tell(n) FROM t WHERE id = 1",
+        // The planner makes the first call, and leaves only its result in the plan.
+        "SELECT draw(1) FROM drawn WHERE id = 1",
+        "SELECT draw(n) FROM drawn WHERE id = 1",
+        "UPDATE drawn SET n = 1 WHERE id = 1; SELECT number FROM drawn WHERE id = 1",
     ];
     let cluster = start_quiet().await;
     for sql in [TABLES, MORE, "VACUUM t", SKIP_XIDS] {

@@ -31,7 +31,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet xactGetCommittedInvalidationMessages \
     ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTableState HeapTupleTableSlot \
     TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
-    contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
+    needs_fmgr_hook contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {

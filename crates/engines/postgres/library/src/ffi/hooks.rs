@@ -20,6 +20,7 @@ static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
 static mut NEXT_EXECUTOR_START: pg::ExecutorStart_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
+static mut NEXT_FUNCTION: pg::needs_fmgr_hook_type = None;
 static mut NEXT_LOG: pg::emit_log_hook_type = None;
 
 /// The server refuses a library that was built for another major version, or with other limits.
@@ -59,6 +60,7 @@ extern "C" fn _PG_init() {
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
         NEXT_EXECUTOR_START = (&raw mut pg::ExecutorStart_hook).replace(Some(on_executor_start));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
+        NEXT_FUNCTION = (&raw mut pg::needs_fmgr_hook).replace(Some(on_function));
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
         let transactions = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_XACT_ID as usize);
         NEXT_TRANSACTION_REDO = (*transactions).rm_redo.replace(on_transaction_redo);
@@ -216,6 +218,15 @@ unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
         keyed::before_end(&*query);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
+}
+
+/// The server is looking a function up, to call it or to inline it.
+extern "C" fn on_function(function: pg::Oid) -> bool {
+    if function >= pg::FirstNormalObjectId {
+        gate::basis::note_function();
+    }
+    // SAFETY: the next hook is called as the server would call it.
+    unsafe { { NEXT_FUNCTION }.is_some_and(|next| next(function)) }
 }
 
 /// Tells the store why the server is going down, so that it can tell damage from a full disk or a wrong setting.

@@ -55,6 +55,7 @@ unsafe fn source_of_row(query: &pg::QueryDesc) -> Option<*mut pg::PlanState> {
         // A function's or a trigger's statement can get values from anywhere.
         let is_clients_own = pg::ActivePortal.as_ref()?.sourceText == query.sourceText;
         if !is_clients_own
+            || !basis::may_be_keyed()
             || !statement.subplans.is_null()
             || !(*top).instrument.is_null()
             || server::is_in_recovery()

@@ -18,6 +18,7 @@ const ALL: Lsn = Lsn(u64::MAX);
 
 thread_local! {
     static SEEN: Cell<Lsn> = const { Cell::new(ALL) };
+    static MAY_CALL_FUNCTION: Cell<bool> = const { Cell::new(false) };
     static IS_CHANGING_CATALOGS: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -31,10 +32,27 @@ pub fn see_all() {
     see(ALL);
 }
 
+/// The running request may call a function that is not built in. Even if that claims to be immutable, it can see anything.
+pub fn note_function() {
+    MAY_CALL_FUNCTION.set(true);
+}
+
+/// The server is ready for the client's next request.
+pub fn end_request() {
+    if MAY_CALL_FUNCTION.take() {
+        see_all();
+    }
+}
+
+/// Whether a statement that begins now can be keyed.
+pub fn may_be_keyed() -> bool {
+    !MAY_CALL_FUNCTION.get()
+}
+
 /// An LSN by which all ends that the session has seen. Only on a primary.
 pub fn settle() -> Lsn {
     let memory = store::memory();
-    if SEEN.get() == ALL || memory.catalog_writers.load(SeqCst) > 0 {
+    if SEEN.get() == ALL || MAY_CALL_FUNCTION.get() || memory.catalog_writers.load(SeqCst) > 0 {
         SEEN.set(wal::reserved());
     }
     SEEN.get().max(memory.catalogs_changed.get())

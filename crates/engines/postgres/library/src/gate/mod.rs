@@ -65,7 +65,10 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
         return socket::put(kind, body);
     }
     match kind {
-        b'Z' => session::end_request(),
+        b'Z' => {
+            session::end_request();
+            basis::end_request();
+        }
         b'E' => {
             visibility::end_commit();
             // The statement that has failed does not come to its end.
