@@ -3,6 +3,7 @@
 mod adoption;
 mod backups;
 mod damage;
+mod databases;
 mod escapes;
 mod failover;
 mod forks;

@@ -11,7 +11,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_s
 use synod_types::MemberId;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
 
 use crate::support::{Cluster, DATABASE, PASSWORD, Setup, USER, eventually, store, wait_until};
 
@@ -112,11 +112,13 @@ pub struct Session {
 
 impl Session {
     pub async fn open_as(address: SocketAddr, user: &str, password: &str) -> Result<Self, Failure> {
+        Self::open_with(address, Config::new().user(user).password(password).dbname(DATABASE)).await
+    }
+
+    pub async fn open_with(address: SocketAddr, login: &Config) -> Result<Self, Failure> {
         let socket = TcpStream::connect(address).await.map_err(|_| Failure::Silence)?;
         socket.set_nodelay(true).unwrap();
-        let mut login = tokio_postgres::Config::new();
-        let (client, mut connection) =
-            login.user(user).password(password).dbname(DATABASE).connect_raw(socket, NoTls).await?;
+        let (client, mut connection) = login.connect_raw(socket, NoTls).await?;
         let unasked = Arc::new(Mutex::new(Vec::new()));
         let heard = unasked.clone();
         tokio::spawn(async move {

@@ -38,5 +38,8 @@ pub use slot::{Fencing, Slot};
 pub use slot_set::SlotSet;
 pub use turns::Turns;
 
+/// The superuser as which the store logs in. It has no password, and so works only on the socket in the run folder.
+pub const STORE_ROLE: &str = "synod_store";
+
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
 pub const PROTOCOL: u32 = 3;

@@ -17,10 +17,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::instance::Instance;
-use crate::server::{ANY_DATABASE, Server};
+use crate::server::Server;
 
 const RANGE_PAGES: u32 = 128;
-/// A replica's replay can cancel a query, and a table can be dropped or renamed between two.
+/// A replica's replay or a client can cancel a query, and a table can be dropped or renamed between two.
 const TRIES: usize = 10;
 
 /// The last keeps a table's owner from swapping in a view, whose functions would run as the store.
@@ -81,7 +81,7 @@ impl Pages {
         let mut kept = self.kept.0.lock();
         let (mut current, mut session) = match kept.take() {
             Some(kept) => kept,
-            None => (0, self.server.session(ANY_DATABASE)?),
+            None => (0, self.server.any_session()?),
         };
         while let Some(database) = session.query_opt(NEXT_DATABASE, &[&place.0])? {
             let (oid, database): (u32, String) = (database.get(0), database.get(1));

@@ -5,10 +5,10 @@ use std::mem::zeroed;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::SeqCst;
 
-use synod_postgres_shared::{Inheritance, Lsn, probe};
+use synod_postgres_shared::{Inheritance, Lsn, STORE_ROLE, probe};
 
 use super::server::or_raise;
-use super::{interposed, keyed, pg, process, socket, wal};
+use super::{interposed, keyed, pg, process, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -50,6 +50,7 @@ extern "C" fn _PG_init() {
     or_raise(interposed::prove());
     super::server::define_settings();
     socket::install();
+    yielding::install();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
     unsafe {
@@ -111,8 +112,10 @@ unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
     // SAFETY: as above. The port is the session's own, and the server reads catalogs during a login too.
     unsafe {
         { NEXT_LOGIN }.inspect(|next| next(port, status));
-        if CStr::from_ptr((*port).user_name).to_bytes() == probe::USER.as_bytes() {
-            or_raise::<()>(Err(session::answer_probe()));
+        match CStr::from_ptr((*port).user_name).to_str() {
+            Ok(probe::USER) => or_raise(Err(session::answer_probe())),
+            Ok(STORE_ROLE) => yielding::mark_session(),
+            _ => {}
         }
         if status == pg::STATUS_OK as c_int {
             or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));

@@ -18,6 +18,7 @@ pub mod snapshot;
 pub mod socket;
 mod sql;
 pub mod wal;
+mod yielding;
 
 #[allow(warnings, clippy::all, clippy::undocumented_unsafe_blocks, unsafe_op_in_unsafe_fn)]
 mod pg {

@@ -14,7 +14,7 @@ use super::saved::Saved;
 use crate::Error;
 use crate::damage::scrub;
 use crate::instance::Instance;
-use crate::server::{ANY_DATABASE, tools};
+use crate::server::tools;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MANIFEST: &str = "backup_manifest";
@@ -26,7 +26,7 @@ pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
     let copy = OpenFolder::create(&dir.join(DATA), programs.account)?;
     // A standby's backup ends where it has replayed to only if it finds no new checkpoint record to make a restart point
     // of. Otherwise it ends after that record. This uses up the records before the mark.
-    instance.server.session(ANY_DATABASE)?.batch_execute("CHECKPOINT")?;
+    instance.server.checkpoint()?;
     scrub::judged(instance, || {
         tools::base_backup(tools::client(programs, &instance.server, "pg_basebackup"), &copy)
     })?;

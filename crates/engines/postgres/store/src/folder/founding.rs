@@ -15,7 +15,7 @@ use super::saved::Saved;
 use super::{DATA, holds_rows, major_version};
 use crate::progress::Mark;
 use crate::server::tools::{self, ControlData, quote};
-use crate::server::{ANY_DATABASE, trial};
+use crate::server::trial;
 use crate::wal::Timelines;
 use crate::{Error, Origin, Programs};
 
@@ -85,7 +85,7 @@ pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Resul
         );
         (Timelines::first(tip.id.epoch), programs.fingerprint()?)
     };
-    tools::run_alone_in(&programs, dir, ANY_DATABASE, &sql)?;
+    tools::run_alone_in(&programs, dir, "template0", &sql)?;
 
     let data = OpenFolder::open(&dir.join(DATA))?;
     let ControlData { checkpoint, timeline, .. } = tools::control_data(&programs, &data)?;

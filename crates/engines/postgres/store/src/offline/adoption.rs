@@ -10,7 +10,7 @@ use std::process::Command;
 
 use serde::{Deserialize, Serialize};
 use synod_config::Config;
-use synod_postgres_shared::{Door, Lsn};
+use synod_postgres_shared::{Door, Lsn, STORE_ROLE};
 use synod_types::{MemberId, Tip};
 
 use super::standby::{LOOK_EVERY, Standby};
@@ -21,8 +21,7 @@ use crate::folder::saved::Saved;
 use crate::folder::{DATA, major_version, sealed};
 use crate::instance::Instance;
 use crate::progress::Mark;
-use crate::server::tools::{self, STORE_ROLE};
-use crate::server::{ANY_DATABASE, trial};
+use crate::server::{tools, trial};
 use crate::wal::Timelines;
 use crate::{Error, Programs};
 
@@ -87,7 +86,7 @@ impl Origin {
     }
 
     fn check(&self, programs: &Programs, config: &Config) -> Result<(), Error> {
-        let (major, database) = (programs.major, config.database.as_deref().unwrap_or(ANY_DATABASE));
+        let (major, database) = (programs.major, config.database.as_deref().unwrap_or("template1"));
         let obstacles = format!(
             "SELECT why FROM (VALUES
                 (current_setting('server_version_num')::int / 10000 <> {major}, 'it is not PostgreSQL {major}: set `postgres.programs`'),
@@ -153,7 +152,7 @@ pub fn follow_origin(dir: &Path, config: &Config) -> Result<(), Error> {
         let last = answer.strip_prefix(&on_our_timeline).and_then(|lsn| lsn.parse().ok());
         standby.wait_for(last.unwrap_or(Lsn(0)))?;
         // The next start replays from here, while writes wait.
-        standby.server.session(ANY_DATABASE)?.batch_execute("CHECKPOINT")?;
+        standby.server.checkpoint()?;
         match last {
             Some(lsn) => break lsn,
             None if answer.is_empty() => std::thread::sleep(LOOK_EVERY),
@@ -175,7 +174,7 @@ pub(crate) fn add_functions(instance: &Instance) -> Result<(), Error> {
             std::thread::sleep(LOOK_EVERY);
             continue;
         }
-        let mut first = server.session(ANY_DATABASE)?;
+        let mut first = server.any_session()?;
         first.batch_execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")?;
         for database in first.query("SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 ORDER BY oid DESC", &[])? {
             let mut session = server.session(database.get(0))?;

@@ -54,7 +54,7 @@ pub async fn replay(
 /// Recovers the rows in `dir` from their own WAL, and checks all their pages. Returns the last tip that was saved. Blocks.
 pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
     let (programs, end) = read_out(dir, config, Moment::End)?;
-    tools::run_alone_in(&programs, dir, crate::server::ANY_DATABASE, "")?;
+    tools::run_alone_in(&programs, dir, "template0", "")?;
     let (saved, data) = (Saved::load(dir)?, OpenFolder::open(&dir.join(DATA))?);
     let control = tools::control_data(&programs, &data)?;
     if control.checkpoint < end || control.timeline != saved.timelines.last().number {

@@ -13,7 +13,7 @@ use synod_runtime::Fault;
 
 use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
-use crate::server::{ANY_DATABASE, Lock, RunFolder, Server};
+use crate::server::{Lock, RunFolder, Server};
 use crate::{Error, Programs};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -52,7 +52,7 @@ impl Standby {
     /// Waits until it admits sessions, and shows everything up to `lsn`. Fails if it exits, or if its replay is stuck.
     pub fn wait_for(&self, lsn: Lsn) -> Result<(), Error> {
         let question = format!("SELECT pg_last_wal_replay_lsn() >= '{lsn}'");
-        let ask = || Ok::<bool, Error>(self.server.session(ANY_DATABASE)?.query_one(&question, &[])?.get(0));
+        let ask = || Ok::<bool, Error>(self.server.any_session()?.query_one(&question, &[])?.get(0));
         let (mut reached, mut since) = (Lsn(0), Instant::now());
         while !ask().unwrap_or(false) {
             if let Some(fault) = self.exit.get() {

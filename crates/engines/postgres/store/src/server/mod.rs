@@ -15,4 +15,3 @@ pub use self::link::Lock;
 pub use self::process::Server;
 pub use self::programs::Programs;
 pub use self::run_folder::RunFolder;
-pub use self::session::ANY_DATABASE;

@@ -26,6 +26,8 @@ pub struct Server {
     pub run: RunFolder,
     pub data: OpenFolder,
     pub port: u16,
+    /// The one that the configuration names.
+    pub database: Option<String>,
     /// Its values of the [`tools::LIMITS`].
     pub limits: Vec<u32>,
     link: Arc<Link>,
@@ -95,6 +97,7 @@ impl Server {
             run,
             data,
             port: config.store.sql.port(),
+            database: config.database.clone(),
             limits,
             link,
             lock_file: Self::lock_file(dir),

@@ -9,10 +9,9 @@ use std::path::Path;
 use std::process::Command;
 
 use synod_config::Config;
-use synod_postgres_shared::{Inheritance, probe};
+use synod_postgres_shared::{Inheritance, STORE_ROLE, probe};
 
 use super::account::pass_on;
-use super::tools::STORE_ROLE;
 use super::{Account, Programs};
 use crate::Error;
 use crate::folder::open_folder::OpenFolder;

@@ -5,16 +5,13 @@ use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use synod_postgres_shared::{Lsn, shrunk};
+use synod_postgres_shared::{Lsn, STORE_ROLE, shrunk};
 
 use super::account::pass_on;
 use super::{Programs, RunFolder, Server};
 use crate::Error;
 use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
-
-/// The superuser as which the store logs in. It has no password, and so works only on the socket in the run folder.
-pub const STORE_ROLE: &str = "synod_store";
 
 const CONTROL_FILE_BYTES: u64 = 8192;
 

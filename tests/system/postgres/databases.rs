@@ -1,0 +1,41 @@
+//! The store's own sessions stand in nobody's way, and need no particular database.
+
+use super::support::{Frozen, Session, sql_address, start_with};
+use crate::support::{Cluster, PASSWORD, wait_until};
+
+#[tokio::test]
+async fn the_stores_sessions_give_way_to_whoever_copies_renames_or_drops_their_database() {
+    let setup = Cluster::of(1).options(&["--engine", "postgres"]).set("store.max_connections=60");
+    let cluster = start_with(setup, "autovacuum = off").await;
+    let address = sql_address(&cluster, 1);
+    let (owner, admin) = (Session::on_primary(&cluster).await, Session::of_admin(&cluster, address).await);
+    let back_up =
+        async || cluster.synod(&format!("backup create --to {}/archive", cluster.folder)).await.ok();
+
+    // A backup begins with a checkpoint, which can take minutes.
+    let checkpointer =
+        admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'").await;
+    let checkpointer = Frozen::new(&checkpointer);
+    tokio::join!(back_up(), async {
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE query = 'CHECKPOINT'";
+        wait_until("the store's checkpoint", async || admin.run(waiting).await == "1").await;
+        owner.run("CREATE DATABASE a").await;
+        drop(checkpointer);
+    });
+
+    // These sessions stand for a comparison that takes long over one database.
+    admin.run(&format!("ALTER ROLE synod_store PASSWORD '{PASSWORD}'")).await;
+    for (database, statement) in [
+        ("a", "CREATE DATABASE b TEMPLATE a"),
+        ("a", "ALTER DATABASE a RENAME TO c"),
+        ("c", "DROP DATABASE c"),
+        ("b", "DROP DATABASE b WITH (FORCE)"),
+    ] {
+        let login = format!("user=synod_store password={PASSWORD} dbname={database}");
+        let _session = Session::open_with(address, &login.parse().unwrap()).await.unwrap();
+        owner.run(statement).await;
+    }
+
+    admin.run("ALTER DATABASE template1 RENAME TO old_template").await;
+    back_up().await;
+}
