@@ -2555,3 +2555,7 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 - **`failover-waits-for-a-schema-change.py`** needed a change of 14 s. `no_session_can_let_a_change_that_is_not_built_outlast_a_failover` takes its place.
 
 *Check: pending*
+## Blank pages and strong reads on PostgreSQL
+
+- **`postgres::damage::the_comparison_passes_over_payments_...`** puts an earlier version of page 3 back, where it used to blank that page. A blank page now stops its server before the comparison can name it,
+  and has a test of its own. The assertions are the same. *Check: pending*

@@ -18,6 +18,6 @@ An announcement costs a sync. After about 70, or on a full disk, the server void
 The first draft took that to mean that nothing runs, but a prepared transaction does.
 
 **The scrub** is a `pg_basebackup` that is thrown away, so it covers indexes and `template0` too. It waits for the first checkpoint after a start: until then a torn page can fail its checksum and
-still be restored from the WAL. A blank page is left to [the comparison](../postgres-operations.md), since the server leaves blank pages too.
+still be restored from the WAL. Blank pages have [an entry of their own](postgres-blank-page.md).
 
 The tests are in `postgres::damage`.

@@ -5,6 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
+use synod_postgres_shared::written;
+
 use super::payments::Payments;
 use super::support::{
     Failure, Session, data_directory, read_everywhere, setup, sql_address, start, start_with,
@@ -112,6 +114,38 @@ async fn a_primary_whose_file_is_cut_short_as_it_runs_gives_way() {
 }
 
 #[tokio::test]
+async fn a_page_that_the_disk_has_blanked_is_never_served_and_one_that_the_server_left_blank_is() {
+    let cluster = start_with(setup().set("store.compare_interval=0s"), "").await;
+    // The server extends a hash index by many pages at once, and fills them in as it needs them.
+    let sparse = "CREATE TABLE sparse (id int); CREATE INDEX holes ON sparse USING hash (id);
+        INSERT INTO sparse SELECT generate_series(1, 20000); CREATE EXTENSION pg_prewarm; SELECT pg_relation_filepath('holes')";
+    let holes = Session::of_admin(&cluster, cluster.ports.router()).await.run(sparse).await;
+    let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let data = data_directory(&cluster, member);
+    for file in [&file, &holes] {
+        wait_until("the pages to be counted", async || {
+            written::of(&data, file).is_ok_and(|pages| pages.contains(3))
+        })
+        .await;
+    }
+    assert!(std::fs::read(data.join(holes)).unwrap().chunks(8192).any(|page| page == [0; 8192]));
+    Session::of_admin(&cluster, sql_address(&cluster, member))
+        .await
+        .run("SELECT pg_prewarm('holes', 'read')")
+        .await;
+
+    cluster.kill(store(member));
+    overwrite(&data.join(file), 3 * 8192, &[0; 8192]);
+    cluster.restart(store(member)).await;
+    // The scrub may come to that page first.
+    let answer = Session::on(&cluster, member).await.try_run(ROWS).await;
+    assert!(answer == Err(Failure::Silence) || answer == Ok(vec![ALL_ROWS.into()]), "{answer:?}");
+    cluster.wait_for_output(store(member), "has become blank").await;
+    cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
+    assert_eq!(read_everywhere(&cluster, ROWS).await, [ALL_ROWS]);
+}
+
+#[tokio::test]
 async fn what_the_server_shrinks_itself_just_before_a_crash_is_no_damage() {
     let cluster = start().await;
     let session = Session::on_primary(&cluster).await;
@@ -154,15 +188,22 @@ async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_with_a_blank_page() {
+async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_whose_disk_has_lost_a_write() {
     let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;
     let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let file = data_directory(&cluster, member).join(file);
+    let before = std::fs::read(&file).unwrap();
+    // The page is full, so the row moves to another.
+    for sql in ["UPDATE t SET id = id WHERE ctid = '(3,1)'", "VACUUM FREEZE t"] {
+        Session::on_primary(&cluster).await.run(sql).await;
+    }
+    checkpoint_everywhere(&cluster).await;
     let payments = Payments::start(&cluster).await;
     assert!(cluster.synod("verify").await.ok().contains("3 stores hold the same"));
     payments.check(&cluster).await;
 
     cluster.stop(store(member)).await;
-    overwrite(&data_directory(&cluster, member).join(file), 3 * 8192, &[0; 8192]);
+    overwrite(&file, 3 * 8192, &before[3 * 8192..4 * 8192]);
     cluster.edit(member, |config| config.store.compare_interval = Duration::from_secs(3600));
     cluster.restart(store(member)).await;
     cluster.wait_until_settled().await;

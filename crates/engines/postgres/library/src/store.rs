@@ -103,6 +103,14 @@ pub fn vanish_if_over() {
     }
 }
 
+/// Exits without a word to the client, which can try another member. The store has this one rebuilt.
+pub fn stop_for_damage(why: &str) -> ! {
+    let _ =
+        memory().fatal_error.compare_exchange(0, SqlState::DATA_CORRUPTED.packed() as u32, SeqCst, SeqCst);
+    eprintln!("FATAL:  {why}");
+    process::vanish()
+}
+
 /// Connects to one of the store's sockets. A read or a write then waits for [`CHECK_STORE_EVERY`] at most.
 pub fn connect(socket: &str) -> io::Result<UnixStream> {
     let stream = UnixStream::connect(Inheritance::path_of(link().1.folder).join(socket))?;

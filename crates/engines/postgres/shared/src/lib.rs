@@ -25,6 +25,7 @@ pub mod shrunk;
 mod slot;
 mod slot_set;
 mod turns;
+pub mod written;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};

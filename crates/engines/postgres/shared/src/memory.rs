@@ -62,6 +62,8 @@ pub struct Memory {
     pub fatal_error: AtomicU32,
     /// Set if that error came from replaying the WAL.
     pub has_failed_in_redo: AtomicU32,
+    /// Set once a checkpoint has written all pages that were replayed after the last crash.
+    pub has_whole_pages: AtomicU32,
 
     /// Evidence for the trial of the hooks: how far the barrier has let WAL through.
     pub barrier_passed: SharedLsn,

@@ -34,6 +34,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// The files are checked this often, unless that would take more than a hundredth of the time.
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+/// The census looks for written pages at 32 MB a second at most, which is the scrub's rate.
+const READ_PAGES: (usize, Duration) = (400, Duration::from_millis(100));
 
 pub struct Instance {
     pub programs: Programs,
@@ -45,9 +47,8 @@ pub struct Instance {
     pub feed: Feed,
     /// It is taken away as the folder is let go of.
     census: Mutex<Option<Census>>,
-    /// Where the WAL ended at the start, and where a replay would begin now.
+    /// Where the WAL ended at the start.
     first_end: Lsn,
-    redo: Mutex<Lsn>,
     fault: Arc<SetOnce<Fault>>,
     /// The tap's last heartbeat, and when it was first seen.
     heartbeat: Mutex<(u64, Instant)>,
@@ -105,7 +106,6 @@ impl Instance {
             feed: Feed::new(backlog),
             census: Mutex::new(Some(census)),
             first_end,
-            redo: Mutex::new(Lsn(0)),
             fault,
             heartbeat: Mutex::new((0, Instant::now())),
             is_closed: Mutex::new(false),
@@ -141,6 +141,14 @@ impl Instance {
                 thread::sleep((began.elapsed() * 100).clamp(CHECK_FILES_EVERY, CHECK_FILES_AT_LEAST_EVERY));
             }
         });
+        instance.spawn("page census", |it| {
+            while let Some(read) = { it.census.lock().as_mut().map(|census| census.read_pages(READ_PAGES.0)) }
+            {
+                read.unwrap_or_else(|error| tracing::warn!("cannot count PostgreSQL's pages: {error}"));
+                thread::sleep(READ_PAGES.1);
+            }
+            Ok(())
+        });
         Ok(instance)
     }
 
@@ -151,7 +159,7 @@ impl Instance {
         // The server may be writing the control file at this moment.
         let control = tools::control_data(&self.programs, &self.server.data).ok();
         if let Some(control) = &control {
-            *self.redo.lock() = control.redo;
+            self.server.memory().has_whole_pages.store((control.redo >= self.first_end).into(), SeqCst);
             // The standby has paused its replay, and would wait for an operator.
             if control.limits.iter().zip(&self.server.limits).any(|(needed, own)| needed > own) {
                 self.fail(Fault::Restart("the primary has raised `max_connections` or its kin".into()));
@@ -163,7 +171,7 @@ impl Instance {
     /// Whether a checkpoint has replaced every page that the last crash may have torn. Until then, a page on the disk can
     /// fail its checksum and yet be restored from the WAL.
     pub fn has_whole_pages(&self) -> bool {
-        *self.redo.lock() >= self.first_end
+        self.server.memory().has_whole_pages.load(SeqCst) != 0
     }
 
     pub fn admits_sessions(&self) -> bool {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, Lsn, STORE_ROLE, probe};
 
 use super::server::or_raise;
-use super::{interposed, keyed, pg, process, socket, wal, yielding};
+use super::{interposed, keyed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -47,7 +47,7 @@ extern "C" fn _PG_init() {
         return;
     }
     or_raise(store::attach());
-    or_raise(interposed::prove());
+    or_raise(interposed::prove().and_then(|()| reading::prove()));
     super::server::define_settings();
     socket::install();
     yielding::install();
@@ -243,16 +243,14 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             && (*error).sqlerrcode == SqlState::DATA_CORRUPTED.packed()
             && !(*error).filename.is_null()
             && CStr::from_ptr((*error).filename) == c"bufmgr.c";
-        if is_damaged_page || level == pg::PANIC || (level == pg::FATAL && is_vital) {
+        if is_damaged_page {
+            store::stop_for_damage(&CStr::from_ptr((*error).message).to_string_lossy());
+        }
+        if level == pg::PANIC || (level == pg::FATAL && is_vital) {
             let memory = store::memory();
             if memory.fatal_error.compare_exchange(0, (*error).sqlerrcode as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
-        }
-        if is_damaged_page {
-            // The store has the member rebuilt, and the client can try another.
-            eprintln!("FATAL:  {}", CStr::from_ptr((*error).message).to_string_lossy());
-            process::vanish();
         }
         // A router sends a probe for each of its clients.
         if [probe::IS_PRIMARY, probe::IS_NOT_PRIMARY]

@@ -27,7 +27,8 @@ pub(super) fn prove() -> Result<(), Refusal> {
         // SAFETY: the name is a C string.
         library_of(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }) == library_of(prove as _)
     };
-    let are_ours = [c"pwrite", c"pwrite64", c"open", c"open64", c"recv"].into_iter().all(is_ours);
+    let are_ours =
+        [c"pwrite", c"pwrite64", c"open", c"open64", c"recv", c"pread", c"preadv"].into_iter().all(is_ours);
     are_ours.then_some(()).ok_or_else(|| Refusal::unfit("its library is not the first in LD_PRELOAD"))
 }
 

@@ -11,6 +11,7 @@ mod interposed;
 mod keyed;
 pub mod memory;
 pub mod process;
+mod reading;
 pub mod server;
 mod shrinking;
 mod sleeping;

@@ -55,6 +55,12 @@ pub fn is_in_critical_section() -> bool {
     unsafe { (&raw const pg::CritSectionCount).read_volatile() > 0 }
 }
 
+/// Whether this process serves a connection for replication, as it does for a base backup.
+pub fn is_wal_sender() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { pg::MyBackendType == pg::B_WAL_SENDER }
+}
+
 /// Whether this process is cleaning up before it exits.
 pub fn is_exiting() -> bool {
     // SAFETY: it is a plain variable.

@@ -37,7 +37,7 @@ fn announced(path: Option<&str>, shrink: impl FnOnce() -> c_int) -> c_int {
 }
 
 /// Where an open file lies in the data directory, if it does.
-fn path_of(file: c_int) -> Option<String> {
+pub(super) fn path_of(file: c_int) -> Option<String> {
     let (path, data) = (read_link(Inheritance::path_of(file)).ok()?, read_link("/proc/self/cwd").ok()?);
     Some(path.strip_prefix(data).ok()?.to_str()?.into())
 }

@@ -1,4 +1,4 @@
-//! Which files the data directory has, and how long each is at least.
+//! Which files the data directory has, how long each is at least, and which of its pages have been [written].
 //!
 //! PostgreSQL takes a table's length from its file, and a zero in `pg_xact` for a transaction that never committed. So it
 //! would serve fewer rows from damaged files without any error.
@@ -9,11 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use synod_postgres_shared::{Lsn, shrunk};
+use synod_postgres_shared::written::{self, Written};
+use synod_postgres_shared::{Lsn, PAGE_BYTES, shrunk};
+use synod_types::codec::Added;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Error;
@@ -31,19 +33,24 @@ pub struct Census {
     data: OpenFolder,
     account: Account,
     files: Files,
+    is_saved: bool,
     /// The checkpoint after which it last grew in this run.
     checkpoint: Option<Lsn>,
+    /// The files that may have more written pages than are known, each with the page at which to look next.
+    unread: BTreeMap<String, u32>,
 }
 
 /// By their paths in the data directory.
 type Files = BTreeMap<String, Counted>;
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Counted {
     length: u64,
     /// In `pg_xact`: how many of the file's first transactions have ended, and a hash of their outcomes.
     ended: u32,
     outcomes: u64,
+    #[serde(default, with = "Added::<948>")]
+    written: Written,
 }
 
 impl Census {
@@ -51,7 +58,12 @@ impl Census {
     pub fn load(dir: &Path, account: Account) -> Result<Self, Error> {
         let (path, data) = (dir.join(FILE), OpenFolder::open(&dir.join(DATA))?);
         let files = if fs::exists(&path)? { sealed::load(&path)? } else { Files::new() };
-        Ok(Self { path, data, account, files, checkpoint: None })
+        let census =
+            Self { path, data, account, files, is_saved: true, checkpoint: None, unread: BTreeMap::new() };
+        // This makes room, if the disk is full.
+        census.data.remove(written::FILE)?;
+        census.show_to_server(&census.files)?;
+        Ok(census)
     }
 
     /// Fails if a file has lost anything. If `control` shows a new checkpoint, all files are then counted anew. Blocks.
@@ -66,7 +78,12 @@ impl Census {
         files.retain(|path, _| !shrunk_before.contains(path));
         for path in &due {
             let Some(now) = self.count(path, files.get(path), control)? else { continue };
-            if files.insert(path.clone(), now) != Some(now) {
+            if written::is_tracked(path)
+                && now.written.others(0).next().is_some_and(|page| offset_of(page) < now.length)
+            {
+                self.unread.entry(path.clone()).or_default();
+            }
+            if files.insert(path.clone(), now.clone()) != Some(now) {
                 unsynced.extend(Path::new(path).ancestors().filter_map(Path::to_str));
             }
         }
@@ -98,6 +115,33 @@ impl Census {
         Ok(())
     }
 
+    /// Looks at up to `budget` pages that are not known to be written. The next renewal saves what it finds, and forgets it
+    /// for any file that has shrunk meanwhile. Blocks.
+    pub fn read_pages(&mut self, mut budget: usize) -> io::Result<()> {
+        while budget > 0
+            && let Some((path, first)) = self.unread.pop_first()
+        {
+            let file = self.data.file(&path, File::options().read(true))?;
+            let Some((file, counted)) = file.zip(self.files.get_mut(&path)) else { continue };
+            let due = counted.written.others(first).take_while(|&page| offset_of(page) < counted.length);
+            let due = Vec::from_iter(due.take(budget + 1));
+            let mut found = Vec::new();
+            for &page in due.iter().take(budget) {
+                let mut bytes = [0; PAGE_BYTES as usize];
+                file.read_at(&mut bytes, offset_of(page))?;
+                found.extend((!written::is_blank(&bytes)).then_some(page));
+            }
+            if !found.is_empty() {
+                file.sync_data()?;
+                found.into_iter().for_each(|page| counted.written.insert(page));
+                self.is_saved = false;
+            }
+            self.unread.extend(due.get(budget).map(|&next| (path, next)));
+            budget = budget.saturating_sub(due.len() + 1);
+        }
+        Ok(())
+    }
+
     /// Reads what the server has shrunk so far. If it has voided the census, a new one begins.
     fn open_list(&mut self) -> io::Result<(File, BTreeSet<String>)> {
         let _lock = shrunk::Lock::take(&self.data.path())?;
@@ -112,11 +156,17 @@ impl Census {
     }
 
     fn save(&mut self, files: Files) -> io::Result<()> {
-        if files != self.files {
+        if files != self.files || !self.is_saved {
+            self.show_to_server(&files)?;
             sealed::save(&self.path, &files)?;
-            self.files = files;
+            (self.files, self.is_saved) = (files, true);
         }
         Ok(())
+    }
+
+    fn show_to_server(&self, files: &Files) -> io::Result<()> {
+        let pages = written::encode(files.iter().map(|(path, it)| (path, &it.written)).collect());
+        self.data.write(written::FILE, pages, self.account)
     }
 
     fn list_files(&self, folder: &str, paths: &mut BTreeSet<String>) -> io::Result<()> {
@@ -150,7 +200,8 @@ impl Census {
             (distance.max(0) as u32).min(XIDS_PER_FILE)
         });
         let ended = ended.max(before.map_or(0, |it| it.ended));
-        Ok(self.outcomes_in(path, ended)?.map(|outcomes| Counted { length, ended, outcomes }))
+        let written = before.map(|it| it.written.clone()).unwrap_or_default();
+        Ok(self.outcomes_in(path, ended)?.map(|outcomes| Counted { length, ended, outcomes, written }))
     }
 
     fn loss_of(&self, path: &str, before: &Counted) -> io::Result<Option<String>> {
@@ -179,6 +230,10 @@ impl Census {
         let bytes = bytes.get(..ended.div_ceil(4) as usize).and_then(<[u8]>::split_last);
         Ok(bytes.map(|(last, rest)| xxh3_64_with_seed(rest, (last << (2 * running)).into())))
     }
+}
+
+fn offset_of(page: u32) -> u64 {
+    u64::from(page) * PAGE_BYTES
 }
 
 fn read_paths(list: &mut File) -> io::Result<BTreeSet<String>> {
