@@ -2559,3 +2559,5 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 
 - **`postgres::damage::the_comparison_passes_over_payments_...`** puts an earlier version of page 3 back, where it used to blank that page. A blank page now stops its server before the comparison can name it,
   and has a test of its own. The assertions are the same. *Check: pending*
+- **The general tests' bridge to PostgreSQL** logs in with `synod.strong_reads=on` when a test asks for strong reads. It used to ask the primary for its position and call `synod_wait()` before each request,
+  so those tests now check the engine and not the bridge. *Check: pending*

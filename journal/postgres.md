@@ -127,6 +127,6 @@ After a switchover, the members' dumps differed only in sequences: the old prima
 1. **Faults.** Longer runs of [the fault harness](postgres-faults.md), and its races. A rebuild after a failure in redo and the reload on SIGHUP have no test. Fuzz the cutter.
 2. **Speed.** [Its entry](postgres-speed.md) says what is missing.
 3. **Smaller things.** A checkpoint before a switchover, to shorten the restart. A TLS key for the server alone. A probe that costs no process. A cancel that passes a full router.
-   Strong reads on replicas. Noticing a copy of a running member's files.
+   Noticing a copy of a running member's files.
 
 Backups, the comparison and adoption have [an entry of their own](postgres-operations.md).

@@ -14,6 +14,7 @@ mod large_records;
 mod member_kinds;
 mod operations;
 mod payments;
+mod readers;
 mod refusals;
 mod snapshots;
 pub mod support;

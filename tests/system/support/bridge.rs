@@ -18,14 +18,13 @@ use tokio::task::JoinHandle;
 use tokio_postgres::error::DbError;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use super::{BACKGROUND, DATABASE, PASSWORD, PATIENCE, USER};
+use super::{BACKGROUND, DATABASE, PASSWORD, USER};
 
-/// PostgreSQL's replicas have no strong reads. From this statement on, the bridge makes them as a client has to: before each
-/// request it asks the primary for its position, and waits for that.
+/// A session on PostgreSQL asks for strong reads as it begins. So before this statement, the bridge logs in again.
 pub const LATEST: &str = "SET synod_test.reads = 'latest'";
 
-/// The address of a bridge to `server`, which is in the cluster of `router`.
-pub fn bridge_to(server: SocketAddr, router: SocketAddr) -> SocketAddr {
+/// The address of a bridge to `server`.
+pub fn bridge_to(server: SocketAddr) -> SocketAddr {
     static BRIDGES: Mutex<BTreeMap<SocketAddr, SocketAddr>> = Mutex::new(BTreeMap::new());
     *BRIDGES.lock().entry(server).or_insert_with(|| {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -34,7 +33,7 @@ pub fn bridge_to(server: SocketAddr, router: SocketAddr) -> SocketAddr {
         BACKGROUND.spawn(async move {
             let listener = TcpListener::from_std(listener).unwrap();
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(serve(socket, server, router));
+                tokio::spawn(serve(socket, server));
             }
         });
         address
@@ -51,12 +50,17 @@ impl From<tokio_postgres::Error> for Failure {
 }
 
 /// The task ends with the connection.
-async fn log_in(address: SocketAddr) -> Result<(Client, JoinHandle<()>), Failure> {
+async fn log_in(address: SocketAddr, options: &str) -> Result<(Client, JoinHandle<()>), Failure> {
     let socket = TcpStream::connect(address).await.map_err(|_| Failure(None))?;
     socket.set_nodelay(true).map_err(|_| Failure(None))?;
     let mut login = tokio_postgres::Config::new();
-    let (client, connection) =
-        login.user(USER).password(PASSWORD).dbname(DATABASE).connect_raw(socket, NoTls).await?;
+    let (client, connection) = login
+        .user(USER)
+        .password(PASSWORD)
+        .dbname(DATABASE)
+        .options(options)
+        .connect_raw(socket, NoTls)
+        .await?;
     Ok((client, tokio::spawn(async { drop(connection.await) })))
 }
 
@@ -67,15 +71,15 @@ struct Caller {
 }
 
 /// Returns once either side has gone.
-async fn serve(socket: TcpStream, server: SocketAddr, router: SocketAddr) -> Option<()> {
+async fn serve(socket: TcpStream, server: SocketAddr) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let mut caller = Caller {
         stream: Stream::Plain(socket),
         inbox: Inbox::new(MAX_PACKET_BYTES),
         outbox: Outbox::default(),
     };
-    match log_in(server).await {
-        Ok((client, closed)) => caller.relay(&client, router, closed).await,
+    match log_in(server, "").await {
+        Ok((client, closed)) => caller.relay(client, server, closed).await,
         Err(error) => {
             caller.put_error(error)?;
             caller.flush().await
@@ -84,7 +88,12 @@ async fn serve(socket: TcpStream, server: SocketAddr, router: SocketAddr) -> Opt
 }
 
 impl Caller {
-    async fn relay(&mut self, client: &Client, router: SocketAddr, mut closed: JoinHandle<()>) -> Option<()> {
+    async fn relay(
+        &mut self,
+        mut client: Client,
+        server: SocketAddr,
+        mut closed: JoinHandle<()>,
+    ) -> Option<()> {
         let (version, capabilities) = ("bridge".into(), capability::USUAL);
         self.outbox.packet(|out| {
             Greeting { version, connection_id: 0, capabilities, challenge: Challenge::random() }.encode(out)
@@ -92,7 +101,7 @@ impl Caller {
         self.flush().await?;
         self.receive().await?;
         self.outbox.packet(|out| Done::default().encode(capabilities, out));
-        let (mut reads_latest, mut primary) = (false, None);
+        let mut reads_latest = false;
         loop {
             self.flush().await?;
             let request = tokio::select! {
@@ -100,12 +109,12 @@ impl Caller {
                 _ = &mut closed => return None,
             };
             let sql = str::from_utf8(request.strip_prefix(&[command::QUERY])?).unwrap();
-            reads_latest |= sql.starts_with(LATEST);
             let answer = async {
-                if reads_latest {
-                    catch_up(client, &mut primary, router).await?;
+                if sql.starts_with(LATEST) && !reads_latest {
+                    (client, closed) = log_in(server, "-c synod.strong_reads=on").await?;
+                    reads_latest = true;
                 }
-                self.put_results(client, sql).await
+                self.put_results(&client, sql).await
             };
             if let Err(error) = answer.await {
                 self.put_error(error)?;
@@ -179,13 +188,4 @@ impl Caller {
         self.outbox.packet(|out| ServerError::new(number, error.code().code(), error.message()).encode(out));
         Some(())
     }
-}
-
-async fn catch_up(client: &Client, primary: &mut Option<Client>, router: SocketAddr) -> Result<(), Failure> {
-    let primary = match primary {
-        Some(primary) => primary,
-        None => primary.insert(log_in(router).await?.0),
-    };
-    let position: i64 = primary.query_one("SELECT synod_position()", &[]).await?.get(0);
-    Ok(client.batch_execute(&format!("SELECT synod_wait({position}, {})", PATIENCE.as_millis())).await?)
 }

@@ -109,7 +109,7 @@ impl Cluster {
     }
 
     fn options_for(&self, server: SocketAddr) -> Options {
-        let address = if self.needs_bridge { bridge_to(server, self.ports.router()) } else { server };
+        let address = if self.needs_bridge { bridge_to(server) } else { server };
         Options::new(address, USER, PASSWORD).database(DATABASE)
     }
 

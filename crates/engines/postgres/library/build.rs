@@ -24,6 +24,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     XactLastCommitEnd synchronous_commit SyncCommitLevel GetTopTransactionIdIfAny CommandCounterIncrement \
     GetCurrentCommandId IsTransactionState IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
     GetConfigOption PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
+    DefineCustomBoolVariable SetConfigOption \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
     ProcessUtility_hook standard_ProcessUtility TransactionStmt CreatedbStmt DefElem ExecutorEnd_hook standard_ExecutorEnd \
     MyProcPort RmgrTable ParseCommitRecord XLOG_XACT_OPMASK XLOG_XACT_COMMIT XLOG_XACT_COMMIT_PREPARED \

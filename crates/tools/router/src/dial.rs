@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use synod_route::Route;
 use synod_types::{Epoch, MemberId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Router;
@@ -56,6 +58,20 @@ impl<P: Protocol> Router<P> {
             }
         }
         self.dial().await
+    }
+
+    /// Sends each store `request` on a new connection, and waits until they hang up, which shows that they have acted on it.
+    pub(crate) async fn tell_every_store(&self, request: &[u8]) {
+        let stores = self.route.borrow().stores.clone();
+        let calls = stores.into_iter().map(|(_, address)| {
+            let request = request.to_vec();
+            timeout(REPLICA_WITHIN, async move {
+                let mut store = connect(&address).await?;
+                store.write_all(&request).await.ok()?;
+                store.read_u8().await.ok()
+            })
+        });
+        JoinSet::from_iter(calls).join_all().await;
     }
 
     /// One connection keeps trying while the rest wait, so that a store which is still applying its

@@ -71,6 +71,16 @@ impl Confirmation {
         }
     }
 
+    /// Waits until it has come, for [`CHECK_STORE_EVERY`] at most. A signal ends the wait too.
+    pub fn comes_soon(self) -> bool {
+        let (bell, has_come) = (&memory().confirmed_bell, || memory().confirmed.load(SeqCst) >= self.0);
+        let count = bell.count();
+        if !has_come() {
+            bell.wait(count, Bell::channel(self.0), CHECK_STORE_EVERY);
+        }
+        has_come()
+    }
+
     pub fn wait(self) {
         wait_until(&memory().confirmed_bell, Bell::channel(self.0), || {
             memory().confirmed.load(SeqCst) >= self.0

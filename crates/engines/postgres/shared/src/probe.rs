@@ -9,5 +9,11 @@
 pub const USER: &str = "synod probe";
 /// The error code with which the primary answers.
 pub const IS_PRIMARY: &[u8; 5] = b"SYP01";
-/// The error code with which any other member answers.
-pub const IS_NOT_PRIMARY: &[u8; 5] = b"SYP00";
+/// That of a replica that serves, and knows [`STRONG_READS`].
+pub const IS_REPLICA: &[u8; 5] = b"SYP02";
+/// That of any other member.
+pub const IS_NEITHER: &[u8; 5] = b"SYP00";
+
+/// A router sends such a replica this byte ahead of a client's own, to turn `synod.strong_reads` on. It cannot add that to the
+/// login, which may be encrypted. No client begins with it.
+pub const STRONG_READS: u8 = 0xf5;

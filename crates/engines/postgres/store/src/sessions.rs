@@ -50,10 +50,10 @@ async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Resul
         stretch = stretch.wrapping_add(1);
         // A primary's door was opened as its term began, and this does not change it.
         instance.server.memory().set_door(Door::Replica(stretch));
-        if admission.primary().is_some() {
+        instance.spawn("confirmer", {
             let (runtime, admission, tasks) = (runtime.clone(), admission.clone(), Handle::current());
-            instance.spawn("confirmer", move |it| confirm_reads(it, &runtime, &admission, &tasks));
-        }
+            move |it| confirm_reads(it, &runtime, &admission, &tasks)
+        });
         let reload_on_hangups = async {
             while hangups.recv().await.is_some() {
                 reload(instance, config);
@@ -77,7 +77,8 @@ fn reload(instance: &Instance, config: &Config) {
     }
 }
 
-/// Has a majority vouch for the epoch, each time on behalf of all sessions that have asked so far.
+/// Has a majority confirm the log, each time on behalf of all sessions that have asked so far. A primary must find its own epoch
+/// there, and a replica must replay that far.
 fn confirm_reads(
     instance: &Instance,
     runtime: &Runtime<Postgres>,
@@ -91,17 +92,21 @@ fn confirm_reads(
             memory.asked_bell.wait(rings, Bell::ALL, IDLE_WAKE_EVERY);
             continue;
         }
-        memory.confirming.store(asked, SeqCst);
-        let epoch = tasks.block_on(async {
+        // The thread of the member's last role may still be ending.
+        memory.confirming.fetch_max(asked, SeqCst);
+        let is_confirmed = tasks.block_on(async {
+            if admission.primary().is_none() {
+                return runtime.wait_latest(admission, Duration::MAX).await.is_ok();
+            }
             tokio::select! {
-                (_, epoch) = runtime.confirm_in_epoch() => Some(epoch),
-                () = admission.ended() => None,
+                (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
+                () = admission.ended() => false,
             }
         });
-        if epoch != memory.epoch() {
+        if !is_confirmed {
             break;
         }
-        memory.confirmed.store(asked, SeqCst);
+        memory.confirmed.fetch_max(asked, SeqCst);
         memory.confirmed_bell.ring(Bell::channel(asked));
     }
     Ok(())

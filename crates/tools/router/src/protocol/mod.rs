@@ -27,14 +27,19 @@ pub trait Protocol: Send + Sync + 'static {
         store: TcpStream,
     ) -> impl Future<Output = Option<(TcpStream, Vec<u8>)>> + Send;
 
-    /// The same for a replica that serves, and on which every read will be strong. The default finds none, so that
-    /// readers get the primary.
+    /// The same for a replica that serves, and on which every read will be strong. It may write to `store` to ask for that.
+    /// The default finds none, so that readers get the primary.
     fn probe_replica(&self, _store: TcpStream) -> impl Future<Output = Option<(TcpStream, Vec<u8>)>> + Send {
         async { None }
     }
 
     /// Changes a reader's first `request`, which is whole, so that it asks for strong reads.
     fn ask_for_strong_reads(&self, _request: &mut [u8]) {}
+
+    /// Whether a connection's first `request` is only about a session that is open already. A reader's may be on any member.
+    fn is_for_another_session(&self, _request: &[u8]) -> bool {
+        false
+    }
 
     /// Tells a client why it gets no session. Nothing has been read from it or sent to it yet.
     fn refuse(&self, client: &mut TcpStream, why: Refusal) -> impl Future<Output = io::Result<()>> + Send;

@@ -1,7 +1,8 @@
 //! PostgreSQL's protocol, in which the client speaks first.
 //!
 //! A request to cancel a statement comes on a connection of its own. It is relayed like a login, and so reaches the primary
-//! that has the session. After a failover it reaches one that does not know its key, and has no effect.
+//! that has the session. After a failover it reaches one that does not know its key, and has no effect. From the readers' port
+//! it goes to every member.
 
 use std::io;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::{LoginAnswer, Protocol, Refusal};
 const VERSION_3: u32 = 3 << 16;
 /// These take the place of the version, and ask for TLS and for GSSAPI.
 const ENCRYPTION_REQUESTS: [u32; 2] = [1234 << 16 | 5679, 1234 << 16 | 5680];
+const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 /// The server takes no longer first message, and its errors at that stage are shorter.
 const MOST_MESSAGE_BYTES: u32 = 10_000;
 /// Two refusals of encryption, and the two challenges of SCRAM.
@@ -34,16 +36,18 @@ impl Protocol for Postgres {
     /// A server that is the primary stays so until it is stopped. So if a later connection finds it to be, `store` either
     /// leads to a primary too or is dead.
     async fn probe(&self, _: MemberId, store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
-        let mut other = TcpStream::connect(store.peer_addr().ok()?).await.ok()?;
-        let login = [&VERSION_3.to_be_bytes()[..], b"user\0", probe::USER.as_bytes(), b"\0\0"].concat();
-        other.write_all(&with_length(&login)).await.ok()?;
-        if other.read_u8().await.ok()? != b'E' {
-            return None;
-        }
-        let fields = read_body(&mut other).await.ok()?;
-        let code = fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"))?;
+        let code = &ask_for_role(&store).await?;
         // A server that is full cannot say. Its client should hear that, and a request to cancel must still get through.
         (code == probe::IS_PRIMARY || code == TOO_MANY_CONNECTIONS).then_some((store, Vec::new()))
+    }
+
+    async fn probe_replica(&self, mut store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
+        (ask_for_role(&store).await? == probe::IS_REPLICA).then_some(())?;
+        store.write_u8(probe::STRONG_READS).await.ok().map(|()| (store, Vec::new()))
+    }
+
+    fn is_for_another_session(&self, request: &[u8]) -> bool {
+        request.get(4..8) == Some(&CANCEL_REQUEST.to_be_bytes())
     }
 
     async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<()> {
@@ -82,6 +86,18 @@ impl Protocol for Postgres {
             _ => LoginAnswer::Final,
         }
     }
+}
+
+/// The code with which the server behind `store` answers the [`probe`].
+async fn ask_for_role(store: &TcpStream) -> Option<Vec<u8>> {
+    let mut other = TcpStream::connect(store.peer_addr().ok()?).await.ok()?;
+    let login = [&VERSION_3.to_be_bytes()[..], b"user\0", probe::USER.as_bytes(), b"\0\0"].concat();
+    other.write_all(&with_length(&login)).await.ok()?;
+    if other.read_u8().await.ok()? != b'E' {
+        return None;
+    }
+    let fields = read_body(&mut other).await.ok()?;
+    fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).map(Vec::from)
 }
 
 fn with_length(body: &[u8]) -> Vec<u8> {

@@ -49,6 +49,7 @@ extern "C" fn _PG_init() {
     or_raise(store::attach());
     or_raise(interposed::prove().and_then(|()| reading::prove()));
     super::server::define_settings();
+    super::server::define_strong_reads();
     socket::install();
     yielding::install();
     or_raise(gate::prove());
@@ -253,7 +254,7 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             }
         }
         // A router sends a probe for each of its clients.
-        if [probe::IS_PRIMARY, probe::IS_NOT_PRIMARY]
+        if [probe::IS_PRIMARY, probe::IS_REPLICA, probe::IS_NEITHER]
             .map(|code| SqlState(code).packed())
             .contains(&(*error).sqlerrcode)
         {

@@ -7,8 +7,9 @@ use std::sync::OnceLock;
 
 use synod_postgres_shared::PAGE_BYTES;
 
-use super::{pg, wal};
+use super::{pg, process, wal};
 use crate::refusal::Refusal;
+use crate::session::strong_reads;
 use crate::{barrier, session};
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -112,10 +113,30 @@ unsafe extern "C" fn recv(socket: c_int, to: *mut c_void, length: usize, flags: 
     static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: that is the function's signature, and the arguments are the caller's. A process has a port only with a client.
     unsafe {
-        let received = transmute::<usize, Recv>(next(c"recv", &FOUND))(socket, to, length, flags);
-        if received > 0 && pg::MyProcPort.as_ref().is_some_and(|port| port.sock == socket) {
-            session::after_receiving();
+        let next_recv = transmute::<usize, Recv>(next(c"recv", &FOUND));
+        let read = |most: usize| next_recv(socket, to, length.min(most), flags);
+        if pg::MyProcPort.as_ref().is_none_or(|port| port.sock != socket) {
+            return read(length);
         }
-        received
+        let received = if strong_reads::are_on() {
+            match next_recv(socket, to, length.min(1), flags | libc::MSG_PEEK) {
+                1.. => strong_reads::receive(|| process::unread_bytes(socket), read),
+                none => Some(none),
+            }
+        } else {
+            match read(length) {
+                received @ 1.. if session::take_mark(to.cast::<u8>().read()) => {
+                    to.copy_from(to.add(1), received as usize - 1);
+                    Some(received - 1).filter(|&rest| rest > 0)
+                }
+                received => Some(received),
+            }
+        };
+        match received {
+            Some(1..) => session::after_receiving(),
+            Some(_) => {}
+            None => *libc::__errno_location() = libc::EINTR,
+        }
+        received.unwrap_or(-1)
     }
 }

@@ -31,3 +31,11 @@ pub fn has_hung_up(pipe: RawFd) -> bool {
     // SAFETY: it is given one live entry.
     unsafe { libc::poll(&mut entry, 1, 0) > 0 }
 }
+
+/// How many bytes wait in a `socket` that has some.
+pub fn unread_bytes(socket: RawFd) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one such integer.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &mut bytes) };
+    bytes.max(1) as usize
+}

@@ -1,12 +1,14 @@
 //! Calls about the server's process, its transaction and its errors.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::ptr::null;
 
 use super::{hooks, pg};
 use crate::refusal::Refusal;
 
 static mut TURNS: c_int = 14;
+static mut STRONG_READS: bool = false;
+const STRONG_READS_NAME: &CStr = c"synod.strong_reads";
 
 /// Adds `synod.turns` to the server's settings. journal/postgres-speed.md says how its default was chosen.
 pub(super) fn define_settings() {
@@ -29,6 +31,30 @@ pub(super) fn define_settings() {
             None,
         );
     }
+}
+
+/// Adds `synod.strong_reads`, which can be chosen only as a session begins. With it a replica shows every acknowledged commit. It is off
+/// because each request then waits for a majority, and the router's port for readers turns it on. See journal/postgres-strong-reads.md.
+pub(super) fn define_strong_reads() {
+    let (name, about) =
+        (STRONG_READS_NAME.as_ptr(), c"Whether a replica shows every acknowledged commit.".as_ptr());
+    let (value, context) = (&raw mut STRONG_READS, pg::PGC_BACKEND);
+    // SAFETY: as above.
+    unsafe { pg::DefineCustomBoolVariable(name, about, null(), value, false, context, 0, None, None, None) }
+}
+
+/// Turns that on for the client that is logging in, unless its own options say otherwise.
+pub fn ask_for_strong_reads() {
+    // SAFETY: the server sets the client's options with the same call, a moment later.
+    unsafe {
+        pg::SetConfigOption(STRONG_READS_NAME.as_ptr(), c"on".as_ptr(), pg::PGC_BACKEND, pg::PGC_S_CLIENT)
+    }
+}
+
+/// The value of `synod.strong_reads`.
+pub fn wants_strong_reads() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { STRONG_READS }
 }
 
 /// The value of `synod.turns`.

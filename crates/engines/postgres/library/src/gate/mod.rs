@@ -68,6 +68,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
         b'Z' => {
             session::end_request();
             basis::end_request();
+            session::strong_reads::before_request();
         }
         b'E' => {
             visibility::end_commit();

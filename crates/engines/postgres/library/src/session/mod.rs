@@ -3,6 +3,7 @@
 pub mod functions;
 mod id;
 pub mod statement;
+pub mod strong_reads;
 pub mod transaction;
 pub mod visibility;
 
@@ -23,6 +24,7 @@ thread_local! {
     /// The door by which the session came in. A process that serves no client has none.
     static DOOR: Cell<Option<Door>> = const { Cell::new(None) };
     static HAS_RECEIVED: Cell<bool> = const { Cell::new(false) };
+    static IS_FROM_READER_PORT: Cell<bool> = const { Cell::new(false) };
     static SLOT: Cell<Option<&'static Slot>> = const { Cell::new(None) };
 }
 
@@ -45,9 +47,17 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
         server::handle_interrupts();
         std::thread::sleep(PROMOTION_POLL);
     }
+    if IS_FROM_READER_PORT.get() {
+        server::ask_for_strong_reads();
+    }
     DOOR.set(Some(door));
     own_slot().occupy(std::process::id(), role);
     Ok(())
+}
+
+/// Whether the bytes that have come begin with the router's request for strong reads, which the server must not see.
+pub fn take_mark(first: u8) -> bool {
+    !HAS_RECEIVED.get() && first == probe::STRONG_READS && !IS_FROM_READER_PORT.replace(true)
 }
 
 /// Bytes have come from the client, and the server has not seen them yet.
@@ -84,7 +94,8 @@ pub fn answer_probe() -> Refusal {
         Door::Primary if !store::memory().is_last_call() => {
             Refusal::fatal(SqlState(probe::IS_PRIMARY), "this member is the primary")
         }
-        _ => Refusal::fatal(SqlState(probe::IS_NOT_PRIMARY), "this member is not the primary"),
+        Door::Replica(_) => Refusal::fatal(SqlState(probe::IS_REPLICA), "this member is a replica"),
+        _ => Refusal::fatal(SqlState(probe::IS_NEITHER), "this member takes no new sessions"),
     }
 }
 

@@ -10,7 +10,7 @@ use crate::Error;
 /// A database's owner can give it other defaults, which must neither run code as the store nor change how values read.
 const SETTINGS: &str = "role=none search_path=pg_catalog statement_timeout=0 lock_timeout=5s jit=off timezone=UTC \
     datestyle=ISO intervalstyle=postgres extra_float_digits=3 bytea_output=hex lc_monetary=C quote_all_identifiers=off \
-    default_transaction_read_only=off max_parallel_workers_per_gather=0";
+    default_transaction_read_only=off max_parallel_workers_per_gather=0 synod.strong_reads=off";
 
 impl Server {
     /// Logs in as a superuser. It blocks, and so does the session.

@@ -1,0 +1,72 @@
+//! Strong reads on a replica.
+//!
+//! The server gets a client's bytes only once a majority has confirmed a position since they arrived, and replay has reached it.
+//! Until then they stay in the socket. So the server can handle signals meanwhile, and end a session that holds replay up.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use synod_postgres_shared::Door;
+
+use super::DOOR;
+use crate::ffi::{process, server};
+use crate::store::{self, Confirmation};
+
+/// A session is ended if it has waited for this long. Its client can then try another member.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// Bytes that were in the socket before a confirmation began.
+#[derive(Clone, Copy)]
+struct Arrival {
+    bytes: usize,
+    confirmation: Confirmation,
+    at: Instant,
+}
+
+thread_local! {
+    static UNREAD: Cell<Option<Arrival>> = const { Cell::new(None) };
+    static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Arrival {
+    fn of(bytes: usize) -> Self {
+        let confirmation = Confirmation::next();
+        confirmation.request();
+        Self { bytes, confirmation, at: Instant::now() }
+    }
+
+    /// Waits for a moment at most. Gives `None` if it has waited in vain, and has told the session to end.
+    fn is_confirmed(self) -> Option<bool> {
+        if self.confirmation.comes_soon() {
+            return Some(true);
+        }
+        store::vanish_if_over();
+        if self.at.elapsed() > LONGEST_WAIT || super::has_outlived_its_role() {
+            process::terminate(std::process::id());
+            return None;
+        }
+        Some(false)
+    }
+}
+
+/// Whether this is a session on a replica that has asked for them.
+pub fn are_on() -> bool {
+    matches!(DOOR.get(), Some(Door::Replica(_))) && server::wants_strong_reads()
+}
+
+/// The server is ready for a request. The first may have come together with the password.
+pub fn before_request() {
+    if are_on() && !HAS_BEGUN.replace(true) {
+        let login = Arrival::of(0);
+        while login.is_confirmed() == Some(false) {}
+    }
+}
+
+/// Has the server `read` at most so many of the bytes that are `in_socket`. Gives `None` if it must ask again.
+pub fn receive(in_socket: impl FnOnce() -> usize, read: impl FnOnce(usize) -> isize) -> Option<isize> {
+    let mut unread = UNREAD.get().filter(|it| it.bytes > 0).unwrap_or_else(|| Arrival::of(in_socket()));
+    let read = (unread.is_confirmed() == Some(true)).then(|| read(unread.bytes));
+    unread.bytes -= read.unwrap_or(0).max(0) as usize;
+    UNREAD.set(Some(unread));
+    read
+}
