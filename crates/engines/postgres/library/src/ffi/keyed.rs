@@ -137,7 +137,17 @@ unsafe fn note_version(slot: *mut pg::TupleTableSlot) {
         if u32::from(row.t_infomask) & pg::HEAP_XMIN_FROZEN == pg::HEAP_XMIN_FROZEN {
             basis::see_all();
         } else if !pg::TransactionIdIsCurrentTransactionId(writer) {
-            basis::see(Lsn(pg::TransactionIdGetCommitLSN(writer)));
+            // The server keeps only the latest of 32 transactions. It leaves out a commit that was flushed, and so chosen, before it showed.
+            let bound = Lsn(pg::TransactionIdGetCommitLSN(writer));
+            if bound > store::memory().chosen() {
+                basis::see(if crate::planted::trial(4) {
+                    store::memory().recent_commits.end_of(writer, bound)
+                } else {
+                    bound
+                });
+            } else {
+                basis::see(bound)
+            }
         }
     }
 }

@@ -33,6 +33,32 @@ enum Latest {
     Other,
 }
 
+/// The moment at which bytes came from the client.
+#[derive(Clone, Copy)]
+struct Arrival {
+    /// The first confirmation to begin afterwards.
+    confirmation: Confirmation,
+    /// Where the WAL ended. If the log chooses a later record, that proves as much as a confirmation.
+    wal_end: Lsn,
+}
+
+impl Arrival {
+    fn now() -> Self {
+        let wal_end = if server::is_in_recovery() { Lsn(u64::MAX) } else { wal::reserved() };
+        Self { confirmation: Confirmation::next(), wal_end }
+    }
+}
+
+/// What the open transaction needs to have confirmed.
+#[derive(Clone, Copy)]
+enum Needs {
+    /// It could otherwise go on reading from a deposed primary for ever.
+    EachRequest,
+    /// One with a lasting snapshot sees no later commit anyway. One that has changed or locked rows is confirmed again by its commit.
+    Only(Arrival),
+    Nothing,
+}
+
 /// The debt of the messages that are held.
 #[derive(Clone, Copy)]
 pub struct Debt {
@@ -42,10 +68,13 @@ pub struct Debt {
     /// The most that a message since that commit could reveal.
     reveals: Reveals,
     latest: Latest,
-    /// The first confirmation to begin after the client's last bytes arrived, until it has been used.
-    confirmation: Option<Confirmation>,
-    /// Whether the open transaction needs no further confirmation.
-    is_confirmed: bool,
+    /// That of the client's last bytes, until it has been confirmed.
+    arrival: Option<Arrival>,
+    needs: Needs,
+    /// Whether the last transaction that wrote before it read did come to read. The next then has its confirmation begun at once.
+    reads_after_writing: bool,
+    /// Whether the last answer was a read outside a transaction. The next request then has its confirmation begun at once.
+    is_reader: bool,
 }
 
 impl Debt {
@@ -53,24 +82,31 @@ impl Debt {
         commit: Lsn(0),
         reveals: Reveals::Nothing,
         latest: Latest::Other,
-        confirmation: None,
-        is_confirmed: false,
+        arrival: None,
+        needs: Needs::EachRequest,
+        reads_after_writing: false,
+        is_reader: false,
     };
 
     /// After bytes have come from the client.
     pub fn after_receiving(self) -> Self {
-        Self { confirmation: Some(Confirmation::next()), ..self }
+        let arrival = Arrival::now();
+        if self.is_reader && planted::trial(16) {
+            arrival.confirmation.request();
+        }
+        Self { arrival: Some(arrival), ..self }
     }
 
     /// After a transaction whose commit record ends at `commit`.
     pub fn after_commit(self, commit: Lsn) -> Self {
-        Self { commit, reveals: Reveals::Nothing, latest: Latest::Commit, is_confirmed: false, ..self }
+        Self { commit, reveals: Reveals::Nothing, latest: Latest::Commit, ..self.after_transaction(false) }
     }
 
     /// After any other transaction. One that has been prepared, or has only sent a notification, still `has_effects`.
     pub fn after_transaction(self, has_effects: bool) -> Self {
         let reveals = if has_effects { Reveals::Anything } else { self.reveals };
-        Self { reveals, latest: Latest::Other, is_confirmed: false, ..self }
+        let reads_after_writing = self.reads_after_writing && !matches!(self.needs, Needs::Only(_));
+        Self { reveals, latest: Latest::Other, needs: Needs::EachRequest, reads_after_writing, ..self }
     }
 
     /// Before the server sends a row that it has found by its key.
@@ -98,11 +134,6 @@ impl Debt {
 
     /// Waits until the messages may leave a primary, and returns what is left. `slot` shows the store what it waits for.
     pub fn pay(mut self, slot: Option<&Slot>) -> Self {
-        let needs_confirmation =
-            self.reveals > Reveals::Nothing && !self.is_confirmed && !planted::is_on("no-confirmation");
-        let confirmation =
-            needs_confirmation.then(|| self.confirmation.take().unwrap_or_else(Confirmation::next));
-        confirmation.inspect(|it| it.request());
         let basis = basis::settle();
         let rests_on = match self.reveals {
             Reveals::Nothing => self.commit,
@@ -112,15 +143,33 @@ impl Debt {
         if let Some(slot) = slot {
             slot.answering.set(rests_on);
         }
+        let is_read = self.reveals > Reveals::Nothing;
+        let unconfirmed = match self.needs {
+            Needs::EachRequest if is_read => Some(self.arrival.take().unwrap_or_else(Arrival::now)),
+            Needs::Only(arrival) if is_read => Some(arrival),
+            _ => None,
+        };
+        let unconfirmed = unconfirmed.filter(|it| {
+            (rests_on <= it.wal_end || !planted::trial(1)) && !planted::is_on("no-confirmation")
+        });
+        unconfirmed.inspect(|it| it.confirmation.request());
         store::wait_chosen(rests_on);
-        if let Some(confirmation) = confirmation {
-            confirmation.wait();
-            // A transaction with one snapshot sees no later commit anyway. One that has changed or locked rows is confirmed
-            // again by its commit. Any other could go on reading from a deposed primary for ever.
-            // A block that has failed still has its xid. But it has had its end already, so nothing would clear this.
-            self.is_confirmed =
-                server::is_in_transaction() && (server::has_xid() || server::has_lasting_snapshot());
+        unconfirmed.inspect(|it| it.confirmation.wait());
+
+        // A block that has failed still has its xid. But it has had its end already, so nothing would clear its needs.
+        let needs_one = server::is_in_transaction() && (server::has_xid() || server::has_lasting_snapshot());
+        match (self.needs, self.arrival) {
+            (Needs::Only(_), _) if is_read => (self.needs, self.reads_after_writing) = (Needs::Nothing, true),
+            (Needs::EachRequest, _) if needs_one && is_read => self.needs = Needs::Nothing,
+            (Needs::EachRequest, Some(arrival)) if needs_one && planted::trial(2) => {
+                self.needs = Needs::Only(arrival);
+                if self.reads_after_writing {
+                    arrival.confirmation.request();
+                }
+            }
+            _ => {}
         }
+        self.is_reader = unconfirmed.is_some() && server::is_between_transactions();
         Self { commit: Lsn(0), reveals: Reveals::Nothing, ..self }
     }
 }
