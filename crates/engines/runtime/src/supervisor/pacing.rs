@@ -31,11 +31,13 @@ pub(super) struct Pacer {
     /// When the last turn to send ends. The first batch after a wait begins the next.
     turn_ends: Option<Instant>,
     sent_at: Instant,
+    /// Since when batches have left only because their wait ran out.
+    starved_since: Option<Instant>,
 }
 
 impl Pacer {
     pub fn new(period: Duration, now: Instant) -> Self {
-        Self { period, pace: None, credit: 0, turn_ends: None, sent_at: now }
+        Self { period, pace: None, credit: 0, turn_ends: None, sent_at: now, starved_since: None }
     }
 
     pub fn observe(&mut self, pace: Option<Pace>) {
@@ -50,12 +52,22 @@ impl Pacer {
     }
 
     pub fn note_sent(&mut self, now: Instant, bytes: usize) {
+        // After a longer gap, nothing can have been waiting.
+        let was_starved = matches!(self.pace, Some(Pace::Applying { .. }))
+            && self.credit < 0
+            && now < self.sent_at + 2 * self.period;
+        self.starved_since = was_starved.then(|| self.starved_since.unwrap_or(self.sent_at));
         // Whatever was overdrawn has been earned back or waited out.
         self.credit = self.credit.max(0) - bytes as i64;
         self.sent_at = now;
         if self.turn_ends.is_none_or(|end| now >= end + self.period / WAITING_TURN) {
             self.turn_ends = Some(now + self.period / SENDING_TURN);
         }
+    }
+
+    /// For how long only one batch has left in each lease period. That is an outage for a client that needs several.
+    pub fn starved_for(&self, now: Instant) -> Option<Duration> {
+        self.starved_since.filter(|_| self.credit < 0 && self.must_wait(now)).map(|since| now - since)
     }
 
     pub fn must_wait(&self, now: Instant) -> bool {
@@ -113,6 +125,19 @@ mod tests {
     fn a_busy_replica_leaves_a_quarter_of_the_rate_and_one_that_keeps_up_costs_nothing() {
         assert_eq!(race(|_| Some(Pace::Busy)), 15 * 84 * 40, "15 turns of 84 ms");
         assert_eq!(race(|_| None), 5000 * 40);
+    }
+
+    #[test]
+    fn one_batch_in_a_period_does_not_end_an_outage_and_one_that_was_earned_does() {
+        let began = Instant::now();
+        let mut pacer = Pacer::new(PERIOD, began);
+        let mut send = |periods: u32, applied| {
+            pacer.observe(Some(Pace::Applying { applied: Position(applied), txn_bytes: 100 }));
+            pacer.note_sent(began + periods * PERIOD, 1000);
+            pacer.starved_for(began + periods * PERIOD).map(|it| it.as_secs())
+        };
+        assert_eq!([send(0, 0), send(1, 1), send(2, 2), send(3, 100)], [None, Some(1), Some(2), None]);
+        assert_eq!(send(9, 101), None, "the primary was idle");
     }
 
     #[test]
