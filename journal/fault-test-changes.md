@@ -2561,3 +2561,4 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
   and has a test of its own. The assertions are the same. *Check: pending*
 - **The general tests' bridge to PostgreSQL** logs in with `synod.strong_reads=on` when a test asks for strong reads. It used to ask the primary for its position and call `synod_wait()` before each request,
   so those tests now check the engine and not the bridge. *Check: pending*
+- **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*

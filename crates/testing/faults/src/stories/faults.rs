@@ -182,24 +182,33 @@ pub fn started_at_once(stage: &Stage, rng: &mut StdRng) -> Result<()> {
 /// This runs once the load has stopped. Under load, a read may wait for a commit that will never be chosen, and so be held back
 /// even if nothing confirms that its member is still the primary.
 pub fn idle_primary_deposed(stage: &Stage) -> Result<()> {
-    const READ: &str = "SELECT id FROM marks WHERE id = -1";
+    // PostgreSQL answers the first from an index alone, and so waits for all WAL, even a vacuum's. The second waits only for its row.
+    const READS: [&str; 2] = ["SELECT id FROM marks WHERE id = -1", "SELECT amount FROM holds WHERE id = -1"];
     let (old, _) = stage.heal()?;
-    let mut reader = stage.client(old)?;
-    reader.value("INSERT INTO marks VALUES (-1)")?;
-    reader.value(READ)?;
+    let mut readers = [stage.client(old)?, stage.client(old)?];
+    readers[0].value("INSERT INTO marks VALUES (-1)")?;
+    readers[1].value("INSERT INTO holds VALUES (-1, 100)")?;
+    for (reader, sql) in readers.iter_mut().zip(READS) {
+        reader.value(sql)?;
+    }
 
     // A server that is a process of its own runs on.
     let frozen = stage.freeze(&[old])?;
-    let delete =
-        || stage.client(ROUTER).is_ok_and(|mut it| it.ask("DELETE FROM marks WHERE id = -1").is_ok());
-    ensure!(wait_until(HEALTH_PATIENCE, Duration::from_millis(100), delete), "no other member took over");
-    let read = std::thread::scope(|scope| {
-        let read = scope.spawn(|| reader.ask(READ));
+    for table in ["marks", "holds"] {
+        let sql = format!("DELETE FROM {table} WHERE id = -1");
+        let delete = || stage.client(ROUTER).is_ok_and(|mut it| it.ask(&sql).is_ok());
+        ensure!(wait_until(HEALTH_PATIENCE, Duration::from_millis(100), delete), "no other member took over");
+    }
+    let reads = std::thread::scope(|scope| {
+        let reads = readers.iter_mut().zip(READS).map(|(reader, sql)| scope.spawn(move || reader.ask(sql)));
+        let reads = Vec::from_iter(reads);
         sleep(SLACK);
         drop(frozen);
-        read.join().expect("asking does not panic")
+        Vec::from_iter(reads.into_iter().map(|read| read.join().expect("asking does not panic")))
     });
-    stage.record.require("a deposed primary serves no stale read", read.rows.is_empty(), read);
+    for read in reads {
+        stage.record.require("a deposed primary serves no stale read", read.rows.is_empty(), read);
+    }
     Ok(())
 }
 

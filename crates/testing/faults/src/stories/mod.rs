@@ -90,6 +90,7 @@ fn play_watched(stage: &Stage, programme: &Programme, dir: &Path) -> Result<()> 
     let (mut rng, stopped) = (StdRng::seed_from_u64(programme.seed), &AtomicBool::new(false));
     stage.must(&["up"])?;
     stage.client(ROUTER)?.value("CREATE TABLE marks (id BIGINT PRIMARY KEY)")?;
+    stage.client(ROUTER)?.value("CREATE TABLE holds (id BIGINT PRIMARY KEY, amount INT)")?;
     std::thread::scope(|scope| {
         let _stop = SetOnDrop(stopped);
         for member in stage.members() {
