@@ -83,7 +83,7 @@ async fn a_primary_hands_over_before_it_stops(engine: Engine) {
     assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
 }
 
-for_each_engine!(every_member_is_restarted_in_turn_under_load);
+for_each_engine!(every_member_is_restarted_in_turn_under_load, and_postgres);
 async fn every_member_is_restarted_in_turn_under_load(engine: Engine) {
     let cluster = engine.cluster(5).start().await;
     let payments = cluster.pay_with(16, 0).await;
@@ -100,7 +100,7 @@ async fn every_member_is_restarted_in_turn_under_load(engine: Engine) {
     ledger.check(&cluster).await;
 }
 
-for_each_engine!(neither_a_large_transaction_nor_a_short_stall_costs_the_lease);
+for_each_engine!(neither_a_large_transaction_nor_a_short_stall_costs_the_lease, and_postgres);
 async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease(engine: Engine) {
     let cluster = engine.cluster(3).set("lease=3s").start().await;
     let payments = cluster.pay().await;
@@ -125,7 +125,7 @@ async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease(engine: E
     assert_eq!(cluster.status().await.epoch, before.epoch);
 }
 
-for_each_engine!(a_primary_that_is_starved_of_cpu_is_replaced_and_named);
+for_each_engine!(a_primary_that_is_starved_of_cpu_is_replaced_and_named, and_postgres);
 async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named(engine: Engine) {
     // Under this lease no stall here comes near to losing it.
     let cluster = engine.cluster(3).set("lease=2s").start().await;
@@ -154,7 +154,7 @@ async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named(engine: Engine) 
     payments.finish().await.check(&cluster).await;
 }
 
-for_each_engine!(the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need);
+for_each_engine!(the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need, and_postgres);
 async fn the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
