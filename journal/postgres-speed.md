@@ -76,6 +76,47 @@ These come from the same runs, **before the second wrong guess was fixed,** so t
 
 So round trips miss their goal too, which is to be no slower. The step from about 970 to 1,330 is probably the keyed gate's gain, but the two figures are from different sittings.
 
+## What a busy row is held for
+
+Quorum commit holds a row from its lock until two syncs after `COMMIT`. We release it at `COMMIT`, but the next holder may not tell its client the balance until that commit is chosen. So both pay one round for each payment, and anything more is waste.
+
+| Wait while the row is held | Does it defend a promise? | What was done | Bit |
+|---|---|---|--:|
+| The round of the last holder's commit | Yes | Kept | |
+| That round began only once the committer had released its locks and made its answer | No | It begins in the commit's callback | 8 |
+| Rounds of later commits, since the server keeps one LSN for 32 xids | No | The exact LSN is looked up among the last 256 commits | 4 |
+| A confirmation beside that round | Not if the awaited record was written after the request arrived: that it is chosen proves the same | Left out then | 1 |
+| A confirmation at the first read after a write, as in TPC-B | Yes, but it need only follow the write's arrival | It begins then, if the session's last transaction needed one | 2 |
+| Waking the session for each of its next statements | No | It spins for 200 µs, unless its client is usually slower | 32 |
+
+Bit 16 begins a plain read's confirmation as the read arrives. The commit "try six ways to wait less while rows are locked" has each change behind its bit, and the script.
+These are medians of three alternating closed loops of 2 s on 32 quiet cores, with their ranges. The host took at most 0.22 s from a run, apart from stock's `pgbench -S`, from which it took up to 1.1 s.
+
+| Bits | `FOR UPDATE`, 8 connections | The same, 32 | TPC-B, 8 clients |
+|---|--:|--:|--:|
+| None | 1,232 (1,200-1,264) | 1,486 (1,330-1,602) | 1,811 (1,793-2,056) |
+| Only 1 | 1,265 (1,212-1,307) | | |
+| Only 2 | | | 2,194 (2,136-2,349) |
+| Only 4 | 1,410 (1,374-1,428) | | |
+| Only 8 | 1,348 (1,291-1,378) | | 2,067 (2,028-2,239) |
+| All but 32 | 1,496 (1,421-1,560) | 1,612 (1,492-1,648) | 2,260 (2,168-2,475) |
+| **All** | **1,710** (1,617-1,796) | **1,874** (1,821-2,138) | **2,510** (2,277-2,614) |
+| Stock quorum commit | 1,714 (1,710-1,722) | 1,736 (1,630-1,888) | 2,705 (2,543-2,864) |
+
+So `FOR UPDATE` has caught up, and TPC-B was still 7% behind. The spinning gains only with a client that answers within 200 µs, which one on another machine often will not.
+As measured it had no limit on the number of spinners, and did not give up on slow clients. Both were added afterwards.
+
+| Mostly reads | None | With the changes | Stock, whose reads are not strong |
+|---|--:|--:|--:|
+| Point reads, 64 connections; only bit 16 | 30,320 (28,758-31,912) | 32,140 (30,594-35,888) | 44,424 (41,284-44,554) |
+| `pgbench -S -M prepared`, 64 clients; only bit 16 | 36,517 (36,015-38,089) | 36,701 (36,213-39,322) | 139,130 (128,700-140,881) |
+| Nine reads to one prepared payment with `FOR UPDATE`, 32 connections; all but 32 | 14,234 (13,414-15,207) | 14,086 (14,020-14,591) | 18,212 (17,370-18,914) |
+
+**Reads hardly gained.** In a closed loop a read arrives just after a round has begun, so it waits for two, and those took about 0.85 ms each.
+
+An `UPDATE ... RETURNING` of one row by its key no longer waits for its own WAL. That saves a round for each such statement, and was not timed.
+`INSERT ... RETURNING` still takes a round. Its number from a sequence, and the parents that its foreign keys have found, can rest on any WAL.
+
 ## The main number
 
 **Synod held 2,090 a second, against a goal of 12,000 and stock quorum commit's 2,200.** This is 47005a8a with `bench/run --rows main --runs 1`, on 32 virtual cores of an AMD EPYC of family 25.

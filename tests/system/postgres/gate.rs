@@ -102,6 +102,12 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     );
     let reader = Session::on(&cluster, primary).await;
     assert_eq!(reader.run("BEGIN; SELECT synod_role()").await, "primary");
+    // A write is answered without a confirmation. The second session has one begun for it, since it went on to read last time.
+    let (unconfirmed, early) = (Session::on(&cluster, primary).await, Session::on(&cluster, primary).await);
+    let write = "BEGIN; UPDATE t SET n = 1 WHERE id = 41";
+    for sql in [write, "SELECT n FROM t WHERE id = 41", "ROLLBACK", write] {
+        early.run(sql).await;
+    }
     let changes =
         "UPDATE t SET n = 7 WHERE id <= 3; DELETE FROM t WHERE id = 10; DELETE FROM pairs WHERE b = 2;
         SAVEPOINT p; UPDATE t SET n = 7 WHERE id = 4; SELECT pg_backend_pid()";
@@ -111,6 +117,7 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     cluster.freeze(store(primary));
     commit_unchosen(writer, &writer_pid).await;
     let unaffected = async {
+        unconfirmed.run("BEGIN; UPDATE t SET n = 1 WHERE id = 40").await;
         assert_eq!(free.run("SELECT n FROM t WHERE id = 30 FOR UPDATE").await, "0");
         free.run("UPDATE t SET n = n + 5 WHERE id = 30").await;
         let row = free.client.query_one("SELECT n FROM t WHERE id = $1", &[&30]).await.unwrap();
@@ -118,7 +125,12 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     };
     timeout(PATIENCE, unaffected).await.expect("a row that is chosen was held back");
 
-    assert_all_held(sessions.iter().zip(held).chain([(&reader, "SELECT n FROM t WHERE id = 20")])).await;
+    let others = [
+        (&reader, "SELECT n FROM t WHERE id = 20"),
+        (&unconfirmed, "SELECT n FROM t WHERE id = 40"),
+        (&early, "ROLLBACK; SELECT n FROM t WHERE id = 20"),
+    ];
+    assert_all_held(sessions.iter().zip(held).chain(others)).await;
     commit_unchosen(definer, &definer_pid).await;
     assert_all_held([(&free, "SELECT n::unchosen FROM t WHERE id = 30")].into_iter()).await;
 }

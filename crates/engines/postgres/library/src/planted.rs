@@ -23,12 +23,3 @@ pub fn wait_briefly(lsn: Lsn) {
         std::thread::sleep(Duration::from_millis(1));
     }
 }
-
-/// Whether the number in `/var/tmp/synod-try` turns a change on that is being measured.
-pub fn trial(bit: u32) -> bool {
-    static BITS: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
-    *BITS.get_or_init(|| {
-        std::fs::read_to_string("/var/tmp/synod-try").map_or(31, |it| it.trim().parse().unwrap_or(0))
-    }) & bit
-        != 0
-}

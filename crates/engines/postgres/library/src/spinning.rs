@@ -1,8 +1,9 @@
 //! Keeps a process awake for a moment while it waits for a lock.
 //!
 //! The server hands a lock to a process that sleeps. A busy row would then idle while that wakes, and so would every row that the
-//! sleeper holds itself.
+//! sleeper holds itself. The same goes for a transaction that holds rows while it waits for its client's next statement.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -13,6 +14,16 @@ use crate::store;
 pub const FOR_A_LOCK: Duration = Duration::from_millis(1);
 /// For a page or another structure, which is held for microseconds unless its holder waits for the disk.
 pub const FOR_A_LIGHTWEIGHT_LOCK: Duration = Duration::from_micros(30);
+
+/// For the next statement of a transaction that holds rows.
+const FOR_A_REQUEST: Duration = Duration::from_micros(200);
+/// A client that was slower than that so many times in a row is waited for only once in as many requests.
+const MOST_MISSES: u32 = 16;
+
+thread_local! {
+    static EXPECTS_REQUEST: Cell<bool> = const { Cell::new(false) };
+    static MISSES: Cell<u32> = const { Cell::new(0) };
+}
 
 /// How many processes may spin at once. It is set in the postmaster, and inherited by all its children.
 static MOST_SPINNERS: OnceLock<u32> = OnceLock::new();
@@ -37,4 +48,22 @@ pub fn until(limit: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     }
     spinners.fetch_sub(1, SeqCst);
     has_come
+}
+
+/// The session has answered its client.
+pub fn note_answer(holds_rows: bool) {
+    EXPECTS_REQUEST.set(holds_rows);
+}
+
+/// The session is about to read from its client.
+pub fn for_request(has_come: impl FnMut() -> bool) {
+    if EXPECTS_REQUEST.take() {
+        let misses = MISSES.get();
+        let is_worth_trying = misses < MOST_MISSES || misses.is_multiple_of(MOST_MISSES);
+        MISSES.set(if is_worth_trying && until(FOR_A_REQUEST, has_come) {
+            0
+        } else {
+            misses.wrapping_add(1)
+        });
+    }
 }

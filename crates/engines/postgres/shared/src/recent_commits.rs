@@ -66,6 +66,17 @@ mod tests {
     use crate::Mapping;
 
     #[test]
+    fn the_end_of_a_commit_is_exact_while_it_is_recent_and_never_too_early() {
+        let (memory, _) = Mapping::create().unwrap();
+        let (commits, end, bound) = (&memory.recent_commits, Lsn((1 << 32) - 8), Lsn((1 << 32) + 800));
+        commits.push(7, end);
+        assert_eq!([commits.end_of(7, bound), commits.end_of(8, bound)], [end, bound]);
+        assert!(commits.end_of(7, Lsn(9 << 32)) >= end);
+        (0..SEARCHED).for_each(|_| commits.push(9, bound));
+        assert_eq!(commits.end_of(7, bound), bound);
+    }
+
+    #[test]
     fn a_snapshot_extends_to_the_next_commit_until_the_ring_has_passed_it() {
         let (memory, _) = Mapping::create().unwrap();
         let commits = &memory.recent_commits;

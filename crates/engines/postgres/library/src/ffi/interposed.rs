@@ -10,7 +10,7 @@ use synod_postgres_shared::PAGE_BYTES;
 use super::{pg, process, wal};
 use crate::refusal::Refusal;
 use crate::session::strong_reads;
-use crate::{barrier, session};
+use crate::{barrier, session, spinning};
 
 const PAGE: usize = PAGE_BYTES as usize;
 
@@ -118,14 +118,7 @@ unsafe extern "C" fn recv(socket: c_int, to: *mut c_void, length: usize, flags: 
         if pg::MyProcPort.as_ref().is_none_or(|port| port.sock != socket) {
             return read(length);
         }
-        if crate::planted::trial(32) && super::server::is_in_transaction() && super::server::has_xid() {
-            let began = std::time::Instant::now();
-            while next_recv(socket, to, length.min(1), flags | libc::MSG_PEEK) < 0
-                && began.elapsed().as_micros() < 200
-            {
-                libc::sched_yield();
-            }
-        }
+        spinning::for_request(|| next_recv(socket, to, length.min(1), flags | libc::MSG_PEEK) >= 0);
         let received = if strong_reads::are_on() {
             match next_recv(socket, to, length.min(1), flags | libc::MSG_PEEK) {
                 1.. => strong_reads::receive(|| process::unread_bytes(socket), read),

@@ -139,15 +139,12 @@ unsafe fn note_version(slot: *mut pg::TupleTableSlot) {
         } else if !pg::TransactionIdIsCurrentTransactionId(writer) {
             // The server keeps only the latest of 32 transactions. It leaves out a commit that was flushed, and so chosen, before it showed.
             let bound = Lsn(pg::TransactionIdGetCommitLSN(writer));
-            if bound > store::memory().chosen() {
-                basis::see(if crate::planted::trial(4) {
-                    store::memory().recent_commits.end_of(writer, bound)
-                } else {
-                    bound
-                });
+            let memory = store::memory();
+            basis::see(if bound > memory.chosen() {
+                memory.recent_commits.end_of(writer, bound)
             } else {
-                basis::see(bound)
-            }
+                bound
+            });
         }
     }
 }

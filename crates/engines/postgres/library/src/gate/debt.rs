@@ -7,9 +7,9 @@
 use synod_postgres_shared::{Lsn, Slot};
 
 use super::basis;
+use super::freshness::Freshness;
 use crate::ffi::{server, wal};
-use crate::planted;
-use crate::store::{self, Confirmation};
+use crate::{planted, store};
 
 /// The tags that say nothing about rows. What a commit owes is added as its transaction ends.
 const TRANSACTION_TAGS: [&[u8]; 6] =
@@ -33,32 +33,6 @@ enum Latest {
     Other,
 }
 
-/// The moment at which bytes came from the client.
-#[derive(Clone, Copy)]
-struct Arrival {
-    /// The first confirmation to begin afterwards.
-    confirmation: Confirmation,
-    /// Where the WAL ended. If the log chooses a later record, that proves as much as a confirmation.
-    wal_end: Lsn,
-}
-
-impl Arrival {
-    fn now() -> Self {
-        let wal_end = if server::is_in_recovery() { Lsn(u64::MAX) } else { wal::reserved() };
-        Self { confirmation: Confirmation::next(), wal_end }
-    }
-}
-
-/// What the open transaction needs to have confirmed.
-#[derive(Clone, Copy)]
-enum Needs {
-    /// It could otherwise go on reading from a deposed primary for ever.
-    EachRequest,
-    /// One with a lasting snapshot sees no later commit anyway. One that has changed or locked rows is confirmed again by its commit.
-    Only(Arrival),
-    Nothing,
-}
-
 /// The debt of the messages that are held.
 #[derive(Clone, Copy)]
 pub struct Debt {
@@ -68,33 +42,16 @@ pub struct Debt {
     /// The most that a message since that commit could reveal.
     reveals: Reveals,
     latest: Latest,
-    /// That of the client's last bytes, until it has been confirmed.
-    arrival: Option<Arrival>,
-    needs: Needs,
-    /// Whether the last transaction that wrote before it read did come to read. The next then has its confirmation begun at once.
-    reads_after_writing: bool,
-    /// Whether the last answer was a read outside a transaction. The next request then has its confirmation begun at once.
-    is_reader: bool,
+    freshness: Freshness,
 }
 
 impl Debt {
-    pub const NONE: Self = Self {
-        commit: Lsn(0),
-        reveals: Reveals::Nothing,
-        latest: Latest::Other,
-        arrival: None,
-        needs: Needs::EachRequest,
-        reads_after_writing: false,
-        is_reader: false,
-    };
+    pub const NONE: Self =
+        Self { commit: Lsn(0), reveals: Reveals::Nothing, latest: Latest::Other, freshness: Freshness::NEW };
 
     /// After bytes have come from the client.
     pub fn after_receiving(self) -> Self {
-        let arrival = Arrival::now();
-        if self.is_reader && planted::trial(16) {
-            arrival.confirmation.request();
-        }
-        Self { arrival: Some(arrival), ..self }
+        Self { freshness: self.freshness.after_receiving(), ..self }
     }
 
     /// After a transaction whose commit record ends at `commit`.
@@ -105,8 +62,7 @@ impl Debt {
     /// After any other transaction. One that has been prepared, or has only sent a notification, still `has_effects`.
     pub fn after_transaction(self, has_effects: bool) -> Self {
         let reveals = if has_effects { Reveals::Anything } else { self.reveals };
-        let reads_after_writing = self.reads_after_writing && !matches!(self.needs, Needs::Only(_));
-        Self { reveals, latest: Latest::Other, needs: Needs::EachRequest, reads_after_writing, ..self }
+        Self { reveals, latest: Latest::Other, freshness: self.freshness.after_transaction(), ..self }
     }
 
     /// Before the server sends a row that it has found by its key.
@@ -143,33 +99,12 @@ impl Debt {
         if let Some(slot) = slot {
             slot.answering.set(rests_on);
         }
-        let is_read = self.reveals > Reveals::Nothing;
-        let unconfirmed = match self.needs {
-            Needs::EachRequest if is_read => Some(self.arrival.take().unwrap_or_else(Arrival::now)),
-            Needs::Only(arrival) if is_read => Some(arrival),
-            _ => None,
-        };
-        let unconfirmed = unconfirmed.filter(|it| {
-            (rests_on <= it.wal_end || !planted::trial(1)) && !planted::is_on("no-confirmation")
-        });
-        unconfirmed.inspect(|it| it.confirmation.request());
+        let confirmation =
+            self.freshness.before_answer((self.reveals > Reveals::Nothing).then_some(rests_on));
         store::wait_chosen(rests_on);
-        unconfirmed.inspect(|it| it.confirmation.wait());
-
-        // A block that has failed still has its xid. But it has had its end already, so nothing would clear its needs.
-        let needs_one = server::is_in_transaction() && (server::has_xid() || server::has_lasting_snapshot());
-        match (self.needs, self.arrival) {
-            (Needs::Only(_), _) if is_read => (self.needs, self.reads_after_writing) = (Needs::Nothing, true),
-            (Needs::EachRequest, _) if needs_one && is_read => self.needs = Needs::Nothing,
-            (Needs::EachRequest, Some(arrival)) if needs_one && planted::trial(2) => {
-                self.needs = Needs::Only(arrival);
-                if self.reads_after_writing {
-                    arrival.confirmation.request();
-                }
-            }
-            _ => {}
+        if let Some(confirmation) = confirmation.filter(|_| !planted::is_on("no-confirmation")) {
+            confirmation.wait();
         }
-        self.is_reader = unconfirmed.is_some() && server::is_between_transactions();
         Self { commit: Lsn(0), reveals: Reveals::Nothing, ..self }
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod basis;
 mod debt;
+mod freshness;
 
 use std::cell::Cell;
 

@@ -16,7 +16,7 @@ use synod_postgres_shared::{Door, Lsn, Slot, probe};
 pub use self::id::end_request;
 use crate::ffi::{process, server};
 use crate::refusal::{Refusal, SqlState};
-use crate::{gate, store, turns};
+use crate::{gate, spinning, store, turns};
 
 const PROMOTION_POLL: Duration = Duration::from_millis(2);
 
@@ -83,6 +83,7 @@ fn begin_work() {
 
 /// All that the session had to say has left.
 pub fn after_answering() {
+    spinning::note_answer(server::is_in_transaction() && server::has_xid());
     let Some(slot) = SLOT.get() else { return };
     slot.answering.set(Lsn(0));
     slot.is_at_work.store((!server::is_between_transactions()).into(), SeqCst);

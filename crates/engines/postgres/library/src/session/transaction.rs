@@ -120,9 +120,7 @@ pub fn after(end: End) {
         // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
         store::memory().recent_commits.push(server::xid(), lsn);
         // The next holder of its rows will wait for this, so the round begins before the locks are released.
-        if crate::planted::trial(8) {
-            store::memory().want(lsn);
-        }
+        store::memory().want(lsn);
         turns::note_commit();
     }
     visibility::end_commit();
