@@ -2562,3 +2562,4 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 - **The general tests' bridge to PostgreSQL** logs in with `synod.strong_reads=on` when a test asks for strong reads. It used to ask the primary for its position and call `synod_wait()` before each request,
   so those tests now check the engine and not the bridge. *Check: pending*
 - **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*
+- **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: pending*

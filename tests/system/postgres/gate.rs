@@ -90,6 +90,11 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
         "UPDATE t SET n = (SELECT n FROM t WHERE id = 1) WHERE id = 21; SELECT n FROM t WHERE id = 21",
         "INSERT INTO t SELECT -1, n FROM t WHERE id = 1; SELECT n FROM t WHERE id = -1",
         "UPDATE triggered SET n = 0 WHERE id = 1; SELECT n FROM triggered WHERE id = 1",
+        "UPDATE t SET n = n + 1 WHERE id = 4 RETURNING n",
+        "UPDATE t SET n = 1 WHERE id = 22 RETURNING nextval('s')",
+        "UPDATE t SET n = 1 WHERE id = 23 RETURNING liar(n)",
+        "UPDATE t SET n = 1 WHERE id = 24 RETURNING (SELECT n FROM t WHERE id = 1)",
+        "INSERT INTO t VALUES (-2, nextval('s')) RETURNING n",
         // Neither a new transaction nor one that only reads may use an earlier confirmation.
         "ROLLBACK; SELECT n FROM t WHERE id = 20",
     ];
@@ -122,6 +127,7 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
         free.run("UPDATE t SET n = n + 5 WHERE id = 30").await;
         let row = free.client.query_one("SELECT n FROM t WHERE id = $1", &[&30]).await.unwrap();
         assert_eq!(row.get::<_, i32>(0), 5);
+        assert_eq!(free.run("UPDATE t SET n = n + 6 WHERE id = 31 RETURNING n").await, "6");
     };
     timeout(PATIENCE, unaffected).await.expect("a row that is chosen was held back");
 

@@ -31,7 +31,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet xactGetCommittedInvalidationMessages \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
-    ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTableState HeapTupleTableSlot \
+    ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTable ModifyTableState HeapTupleTableSlot \
     TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
     needs_fmgr_hook contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";

@@ -65,11 +65,12 @@ unsafe fn source_of_row(query: &pg::QueryDesc) -> Option<*mut pg::PlanState> {
         let (source, scan) = match ((*top).type_, query.operation) {
             (pg::T_IndexScanState, _) => (top, top),
             (pg::T_LockRowsState, _) => (top, (*top).lefttree),
-            (pg::T_ModifyTableState, pg::CMD_UPDATE) if !statement.hasReturning => {
+            (pg::T_ModifyTableState, pg::CMD_UPDATE) => {
                 let triggers = (*(*top.cast::<pg::ModifyTableState>()).resultRelInfo).ri_TrigDesc.as_ref();
-                triggers
-                    .is_none_or(|it| !it.trig_update_before_row)
-                    .then_some(((*top).lefttree, (*top).lefttree))?
+                let results = (*(*top).plan.cast::<pg::ModifyTable>()).returningLists;
+                (triggers.is_none_or(|it| !it.trig_update_before_row)
+                    && !pg::contain_mutable_functions(results.cast()))
+                .then_some(((*top).lefttree, (*top).lefttree))?
             }
             _ => return None,
         };

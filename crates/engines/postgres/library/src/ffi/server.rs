@@ -105,6 +105,12 @@ pub fn is_in_block() -> bool {
     unsafe { pg::IsTransactionBlock() }
 }
 
+/// Whether the rows that are being sent are those of a `RETURNING` clause. Such a statement has run to its end before the first.
+pub fn sends_returned_rows() -> bool {
+    // SAFETY: the active portal is alive.
+    unsafe { pg::ActivePortal.as_ref().is_some_and(|portal| portal.strategy == pg::PORTAL_ONE_RETURNING) }
+}
+
 /// The xid of the open transaction, or 0.
 pub fn xid() -> u32 {
     // SAFETY: it only reads a variable.

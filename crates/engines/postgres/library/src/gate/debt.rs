@@ -19,7 +19,7 @@ const TRANSACTION_TAGS: [&[u8]; 6] =
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reveals {
     Nothing,
-    /// The catalogs, and rows that were found by their keys.
+    /// The catalogs, rows that were found by their keys, and whatever statements have seen that have ended.
     Basis,
     Anything,
 }
@@ -80,7 +80,7 @@ impl Debt {
             b'1' | b'2' | b'3' | b'n' | b'Z' => Reveals::Nothing,
             // These describe columns and parameters.
             b'T' | b't' => Reveals::Basis,
-            b'D' if is_keyed_row => Reveals::Basis,
+            b'D' if is_keyed_row || server::sends_returned_rows() => Reveals::Basis,
             b'C' if self.latest == Latest::KeyedRowSent && body == b"SELECT 1\0" => Reveals::Basis,
             _ => Reveals::Anything,
         };
