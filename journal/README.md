@@ -97,6 +97,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [binlog](binlog.md): from the log or from the members' own binlogs; offsets without files; Debezium
 - [binlog-coordinates](binlog-coordinates.md): names and offsets that keep the order that real readers rely on
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
+- [adopting-a-running-mariadb](adopting-a-running-mariadb.md): following its binlog as a client, and cutting over
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress
 - [decoding-write-sets](decoding-write-sets.md): MariaDB's row events as JSON, and what column names cost

@@ -13,7 +13,8 @@ const SMALL: [&str; 3] =
 
 /// A freshly installed server, whose `root` has no password. It is killed when dropped.
 pub struct OrdinaryServer {
-    _process: Child,
+    command: Command,
+    process: Child,
     home: Home,
 }
 
@@ -25,6 +26,11 @@ impl OrdinaryServer {
 
     /// The same, on a machine that is in that time zone.
     pub async fn start_in(zone: Option<&str>, script: &str) -> Self {
+        Self::start_with(zone, &[], script).await
+    }
+
+    /// The same, with more options.
+    pub async fn start_with(zone: Option<&str>, options: &[&str], script: &str) -> Self {
         let home = Home::new(1);
         let datadir = format!("--datadir={}", home.path().join("data").display());
         // A server that starts deletes every temporary table in its `tmpdir`, even those of another.
@@ -40,18 +46,26 @@ impl OrdinaryServer {
         // Only root has its folder on the path.
         let program =
             Some("/usr/sbin/mariadbd").filter(|path| Path::new(path).exists()).unwrap_or("mariadbd");
-        let process = Command::new(program)
+        let mut command = Command::new(program);
+        command
             .args(["--no-defaults", &datadir, "--user=root", "--bind-address=127.0.0.1", "--socket=socket"])
             .arg(format!("--port={}", home.port()))
             .arg(tmpdir)
             .args(SMALL)
+            .args(options)
             .envs(zone.map(|zone| ("TZ", zone)))
             .stderr(Stdio::null())
-            .kill_on_drop(true)
-            .spawn();
-        let server = Self { _process: process.expect("mariadbd is installed: try `make test`"), home };
+            .kill_on_drop(true);
+        let process = command.spawn().expect("mariadbd is installed: try `make test`");
+        let server = Self { command, process, home };
         server.connect().await.query(script).await.unwrap();
         server
+    }
+
+    /// Kills it, and starts it again.
+    pub async fn restart(&mut self) {
+        self.process.kill().await.unwrap();
+        self.process = self.command.spawn().unwrap();
     }
 
     /// How `root` logs in.

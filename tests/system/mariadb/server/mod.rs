@@ -4,6 +4,7 @@ mod adoption;
 mod commands;
 mod copied_files;
 pub mod copies;
+mod following;
 mod readiness;
 mod settings;
 mod stops;

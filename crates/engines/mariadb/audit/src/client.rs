@@ -1,5 +1,9 @@
 //! A session over the network.
 
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
 use synod_mysql_protocol::Value;
 use synod_mysql_protocol::client::{Connection, Error, Options};
 use tokio::runtime::{Builder, Runtime};
@@ -10,21 +14,33 @@ use crate::{QueryError, Row, Session};
 pub struct Client {
     connection: Connection,
     runtime: Runtime,
+    /// How long it waits for each answer. Drop it once it has waited in vain.
+    pub timeout: Duration,
 }
 
 impl Client {
     /// Connects and logs in.
-    pub fn open(options: &Options) -> Result<Self, Error> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { connection: runtime.block_on(Connection::open(options))?, runtime })
+    pub fn open(options: &Options) -> Result<Self, QueryError> {
+        Self::open_within(options, Duration::MAX)
     }
-}
 
-impl Session for Client {
-    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
-        let failed =
-            |error: Error| QueryError { code: error.code().map_or(0, u32::from), message: error.to_string() };
-        let reply = self.runtime.block_on(self.connection.query(statement)).map_err(failed)?;
+    /// The same within a time. Its requests may then take any time.
+    pub fn open_within(options: &Options, timeout: Duration) -> Result<Self, QueryError> {
+        let open = || {
+            let runtime =
+                Builder::new_current_thread().enable_all().build().map_err(|it| failed(it.into()))?;
+            let connection = wait(&runtime, timeout, Connection::open(options))?;
+            Ok(Self { connection, runtime, timeout: Duration::MAX })
+        };
+        open().map_err(|QueryError { code, message }| QueryError {
+            code,
+            message: format!("cannot log in to {}: {message}", options.address),
+        })
+    }
+
+    /// The same as [`Session::query`], for a statement in any character set.
+    pub fn query_bytes(&mut self, statement: &[u8]) -> Result<Vec<Row>, QueryError> {
+        let reply = wait(&self.runtime, self.timeout, self.connection.query(statement))?;
         let bytes = |value| match value {
             Value::Null => None,
             Value::Bytes(bytes) | Value::Decimal(bytes) => Some(bytes),
@@ -32,4 +48,33 @@ impl Session for Client {
         };
         Ok(reply.rows.into_iter().map(|row| row.into_iter().map(bytes).collect()).collect())
     }
+
+    /// Queues a command whose answer is a stream of packets.
+    pub fn send_command(&mut self, command: u8, body: &[u8]) {
+        self.connection.send_command(command, body);
+    }
+
+    /// The next packet of that stream.
+    pub fn read_packet(&mut self) -> Result<Bytes, QueryError> {
+        wait(&self.runtime, self.timeout, self.connection.read_packet())
+    }
+}
+
+impl Session for Client {
+    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
+        self.query_bytes(statement.as_bytes())
+    }
+}
+
+fn wait<T>(
+    runtime: &Runtime,
+    timeout: Duration,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, QueryError> {
+    let result = runtime.block_on(async { tokio::time::timeout(timeout, work).await });
+    result.unwrap_or_else(|_| Err(io::Error::from(io::ErrorKind::TimedOut).into())).map_err(failed)
+}
+
+fn failed(error: Error) -> QueryError {
+    QueryError { code: error.code().map_or(0, u32::from), message: error.to_string() }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io};
 
 use crate::objection_to_database;
-use crate::session::{CASCADES, NOT_THE_SERVERS, Session, is_users_table, quote, texts};
+use crate::session::{CASCADES, NOT_THE_SERVERS, Session, is_users_table, one_row, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
 const TABLE_PROBLEMS: [(&str, &str); 7] = [
@@ -52,6 +52,32 @@ pub const MOST_KEY_PARTS: usize = 31;
 
 /// What a data directory is tied to, with the value that members have.
 const FIXED_SETTINGS: [(&str, &str); 2] = [("innodb_page_size", "16384"), ("lower_case_table_names", "0")];
+
+/// What a server needs for a cluster to follow its binlog, and what to say if it lacks that.
+const NEEDED_TO_FOLLOW: [(&str, &str); 7] = [
+    ("@@log_bin", "log_bin is off; turn it on, which takes a restart"),
+    (
+        "@@GLOBAL.binlog_format = 'ROW'",
+        "binlog_format is not ROW; set it, and have all clients connect again before the backup",
+    ),
+    ("@@GLOBAL.binlog_row_image = 'FULL'", "binlog_row_image is not FULL"),
+    ("NOT @@log_bin_compress", "log_bin_compress is on"),
+    ("NOT @@GLOBAL.binlog_alter_two_phase", "binlog_alter_two_phase is on"),
+    ("NOT @@GLOBAL.wsrep_on", "it is a node of a cluster, whose other nodes would go on writing"),
+    (
+        "(SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Slaves_running') = 0",
+        "it is a replica, whose source would go on writing; adopt that instead",
+    ),
+];
+
+/// Says what keeps a cluster from following this server.
+pub fn obstacles_to_following(sql: &mut dyn Session) -> io::Result<Vec<&'static str>> {
+    let answers = one_row::<7>(
+        sql,
+        &format!("SELECT {}", NEEDED_TO_FOLLOW.map(|it| format!("({}) + 0", it.0)).join(", ")),
+    )?;
+    Ok(NEEDED_TO_FOLLOW.iter().zip(answers).filter(|(_, holds)| holds != "1").map(|(it, _)| it.1).collect())
+}
 
 /// What a check found.
 #[derive(Debug)]

@@ -45,9 +45,14 @@ pub trait Session {
 }
 
 /// Runs a statement that gives `N` columns, and returns them as text. NULL is empty.
-pub(crate) fn texts<const N: usize>(sql: &mut dyn Session, statement: &str) -> io::Result<Vec<[String; N]>> {
+pub fn texts<const N: usize>(sql: &mut dyn Session, statement: &str) -> io::Result<Vec<[String; N]>> {
     let as_texts = |row: Row| std::array::from_fn(|index| text(row.get(index).and_then(Option::as_deref)));
     Ok(sql.query(statement)?.into_iter().map(as_texts).collect())
+}
+
+/// The same for a statement that gives one row.
+pub fn one_row<const N: usize>(sql: &mut dyn Session, statement: &str) -> io::Result<[String; N]> {
+    texts(sql, statement)?.pop().ok_or_else(|| io::Error::other(format!("`{statement}` gives no row")))
 }
 
 pub(crate) fn text(value: Option<&[u8]>) -> String {
@@ -55,12 +60,12 @@ pub(crate) fn text(value: Option<&[u8]>) -> String {
 }
 
 /// Quotes an identifier.
-pub(crate) fn quote(name: &str) -> String {
+pub fn quote(name: &str) -> String {
     format!("`{}`", name.replace('`', "``"))
 }
 
 /// A string literal that needs no escaping, whatever its bytes.
-pub(crate) fn literal(character_set: &str, bytes: &[u8]) -> String {
+pub fn literal(character_set: &str, bytes: &[u8]) -> String {
     format!("_{character_set} X'{}'", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>())
 }
 

@@ -33,12 +33,18 @@ use synod_config::{RouterConfig, TlsFiles};
 use synod_mysql_protocol::ClientListener;
 use synod_route::Route;
 use synod_telemetry::{Counter, Endpoints, Metrics};
+use synod_types::{ClusterId, Epoch, Position};
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
-use crate::coordinates::Names;
+use crate::coordinates::{Names, Point};
 use crate::places::Places;
 use crate::source::Source;
+
+/// The GTID of the transaction that `cluster` has chosen at `position`, in `epoch`.
+pub fn gtid(cluster: ClusterId, epoch: Epoch, position: Position) -> String {
+    Names(cluster).gtid(Point { epoch, position })
+}
 
 /// What all connections share.
 struct Server {

@@ -1,7 +1,10 @@
 //! Where this member stands in its cluster, as far as the runtime knows, and what to tell a client who expects otherwise.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
+use synod_mariadb_server::following;
 use synod_runtime::{Admission, Role, Runtime};
 use synod_types::MemberId;
 use tokio::sync::SetOnce;
@@ -16,11 +19,13 @@ pub struct Standing {
     member: MemberId,
     /// Is set once the start is over: to `None` if the server replays, or was stopped before the runtime had started.
     pub started: SetOnce<Option<Runtime<MariaDb>>>,
+    /// Whether a write has found that the cluster follows no other server. It never begins to.
+    is_cut_over: AtomicBool,
 }
 
 impl Standing {
     pub fn new(member: MemberId) -> Self {
-        Self { member, started: SetOnce::new() }
+        Self { member, started: SetOnce::new(), is_cut_over: false.into() }
     }
 
     /// The runtime, once it has started.
@@ -36,6 +41,20 @@ impl Standing {
 
     /// The term in which the thread's session may write.
     pub fn sequencer_for(&self, thread: &Thread) -> Result<Arc<Sequencer>, ClientError> {
+        let sequencer = self.term_of(thread)?;
+        if !self.is_cut_over.load(Relaxed) {
+            if !following::may_be_following(".".as_ref()) {
+                self.is_cut_over.store(true, Relaxed);
+            } else if thread.user() != following::ACCOUNT {
+                let why = "nothing was committed: this cluster follows the server that it adopts, until `synod cut-over`";
+                return Err(ClientError::new(client_error::NOT_PRIMARY, why));
+            }
+        }
+        Ok(sequencer)
+    }
+
+    /// The term in which the thread's session was opened, if this member is still the primary in it.
+    pub fn term_of(&self, thread: &Thread) -> Result<Arc<Sequencer>, ClientError> {
         let admission = session::with(thread, |local| local.session.admission(self)).ok();
         let sequencer = admission.filter(|it| !it.is_over()).and_then(|it| it.primary().cloned());
         sequencer.ok_or_else(|| self.not_primary())

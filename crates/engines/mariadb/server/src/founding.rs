@@ -51,8 +51,8 @@ impl Founding {
     }
 }
 
-/// Replaces a file of the data directory `dir`, atomically and durably.
-pub(crate) fn replace_file(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+/// Replaces a file in `dir`, atomically and durably.
+pub fn replace_file(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     let draft = dir.join(name).with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;

@@ -12,10 +12,17 @@ pub struct Args {
     /// What kind of server it is
     #[arg(long, default_value = "mariadb")]
     engine: EngineKind,
+    #[command(flatten)]
+    server: Server,
+}
+
+/// How a command is told to log in to a server that is not Synod's.
+#[derive(clap::Args)]
+pub struct Server {
     /// The server that holds the database now
     #[arg(long, value_name = "HOST:PORT")]
     server: String,
-    /// A user who may read every table: the server does not show the others
+    /// An account there. A check sees only the tables that it may read, and a cut-over needs ALL PRIVILEGES
     #[arg(long, value_name = "U")]
     user: String,
     /// That user's password
@@ -28,6 +35,12 @@ pub struct Args {
     ca: Option<PathBuf>,
 }
 
-pub fn run(Args { engine, server, user, password, ca }: Args) -> Result<()> {
-    driver(engine).check(&OutsideServer { address: server, user, password, ca })
+impl From<Server> for OutsideServer {
+    fn from(Server { server, user, password, ca }: Server) -> Self {
+        Self { address: server, user, password, ca }
+    }
+}
+
+pub fn run(Args { engine, server }: Args) -> Result<()> {
+    driver(engine).check(&server.into())
 }

@@ -43,6 +43,11 @@ pub struct Args {
     /// It may also be the folder of a stopped store, of any engine, whose cluster has lost its logs.
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
+    /// Take no writes until `synod cut-over`, so that `synod follow` can apply what the MariaDB server commits after that backup
+    // It cuts the stop of writes from hours to under a second. It is off because it needs the old server's binlog, and two
+    // more commands. Use it whenever that server still takes writes. See journal/adopting-a-running-mariadb.md.
+    #[arg(long, requires = "adopt")]
+    follow: bool,
     /// Number the transactions after those of a cluster whose rows are to be copied in, as its `synod status` shows them
     // It keeps an old cluster's committed ID from reading `aborted` in the new one, which one run showed; there is
     // nothing else to measure. It is off because a new cluster has no predecessor. Use it whenever rows are copied in
@@ -70,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         aliases: args.aliases,
         binlog_host: args.binlog_host,
         adopt: args.adopt,
+        follow: args.follow,
         after: args.after,
         ..Plan::local(0, args.port)
     };

@@ -9,6 +9,7 @@ mod dispute;
 mod down;
 mod finish_upgrade;
 mod fleet;
+mod follow;
 mod force;
 mod help;
 mod init;
@@ -64,8 +65,17 @@ enum Command {
     Init(init::Args),
     /// Name the tables of an ordinary MariaDB server that cannot be replicated, before it is adopted
     ///
-    /// Exits with 1 if there are any. It changes nothing, and reads no rows.
+    /// Exits with 1 if there are any. It also warns of each setting, account and event that would behave otherwise.
+    /// It changes nothing, and reads no rows.
     Check(check::Args),
+    /// Keep a cluster in step with the running MariaDB server that it has adopted, in the foreground
+    ///
+    /// It keeps no state, so it can be stopped and started at any time. It ends after the cut-over.
+    Follow(follow::FollowArgs),
+    /// Compare such a cluster with the old server, close that server, and let the cluster take writes
+    ///
+    /// Writes go on during the comparison. If the command is interrupted, run it again.
+    CutOver(follow::Args),
     /// Run a member's log node, in the foreground
     Log(serve::LogArgs),
     /// Run a member's store, in the foreground
@@ -160,6 +170,8 @@ fn run(command: Command) -> Result<()> {
         Command::Down(args) => block_on(down::run(args)),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
+        Command::Follow(args) => follow::follow(args),
+        Command::CutOver(args) => follow::cut_over(args),
         Command::Log(args) => serve::log(args),
         Command::Store(args) => serve::store(args),
         Command::Router(args) => serve::router(args),

@@ -47,6 +47,11 @@ pub struct Args {
     /// It may also be the folder of a stopped store, of any engine, whose cluster has lost its logs.
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
+    /// Take no writes until `synod cut-over`, so that `synod follow` can apply what the MariaDB server commits after that backup
+    // It cuts the stop of writes from hours to under a second. It is off because it needs the old server's binlog, and two
+    // more commands. Use it whenever that server still takes writes. See journal/adopting-a-running-mariadb.md.
+    #[arg(long, requires = "adopt")]
+    follow: bool,
     #[command(flatten)]
     options: ClusterOptions,
     /// Make no certificates, and encrypt nothing
@@ -77,7 +82,12 @@ pub async fn run(args: Args) -> Result<()> {
             .with_members(MemberKind::Standby, here(args.standbys))?;
         create(
             &folder,
-            &args.options.apply_to(Plan { tls: !args.no_tls, adopt: args.adopt.clone(), ..plan }),
+            &args.options.apply_to(Plan {
+                tls: !args.no_tls,
+                adopt: args.adopt.clone(),
+                follow: args.follow,
+                ..plan
+            }),
         )?;
     }
     if args.no_start {

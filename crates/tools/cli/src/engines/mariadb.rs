@@ -1,30 +1,27 @@
 //! MariaDB, whose server replaces the `synod` process and loads Synod as a library.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use synod_config::Config;
-use synod_mariadb_audit::{Client, Session, check_tables};
+use synod_config::{Config, PasswordHash, Ports};
+use synod_mariadb_audit::{Client, check_tables};
+use synod_mariadb_follower::{self as follower, Ends};
 use synod_mariadb_record::Record;
-use synod_mariadb_server::{self as server, Adopted, Founding, Launcher, Programs};
+use synod_mariadb_server::{self as server, Adopted, Founding, Launcher, Programs, following};
 use synod_mysql_protocol::client::{self, Tls};
 use synod_telemetry::logging;
-use synod_types::{Batch, Epoch, Position, Tip, Txn};
+use synod_types::{Batch, ClusterId, Epoch, MemberId, Position, Tip, Txn};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::mysql::MySqlClient;
 use super::{Describer, Description, Driver, Options, OutsideServer, RecordKind, SqlClient, Store};
-use crate::layout::PidFile;
+use crate::layout::{Folder, PidFile};
 use crate::system;
-
-/// Gives the server's time zone, unless it is UTC all year.
-const OTHER_ZONE: &str = "SELECT IF(@@GLOBAL.time_zone = 'SYSTEM', @@system_time_zone, @@GLOBAL.time_zone) FROM \
-    (SELECT UTC_TIMESTAMP() AS moment UNION SELECT UTC_TIMESTAMP() + INTERVAL 6 MONTH) AS seasons \
-    WHERE CONVERT_TZ(moment, '+00:00', @@GLOBAL.time_zone) <> moment LIMIT 1";
 
 pub struct MariaDbDriver;
 
@@ -98,9 +95,16 @@ impl Driver for MariaDbDriver {
         config: &Config,
         backup: &Path,
         dir: &Path,
+        follower: Option<&str>,
         found_at: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
     ) -> Result<()> {
-        let adopted = Adopted::from_backup(config, backup, dir, system::die_with_parent)?;
+        let adopted = Adopted::from_backup(
+            config,
+            backup,
+            dir,
+            follower.map(PasswordHash::of),
+            system::die_with_parent,
+        )?;
         if !adopted.privileged.is_empty() {
             let accounts = adopted.privileged.join(", ");
             eprintln!(
@@ -111,27 +115,33 @@ impl Driver for MariaDbDriver {
     }
 
     fn check(&self, server: &OutsideServer) -> Result<()> {
-        let mut options = client::Options::new(&server.address, &server.user, &server.password);
-        if let Some(ca) = &server.ca {
-            let tls = std::fs::read(ca).and_then(|pem| Tls::trusting(&pem));
-            options = options.tls(tls.with_context(|| format!("cannot use {}", ca.display()))?);
-        }
-        let mut client =
-            Client::open(&options).with_context(|| format!("cannot log in to {}", server.address))?;
+        let mut client = Client::open(&login_to(server)?)?;
         let found = check_tables(&mut client)?;
         for finding in &found.findings {
             say!("{finding}");
         }
-        for zone in client.query(OTHER_ZONE)?.into_iter().flatten().flatten() {
-            eprintln!(
-                "warning: the server's time zone is {}, and a member's is UTC. Unless `mariadb.options_file` sets `default_time_zone`, \
-                 NOW() and every TIMESTAMP will read otherwise, and adoption refuses an index that was computed from one.",
-                String::from_utf8_lossy(&zone)
-            );
+        let member = Config::local(ClusterId(0), MemberId::new(1), 0, Ports(0));
+        for change in server::changes_of_behaviour(&mut client, &member)? {
+            eprintln!("warning: {change}");
         }
         ensure!(found.findings.is_empty(), "the database cannot be adopted until these are mended");
         say!("All {} tables that {} can see can be replicated.", found.tables, server.user);
         Ok(())
+    }
+
+    fn follow(&self, cluster: &Folder, server: &OutsideServer, skipped: &[String]) -> Result<()> {
+        let skipped: Result<Vec<_>, String> = skipped.iter().map(|it| it.parse()).collect();
+        follower::follow(&ends(cluster, server)?, &skipped.map_err(anyhow::Error::msg)?)?;
+        say!("The cluster has been cut over.");
+        Ok(())
+    }
+
+    fn cut_over(&self, cluster: &Folder, server: &OutsideServer) -> Result<()> {
+        let (ends, password_file) = (ends(cluster, server)?, cluster.follower_password_file());
+        let lock = fs::File::open(&password_file)?;
+        lock.try_lock().context("another `synod cut-over` is running")?;
+        follower::cut_over(&ends, cluster.admin()?.cluster, cluster.path())?;
+        Ok(fs::remove_file(password_file)?)
     }
 
     fn read_options(&self, dir: &Path, config: &Config) -> Result<Option<Options>> {
@@ -168,6 +178,39 @@ impl Describer for MariaDbDriver {
     fn describe(&mut self, txn: Txn<'_>) -> Result<Description> {
         Ok(Description::Json(synod_mariadb_record::to_json(txn)?))
     }
+}
+
+fn login_to(OutsideServer { address, user, password, ca }: &OutsideServer) -> Result<client::Options> {
+    let trust = |ca: &Path| {
+        fs::read(ca)
+            .and_then(|pem| Tls::trusting(&pem))
+            .with_context(|| format!("cannot use {}", ca.display()))
+    };
+    Ok(client::Options {
+        tls: ca.as_deref().map(trust).transpose()?,
+        ..client::Options::new(address, user, password)
+    })
+}
+
+/// How the follower logs in to `server`, and to the members of `cluster`.
+fn ends(cluster: &Folder, server: &OutsideServer) -> Result<Ends> {
+    let (admin, file) = (cluster.admin()?, cluster.follower_password_file());
+    ensure!(file.exists(), follower::Error::NotFollowing);
+    let password = fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let members = admin.peers.into_iter().map(|peer| {
+        let ca = admin.tls.as_ref().map(|tls| tls.ca.clone());
+        login_to(&OutsideServer {
+            address: peer.sql,
+            user: following::ACCOUNT.into(),
+            password: password.trim().into(),
+            ca,
+        })
+    });
+    Ok(Ends {
+        old: login_to(server)?,
+        members: members.collect::<Result<_>>()?,
+        report: |line| say!("{line}"),
+    })
 }
 
 fn launch<T>(store: &Store, act: impl FnOnce(Launcher<'_>) -> Result<T, server::Error>) -> Result<T> {

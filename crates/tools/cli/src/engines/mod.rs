@@ -22,7 +22,7 @@ use synod_types::{Batch, Epoch, Position, Tip, Txn};
 use tokio::sync::mpsc;
 
 pub use self::store::{Options, Store};
-use crate::layout::PidFile;
+use crate::layout::{Folder, PidFile};
 
 /// The driver of `engine`.
 pub fn driver(engine: EngineKind) -> &'static dyn Driver {
@@ -122,12 +122,13 @@ pub trait Driver: Sync {
     fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()>;
 
     /// Copies and checks the `backup` of an ordinary server into `dir`. Tells `found_at` the last epoch and position that
-    /// it holds, and ends at the founding tip that it returns.
+    /// it holds, and ends at the founding tip that it returns. `follower` is the password for [`follow`](Self::follow), if that is to come.
     fn adopt(
         &self,
         _config: &Config,
         _backup: &Path,
         _dir: &Path,
+        _follower: Option<&str>,
         _found_at: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
     ) -> Result<()> {
         bail!("--adopt needs --engine mariadb or postgres")
@@ -136,6 +137,16 @@ pub trait Driver: Sync {
     /// Prints what would keep the database of an ordinary server from being adopted, and fails if anything would.
     fn check(&self, _server: &OutsideServer) -> Result<()> {
         bail!("{} cannot adopt a database, so there is nothing to check", self.title())
+    }
+
+    /// Applies what `server` commits to the cluster that has adopted it, apart from what is `skipped`, until the cut-over.
+    fn follow(&self, _cluster: &Folder, _server: &OutsideServer, _skipped: &[String]) -> Result<()> {
+        bail!("only a MariaDB cluster needs this command")
+    }
+
+    /// Makes that cluster take the writes in place of `server`, if both have the same data.
+    fn cut_over(&self, _cluster: &Folder, _server: &OutsideServer) -> Result<()> {
+        bail!("only a MariaDB cluster needs this command")
     }
 
     /// The operator's options that lie in a store's folder or in a checkpoint, unless `config` names others.

@@ -91,6 +91,7 @@ impl Driver for PostgresDriver {
         config: &Config,
         origin: &Path,
         dir: &Path,
+        _follower: Option<&str>,
         found_at: &mut dyn FnMut(Epoch, Position) -> Result<Tip>,
     ) -> Result<()> {
         let url = origin.to_string_lossy().into_owned();

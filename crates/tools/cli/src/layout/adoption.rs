@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
 use synod_config::Config;
 use synod_types::{Epoch, Position, Tip};
 
+use super::certificates::write_secret;
 use super::{Folder, Scratch};
 use crate::engines::driver;
 
@@ -20,12 +22,22 @@ pub struct FoundingRows {
 
 impl Folder {
     /// Copies and checks `backup`, and has `template` found the cluster with it.
-    pub(super) fn adopt(&self, template: &mut Config, backup: &Path) -> Result<FoundingRows> {
+    pub(super) fn adopt(&self, template: &mut Config, backup: &Path, follow: bool) -> Result<FoundingRows> {
+        ensure!(
+            !follow || driver(template.engine).has_binlog_server(),
+            "--follow is only for --engine mariadb"
+        );
+        let follower = follow.then(|| Alphanumeric.sample_string(&mut rand::rng(), 20));
         let scratch = self.scratch()?;
         let dir = scratch.path().join("rows");
-        driver(template.engine).adopt(&template.clone(), backup, &dir, &mut |epoch, position| {
-            found_after(template, epoch, position)
-        })?;
+        driver(template.engine).adopt(
+            &template.clone(),
+            backup,
+            &dir,
+            follower.as_deref(),
+            &mut |epoch, position| found_after(template, epoch, position),
+        )?;
+        follower.iter().try_for_each(|password| write_secret(&self.follower_password_file(), password))?;
         Ok(FoundingRows { dir, scratch })
     }
 

@@ -118,6 +118,11 @@ impl Folder {
         self.0.join("password")
     }
 
+    /// Holds the password of `synod follow`, until the cut-over.
+    pub fn follower_password_file(&self) -> PathBuf {
+        self.0.join("follower-password")
+    }
+
     /// A member's configuration.
     pub fn member(&self, member: MemberId) -> Result<Config> {
         Ok(Config::load(self.member_file(member))?)

@@ -128,6 +128,8 @@ pub struct Plan {
     pub database: String,
     /// A `mariadb-backup` copy of the database, or a stopped store's folder, to start with instead of an empty one.
     pub adopt: Option<PathBuf>,
+    /// Whether the cluster is to follow the server that this backup is from.
+    pub follow: bool,
     /// The last epoch and position of a cluster that this one takes over from, without its rows.
     pub after: Option<(Epoch, Position)>,
     /// Changes to every member's configuration.
@@ -153,6 +155,7 @@ impl Plan {
             password: None,
             database: "synod".into(),
             adopt: None,
+            follow: false,
             after: None,
             settings: Vec::new(),
         }
@@ -224,9 +227,13 @@ impl Folder {
         // This comes first, so that a backup which is refused leaves no part of a cluster behind.
         let rows = match (&plan.adopt, plan.after) {
             (Some(store), _) if synod_runtime::is_store_folder(store) => {
+                ensure!(
+                    !plan.follow,
+                    "--follow needs the backup of a running server, and not a store's folder"
+                );
                 Some(self.salvage(&mut draft.template, store)?)
             }
-            (Some(backup), _) => Some(self.adopt(&mut draft.template, backup)?),
+            (Some(backup), _) => Some(self.adopt(&mut draft.template, backup, plan.follow)?),
             (None, Some((epoch, position))) => {
                 Some(self.empty_after(&mut draft.template, epoch, position)?)
             }

@@ -192,6 +192,18 @@ impl Catalog {
         Ok(logged.map(describe).chain(dropped).collect())
     }
 
+    /// The name of each entry that differs and is local to neither, with its text here and in `other`.
+    pub fn differences<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (String, [Option<&'a str>; 2])> {
+        let keys = self.entries.keys().chain(other.entries.keys());
+        let both = keys.map(move |key| {
+            (text(Some(key)), [self, other].map(|it| it.entries.get(key).map(String::as_str)))
+        });
+        both.filter(|(name, [ours, theirs])| ours != theirs && !self.is_local(name) && !other.is_local(name))
+    }
+
     fn is_local(&self, name: &str) -> bool {
         self.local.iter().any(|local| name == local || (local.ends_with(' ') && name.starts_with(local)))
     }

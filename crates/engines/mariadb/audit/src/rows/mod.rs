@@ -7,6 +7,7 @@
 //! A snapshot is taken about every second, so it reads nothing until it is asked for it.
 
 mod catalog;
+mod outside;
 mod sum;
 mod table;
 
@@ -20,6 +21,7 @@ use std::time::Duration;
 use synod_runtime::{Definitions, Objects, RangeDigest, RowRange, Sample, Snapshot, TableList};
 
 use self::catalog::{Catalog, hashes_of_definitions};
+pub use self::outside::{Comparison, compare_catalogs, sequences};
 pub use self::sum::RowSum;
 use self::table::Table;
 use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, texts};
@@ -111,14 +113,21 @@ fn has_rows([.., kind]: &[String; 3]) -> bool {
     kind != "VIEW" && kind != "SEQUENCE"
 }
 
+/// The database, the name and the type of each of the users' tables and views.
+fn list_tables(sql: &mut dyn Session) -> io::Result<Vec<[String; 3]>> {
+    let list = "SELECT table_schema, table_name, table_type FROM information_schema.tables";
+    texts(
+        sql,
+        &format!(
+            "{list} WHERE table_schema {NOT_THE_SERVERS} AND LOCATE(BINARY '{REHEARSAL}', table_name) <> 1"
+        ),
+    )
+}
+
 impl Reader<'_> {
     fn listing(&mut self) -> io::Result<Vec<[String; 3]>> {
         if self.listing.is_none() {
-            let list = "SELECT table_schema, table_name, table_type FROM information_schema.tables";
-            let list = format!(
-                "{list} WHERE table_schema {NOT_THE_SERVERS} AND LOCATE(BINARY '{REHEARSAL}', table_name) <> 1"
-            );
-            self.listing = Some(texts(&mut self.sql, &list)?);
+            self.listing = Some(list_tables(&mut self.sql)?);
         }
         Ok(self.listing.clone().unwrap_or_default())
     }

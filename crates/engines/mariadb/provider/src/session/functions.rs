@@ -147,7 +147,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 
 fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     answer(thread, |provider| {
-        let sequencer = provider.standing.sequencer_for(thread)?;
+        let sequencer = provider.standing.term_of(thread)?;
         // A retry would take this ID for its own. Its `BEGIN` would then spend it, and commit under another.
         if thread.is_in_denied_transaction() {
             return Err(ClientError::denied_before());

@@ -170,7 +170,7 @@ fn is_for_new_row(thread: &Thread, column: &Column) -> bool {
         (!ours[1].is_null()).then(|| start_of(ours[1]))
     };
     let is_for_old_row = for_old_rows.into_iter().any(|it| class == Some(it));
-    !is_for_old_row && !column.is_in_second_record() && !images::is_applying()
+    !is_for_old_row && !column.is_in_second_record() && !images::is_applying() && !thread.is_replaying_rows()
 }
 
 /// Whether the table has a `UNIQUE` key that the server checks by a hash, which it keeps in a hidden virtual column.

@@ -112,8 +112,8 @@ pub(crate) unsafe fn refusal(thread: &Thread, table: Opaque, change: Change) -> 
         Change::Delete(old) => (period(old)?, None),
     };
     let ((start, end), now) = (old, clock::now_of(thread));
-    // Neither `DELETE HISTORY` nor an update of columns without versioning ends a version.
-    if end < FOR_EVER || (new == Some(old) && start != now) {
+    // Neither `DELETE HISTORY` nor an update of columns without versioning ends a version. A binlog has the past rows too.
+    if end < FOR_EVER || thread.is_replaying_rows() || (new == Some(old) && start != now) {
         return None;
     }
     // A trigger may have moved the statement's time after the new version was dated. The two versions would then overlap.

@@ -468,6 +468,12 @@ impl Thread {
         ask!(self, thd_sql_command) == KILL || ask!(self, thd_current_command) == KILL_REQUEST
     }
 
+    /// Whether the statement is a `BINLOG`, which repeats rows just as another server has logged them.
+    pub(crate) fn is_replaying_rows(&self) -> bool {
+        // The server forgets the kind of statement as it opens the tables of an event.
+        self.is_unparsed() && self.with_query(|query| query.starts_with(b"BINLOG '"))
+    }
+
     /// Whether it is killing, or its request is the protocol's own for `FLUSH`. The server commits first for those, and
     /// does not end the transaction as wsrep needs.
     pub fn commits_on_the_side(&self) -> bool {

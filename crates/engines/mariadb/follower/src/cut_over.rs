@@ -1,0 +1,225 @@
+//! Hands the writes over from the old server to the cluster. At no time do both take any.
+//!
+//! The cluster is opened only after the old server is closed, and the old server is reopened only if the cluster surely is not
+//! open. A command that is killed in between leaves both closed, and the next one sorts that out.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use synod_mariadb_audit::{Client, Comparison, Session, begin_snapshot, compare_catalogs, one_row, texts};
+use synod_mariadb_server::following::{ACCOUNT, TABLE};
+use synod_mariadb_server::replace_file;
+use synod_types::{ClusterId, Position, TxnId};
+
+use crate::closing::{Closing, check_account, end_of_binlog};
+use crate::follower::{Follower, find_primary};
+use crate::mark::Mark;
+use crate::sequences::Sequences;
+use crate::{Ends, Error, Place, REPORT_EVERY, connect};
+
+const REOPENING_SCRIPT: &str = "reopen-old-server.sql";
+
+/// For how long a failover or a restart is waited out.
+const OUTAGE: Option<Duration> = Some(Duration::from_secs(60));
+/// For how long another session of the operator's account may linger.
+const LINGERING: Option<Duration> = Some(Duration::from_secs(3));
+/// How long one pair of snapshots is read. Longer ones would hold up the old server's purge and its schema changes.
+const SNAPSHOT_TIME: Duration = Duration::from_secs(2);
+/// The old server is closed only once the cluster has caught up within this time.
+const CLOSE_BEHIND: Duration = Duration::from_millis(300);
+/// It is reopened unless the cluster has all of its commits this soon.
+const CLOSED_AT_MOST: Duration = Duration::from_secs(4);
+/// A schema change can look like a difference, since no snapshot covers it. A real one shows so many times in a row.
+const SIGHTINGS: u32 = 3;
+
+/// Compares the `cluster` with the old server, and makes it the one that takes writes. The script that reopens the old server is
+/// written into `dir` before that is closed.
+pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error> {
+    let reopening = &dir.join(REOPENING_SCRIPT);
+    let mut follower = Follower::new(ends, &[]);
+    follower.is_exclusive = true;
+    match follower.persist(OUTAGE, |it| it.primary().map(drop)) {
+        Err(Error::NotFollowing) if reopening.exists() => return drop_account(ends, &mut follower),
+        result => result?,
+    }
+    // The session of a command that was killed may still be closing the old server.
+    let is_alone = follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?));
+    if reopening.exists() {
+        reopen(ends, reopening)?;
+        (ends.report)("An earlier cut-over was interrupted. The old server takes writes again.");
+    }
+    is_alone?;
+    compare(ends, &mut follower)?;
+
+    follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?))?;
+    let mut old = connect(&ends.old)?;
+    let (closing, sequences) = (Closing::plan(&mut old)?, Sequences::read(&mut old)?);
+    while follower.persist(OUTAGE, |it| time_to_catch_up(it, &mut old))? > CLOSE_BEHIND {}
+    replace_file(dir, REOPENING_SCRIPT, &closing.reopening)?;
+    let closed = Instant::now();
+    let deadline = closed + CLOSED_AT_MOST;
+    let prepared = closing.close(&mut old, deadline).and_then(|()| {
+        let last = last_transactions(&mut old)?;
+        follower.catch_up(&end_of_binlog(&mut old)?, Some(deadline))?;
+        sequences.compare(&mut old, follower.primary()?)?;
+        let start = prepare_way_back(&mut old, follower.primary()?, cluster)?;
+        Ok((last, start))
+    });
+    let (last, start) = prepared.map_err(|error| {
+        Error::Refused(match reopen(ends, reopening) {
+            Ok(()) => format!("{error}. Nothing was cut over, and the old server takes writes again"),
+            Err(other) => format!("{error}. The old server cannot be reopened ({other}), so run this again"),
+        })
+    })?;
+
+    follower.persist(OUTAGE, |it| open_cluster(ends, it, &last)).map_err(|error| {
+        Error::Refused(format!(
+            "{error}. The old server stays closed, since the cluster may be open. Run this again"
+        ))
+    })?;
+    (ends.report)(&format!(
+        "The cluster takes writes. They were stopped for {:.2} s.",
+        closed.elapsed().as_secs_f64()
+    ));
+    (ends.report)(&format!(
+        "The old server is closed, and can follow the cluster's binlog from {start}, its gtid_slave_pos."
+    ));
+    drop_account(ends, &mut follower)
+}
+
+/// Compares definitions, accounts and rows, and goes on following meanwhile.
+fn compare(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
+    let (mut rows, mut reported) = (Comparison::default(), Instant::now());
+    // The first look spares the operator a long wait for bad news.
+    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT))?;
+    while !rows.is_finished() {
+        confirm(ends, follower, |sides| rows.advance(sides, Instant::now() + SNAPSHOT_TIME))?;
+        if reported.elapsed() >= REPORT_EVERY {
+            (ends.report)(&format!("{} rows are the same so far", rows.rows()));
+            reported = Instant::now();
+        }
+    }
+    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT))?;
+    (ends.report)(&format!("Both have the same definitions, accounts and {} rows.", rows.rows()));
+    Ok(())
+}
+
+/// Has `look` read both sides at one place in the binlog, and fails if it keeps finding a difference.
+fn confirm(
+    ends: &Ends,
+    follower: &mut Follower,
+    mut look: impl FnMut(&mut [Client; 2]) -> io::Result<Option<String>> + Send,
+) -> Result<(), Error> {
+    let mut sightings = 0;
+    loop {
+        let found = follower.persist(OUTAGE, |follower| {
+            let mut sides = snapshots(ends, follower)?;
+            std::thread::scope(|scope| {
+                let looking = scope.spawn(|| look(&mut sides));
+                while !looking.is_finished() {
+                    follower.step(None)?;
+                }
+                Ok(looking.join().expect("a panic ends the process")?)
+            })
+        })?;
+        let Some(difference) = found else { return Ok(()) };
+        sightings += 1;
+        if sightings == SIGHTINGS {
+            return Err(Error::Refused(format!(
+                "nothing was cut over, since the two differ in {difference}"
+            )));
+        }
+    }
+}
+
+/// A snapshot of the old server, and one of the cluster that has just the same transactions.
+fn snapshots(ends: &Ends, follower: &mut Follower) -> Result<[Client; 2], Error> {
+    let mut sides = [connect(&ends.old)?, follower.connect_again()?];
+    sides.iter_mut().try_for_each(Comparison::prepare)?;
+    let [old, new] = &mut sides;
+    // Otherwise the old server would have to keep its snapshot for as long as the cluster is behind.
+    let end = end_of_binlog(old)?;
+    follower.catch_up(&end, None)?;
+    begin_snapshot(old)?;
+    let place = match &texts(old, "SHOW STATUS LIKE 'Binlog\\_snapshot\\_%'")?[..] {
+        // The snapshot's own place is that of its last commit, and the backup's may lie beyond some remarks.
+        _ if end_of_binlog(old)? == end => end,
+        [[_, file], [_, offset]] => Place::new(file, offset)?,
+        _ => {
+            return Err(Error::Refused(
+                "the old server does not say where its snapshot is in its binlog".into(),
+            ));
+        }
+    };
+    let mark = follower.catch_up(&place, None)?;
+    begin_snapshot(new)?;
+    // The old server sends a transaction a moment before its snapshots show that.
+    if mark.place > place || !mark.is_whole() || Mark::read(new)? != mark {
+        return Err(Error::Interrupted("the cluster was ahead of the old server's snapshot".into()));
+    }
+    Ok(sides)
+}
+
+fn time_to_catch_up(follower: &mut Follower, old: &mut Client) -> Result<Duration, Error> {
+    let began = Instant::now();
+    follower.catch_up(&end_of_binlog(old)?, None)?;
+    Ok(began.elapsed())
+}
+
+/// Tells the old server where in the cluster's binlog its own rows stand, and returns that GTID.
+fn prepare_way_back(old: &mut Client, primary: &mut Client, cluster: ClusterId) -> Result<String, Error> {
+    // This commit changes nothing that matters, and has a known epoch and position.
+    let [id] = one_row(primary, "SELECT synod_txn_id()")?;
+    let [position] =
+        one_row(primary, &format!("UPDATE {TABLE} SET id = id + 1; SELECT synod_last_commit()"))?;
+    let (Ok(TxnId { epoch, .. }), Ok(position)) = (id.parse(), position.parse()) else {
+        return Err(Error::Refused(format!(
+            "the primary has given `{id}` as an ID, and `{position}` as a position"
+        )));
+    };
+    let gtid = synod_binlog::gtid(cluster, epoch, Position(position));
+    // A replica asks for its own domains too, unless it is told how far it has those.
+    old.query(&format!(
+        "SET GLOBAL gtid_slave_pos = CONCAT_WS(',', NULLIF(@@gtid_binlog_pos, ''), '{gtid}')"
+    ))?;
+    Ok(gtid)
+}
+
+/// Lets everybody write, provided that the old server is still closed, and has logged nothing after the `last` transactions.
+fn open_cluster(ends: &Ends, follower: &mut Follower, last: &str) -> Result<(), Error> {
+    let primary = match follower.primary() {
+        // An earlier try has lost only its answer.
+        Err(Error::NotFollowing) => return Ok(()),
+        primary => primary?,
+    };
+    let mut old = connect(&ends.old)?;
+    if one_row(&mut old, "SELECT @@read_only + 0")? != ["1"] || last_transactions(&mut old)? != last {
+        return Err(Error::Refused(
+            "the old server has been restarted or written to since it was closed".into(),
+        ));
+    }
+    // On its way back the old server runs this too, and has no such table.
+    primary.query(&format!("DROP TABLE IF EXISTS {TABLE}"))?;
+    Ok(())
+}
+
+/// Their GTIDs. The end of the binlog would not do, since a server that takes no writes may still log a checkpoint.
+fn last_transactions(old: &mut Client) -> Result<String, Error> {
+    Ok(one_row::<1>(old, "SELECT @@gtid_binlog_pos")?.concat())
+}
+
+fn drop_account(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
+    let statement = format!("DROP USER IF EXISTS {ACCOUNT}");
+    match follower.persist(OUTAGE, |_| Ok(find_primary(ends)?.1.query(&statement)?)) {
+        Ok(_) | Err(Error::NotFollowing) => Ok(()),
+        Err(error) => Err(Error::Refused(format!(
+            "the cluster takes writes, but still has the account {ACCOUNT} ({error}). Run this again"
+        ))),
+    }
+}
+
+fn reopen(ends: &Ends, script: &Path) -> Result<(), Error> {
+    connect(&ends.old)?.query(fs::read_to_string(script)?.trim_end())?;
+    Ok(fs::remove_file(script)?)
+}
