@@ -176,3 +176,40 @@ async fn the_documented_command_gives_every_member_the_named_time_zones() {
         assert_eq!(ask(&mut cluster.connect(member).await, convert).await, "2020-01-01 05:00:00");
     }
 }
+
+#[tokio::test]
+async fn a_member_with_a_named_time_zone_is_rebuilt_from_the_log() {
+    let cluster = mariadb(2).start().await;
+    let load = r#"cd "$0" && mariadb-tzinfo-to-sql /usr/share/zoneinfo/Asia/Tokyo Asia/Tokyo | mariadb --no-defaults --socket=mariadb.sock mysql"#;
+    run("sh", &["-c", load, cluster.data(store(cluster.primary().await)).to_str().unwrap()]).await;
+    cluster.wait_until_settled().await;
+    let file = cluster.folder.path().join("own.cnf");
+    for member in cluster.members() {
+        cluster
+            .connect(member)
+            .await
+            .query("SELECT COUNT(*) FROM information_schema.tables; SET time_zone = 'Asia/Tokyo'")
+            .await
+            .unwrap();
+        cluster.edit(member, |config| config.mariadb.options_file = Some(file.clone()));
+    }
+    for member in cluster.members() {
+        cluster.stop(store(member)).await;
+    }
+    std::fs::write(&file, "[mariadbd]\ndefault_time_zone = 'Europe/Oslo'\n").unwrap();
+    cluster.spawn(store(1));
+    assert!(!cluster.exit_status(store(1)).await.success(), "its peers lack that zone");
+
+    std::fs::write(&file, "[mariadbd]\ndefault_time_zone = 'Asia/Tokyo'\n").unwrap();
+    cluster.restart(store(1)).await;
+    std::fs::remove_dir_all(cluster.data(store(2)).join("engine")).unwrap();
+    cluster.restart(store(2)).await;
+    let days = "CREATE TABLE IF NOT EXISTS days (id INT PRIMARY KEY, paid TIMESTAMP NULL, hour INT AS (HOUR(paid)), KEY (hour));
+        REPLACE days (id, paid) VALUES (1, FROM_UNIXTIME(60))";
+    cluster.write(days).await;
+    cluster.wait_until_settled().await;
+    let zones =
+        "SELECT @@time_zone, hour, GROUP_CONCAT(Time_zone_id) FROM days, mysql.time_zone WHERE hour = 9";
+    assert_eq!(as_owner(&cluster, 2, zones).await.ok(), "Asia/Tokyo\t9\t1\n");
+    cluster.synod("verify").await.ok();
+}

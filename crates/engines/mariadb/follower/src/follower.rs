@@ -182,14 +182,15 @@ impl<'a> Follower<'a> {
         }
         let transactions = link.batch.transactions;
         for request in link.batch.take_requests(&link.stored) {
-        if request.len() >= link.max_request_bytes {
-            let why = format!(
-                "one of its rows needs a max_allowed_packet of over {} on the members",
-                request.len()
-            );
-            return Err(Error::Stuck { place: link.stored.place.clone(), why });
+            if request.len() >= link.max_request_bytes {
+                let why = format!(
+                    "one of its rows needs a max_allowed_packet of over {} on the members",
+                    request.len()
+                );
+                return Err(Error::Stuck { place: link.stored.place.clone(), why });
+            }
+            link.primary.query(&request)?;
         }
-        link.primary.query(&request)?; }
         link.stored = link.batch.mark.clone();
         (self.transactions, self.rollbacks) = (self.transactions + transactions, 0);
         if transactions > 0 {
@@ -219,9 +220,7 @@ impl<'a> Follower<'a> {
         [link.batch.mark.sent] = one_row(&mut session, "SELECT synod_txn_id()")?;
         self.commit(link)?;
         session.timeout = Duration::MAX;
-        match session
-            .query_bytes(&statement.text)
-        {
+        match session.query_bytes(&statement.text) {
             Err(error) if [NO_ANSWER, UNKNOWN_OUTCOME].contains(&error.code) => Err(error.into()),
             Err(error) if error.code != statement.error => {
                 // A change that has failed is logged too, so its ID would read `committed`.

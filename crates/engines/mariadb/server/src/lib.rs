@@ -38,6 +38,7 @@ mod schema_files;
 pub mod settings;
 mod stamp;
 mod texts;
+mod time_zone;
 mod tokens;
 mod triggers;
 mod users;

@@ -84,6 +84,12 @@ pub(crate) fn client() -> Result<PathBuf, Error> {
     on_path("mariadb").ok_or(Error::Missing { what: "mariadb", advice: "install Debian's mariadb-client" })
 }
 
+/// The program that turns a time zone's file into SQL.
+pub(crate) fn zone_converter() -> Result<PathBuf, Error> {
+    const NAME: &str = "mariadb-tzinfo-to-sql";
+    on_path(NAME).ok_or(Error::Missing { what: NAME, advice: "install Debian's mariadb-client" })
+}
+
 fn on_path(program: &str) -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     // An ordinary user's PATH leaves out the folder that Debian puts the server in.

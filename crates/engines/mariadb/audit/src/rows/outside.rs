@@ -109,7 +109,9 @@ pub fn compare_catalogs(sides: &mut [Client; 2], follower: &str) -> io::Result<O
     let follower = format!(" {follower}@%");
     // An account keeps this once a cut-over has locked it, and has then been given up.
     let plain = |text: Option<&str>| text.map(|it| it.replace(r#", "account_locked": false"#, ""));
-    let found = old.differences(&new).find(|(name, [old, new])| !name.contains(&follower) && plain(*old) != plain(*new));
+    let found = old
+        .differences(&new)
+        .find(|(name, [old, new])| !name.contains(&follower) && plain(*old) != plain(*new));
     Ok(found.map(|(name, values)| describe(&name, values)))
 }
 
