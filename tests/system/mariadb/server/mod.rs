@@ -6,5 +6,6 @@ mod copied_files;
 pub mod copies;
 mod following;
 mod readiness;
+mod scratch_files;
 mod settings;
 mod stops;

@@ -64,6 +64,13 @@ impl ClientError {
         Self { code, message: message.into() }
     }
 
+    pub fn outgrew_disk() -> Self {
+        Self::new(
+            TOO_LARGE,
+            "the statement was stopped, since its sort or temporary files would fill the disk",
+        )
+    }
+
     pub fn recovering() -> Self {
         Self::new(UNAVAILABLE, synod_runtime::Recovering.to_string())
     }

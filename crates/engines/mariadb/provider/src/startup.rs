@@ -104,6 +104,11 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     };
     provider.install()?;
     wsrep::set_fence(fence()).map_err(|error| error.to_string())?;
+    // Payments are refused at the reserve, and slowed just before. So a query must leave as much again.
+    let reserve = ProviderState::get().config.store.disk_reserve;
+    wsrep::limit_scratch_files(move |total, free| {
+        free < 2 * synod_types::DiskSpace::new(total, free, reserve).reserve
+    });
     synod_mariadb_server::start_pulse().map_err(|error| error.to_string())?;
     wsrep::at_exit(note_stop);
     Ok(ProviderState::get())

@@ -159,6 +159,10 @@ fn fail(provider: &ProviderState, thread: &Thread, code: u32) {
     unlogged::before_error(thread, code);
     examined::note_error(thread, code);
     let correction = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| {
+            wsrep::has_outgrown_disk(thread)
+                .then(|| with(thread, |local| local.make_truthful(ClientError::outgrew_disk())))
+        })
         .or_else(|| time_limit::explain(thread, code))
         .or_else(|| primary::forget_kill(provider, thread, code))
         .or_else(|| freshness::before_denying_table(provider, thread, code))

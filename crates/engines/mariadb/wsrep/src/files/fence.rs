@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::files::next;
+use crate::files::{next, scratch};
 use crate::sys::process::{exit, guarded};
 use crate::{Sql, Thread};
 
@@ -183,6 +183,7 @@ impl Write {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let Some(fence) = FENCE.get().filter(|_| is_redo(file)) else {
+        scratch::before_write(file, length as u64, false);
         // SAFETY: see above.
         return unsafe { libc::pwrite(file, bytes, length, offset) };
     };
@@ -227,6 +228,7 @@ unsafe extern "C" fn mmap64(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(file: c_int, bytes: *const c_void, length: usize) -> isize {
     let fence = FENCE.get().filter(|_| file >= 0 && EXPORT.get() == file);
+    scratch::before_write(file, length as u64, fence.is_some());
     // SAFETY: see above. Each thread has its own `errno`.
     unsafe {
         if fence.is_some_and(|fence| !guarded(|| (fence.wait_as_client)((fence.mark)()))) {

@@ -4,4 +4,5 @@ pub(crate) mod durable;
 pub(crate) mod fence;
 mod next;
 pub(crate) mod room;
+pub(crate) mod scratch;
 pub(crate) mod unread;

@@ -27,6 +27,7 @@ pub(crate) fn noted(result: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn fallocate64(file: c_int, mode: c_int, offset: i64, length: i64) -> c_int {
+    crate::files::scratch::before_write(file, length as u64, false);
     // SAFETY: the arguments are those of the original, which has this second name.
     noted(unsafe { libc::fallocate(file, mode, offset, length) })
 }

@@ -1,0 +1,18 @@
+# A query fills the disk
+
+**Problem.** A join that had lost its condition sorted until the primary's disk was full, reserve and all. Payments got 1040, and the lease moved.
+
+**The kind** is any file that a client's statement grows beside the tables: a sort, an internal or explicit temporary table, the cache of a large transaction's changes, and `INTO OUTFILE`.
+
+**Options.**
+
+- `tmp_disk_table_size` limits only each internal table, and knows nothing of the disk. 10.11 has no limit for a sort.
+- A file system of its own for `tmpdir` needs root.
+- Failing the write with `ENOSPC`. The server sleeps on that error in places, and one session may be writing another's page.
+- **Interrupting the statement.** The library already stands in for `write`, `pwrite64` and `fallocate64`. After each MiB that a client's statement writes, it looks at that file's disk.
+  If less than twice the reserve would be left, and the file is of those kinds, the statement gets 1041.
+
+**Cost.** Each such call now asks for the thread's statement. On a disk that is that full already, no statement can sort more than a MiB on disk.
+An explicit temporary table is stopped one extension late, and InnoDB keeps its room until a restart. A schema change is not covered, since it has its own rules for a full disk.
+
+**Test.** `scratch_files::only_the_query_fails_whose_files_would_fill_the_disk`.

@@ -1,0 +1,40 @@
+//! A query that needs more room than the disk has.
+
+use crate::mariadb::{ask, mariadb};
+use crate::promises::filling_disks::SmallDisk;
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+
+#[tokio::test]
+async fn only_the_query_fails_whose_files_would_fill_the_disk() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let cluster = mariadb(1).create();
+    let disk = SmallDisk::mount(cluster.data(store(1)), 1024 * MIB).await;
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.write(&(cluster.engine(1).create_database)(DATABASE)).await;
+    cluster.write("CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(1000))").await;
+    cluster.write("INSERT notes SELECT seq, REPEAT(MD5(seq), 30) FROM seq_1_to_2000").await;
+    disk.leave_free(300 * MIB);
+
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TEMPORARY TABLE copy (a TEXT, b TEXT)").await.unwrap();
+    let pairs = "a.body, b.body FROM notes a, notes b";
+    for query in [
+        format!("SELECT {pairs} ORDER BY CONCAT(a.body, b.body)"),
+        format!("SELECT DISTINCT {pairs}"),
+        "SELECT seq FROM seq_1_to_9000000 ORDER BY REPEAT(MD5(seq), 30)".into(),
+        format!("INSERT copy SELECT {pairs}"),
+    ] {
+        let error = session.query(&query).await.unwrap_err();
+        assert!(
+            error.code() == Some(1041) && error.to_string().contains("would fill the disk"),
+            "{query}: {error}"
+        );
+        session.query("INSERT notes SELECT MAX(id) + 1, '' FROM notes").await.unwrap();
+    }
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM notes").await, "2004");
+    assert!(!cluster.output(store(1)).contains("refusing writes"));
+}
