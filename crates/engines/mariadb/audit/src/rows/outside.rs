@@ -17,12 +17,15 @@ use crate::{Client, Session};
 /// The most rows that one statement reads.
 const RANGE_ROWS: usize = 20_000;
 
+/// Its database, and its own name.
+type TableName = (String, String);
+
 /// How far a comparison of all rows has got.
 #[derive(Default)]
 pub struct Comparison {
-    finished_tables: BTreeSet<(String, String)>,
+    finished_tables: BTreeSet<TableName>,
     /// The table under way, with a sum of its definition, and the last key that was the same in it.
-    current: Option<((String, String), Vec<u64>, Vec<u8>)>,
+    current: Option<(TableName, Vec<u64>, Vec<u8>)>,
     rows: u64,
     is_finished: bool,
 }
