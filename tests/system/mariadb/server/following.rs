@@ -162,6 +162,7 @@ async fn all_kinds_of_changes_are_followed_and_nobody_else_may_make_any() {
         CREATE TABLE copied (PRIMARY KEY (id)) SELECT * FROM accounts; RENAME TABLE copied TO kept;
         UPDATE accounts JOIN kept USING (id) SET accounts.balance = id, kept.balance = -id;
         CREATE TABLE many (id INT PRIMARY KEY); INSERT many SELECT seq FROM seq_1_to_510000;
+        CREATE TABLE keyless (n INT); INSERT keyless VALUES (1), (1), (2); UPDATE keyless SET n = 2 LIMIT 1; DELETE FROM keyless LIMIT 1;
         CREATE TABLE versioned (id INT PRIMARY KEY, n INT) WITH SYSTEM VERSIONING;
         INSERT versioned VALUES (1, 1), (2, 2); UPDATE versioned SET n = 3; DELETE FROM versioned WHERE id = 1;
         CREATE TABLE texts (id INT PRIMARY KEY, body LONGTEXT, size INT AS (LENGTH(body)), FULLTEXT (body));
@@ -182,7 +183,7 @@ async fn all_kinds_of_changes_are_followed_and_nobody_else_may_make_any() {
         .unwrap();
 
     let said = synod(&line("cut-over", &cluster, &old)).await.ok();
-    assert!(said.contains("accounts and 510029 rows"), "{said}");
+    assert!(said.contains("accounts and 510031 rows"), "{said}");
     assert_eq!(cluster.write("SELECT NEXTVAL(numbers), COUNT(*) FROM many").await.text(), [["4", "510000"]]);
     assert_eq!(
         ask(&mut session_on(&old).await, "SELECT status FROM mysql.event").await,
