@@ -45,4 +45,4 @@ So no snapshot grows old, a failover costs one such round, and nothing but the s
 - **`ALTER USER ... ACCOUNT LOCK` rewrites the account's whole entry,** so after one cut-over was given up, the next found a difference. The entry is now edited directly.
 - **An update of a system-versioned row got 1205 for ever,** since an event's time has whole seconds, and so lay before the row's start. Rows from `BINLOG` are now taken as logged, as are their stored generated columns.
 - `tx_read_only` also stops a replica's applier, so the way back begins by turning it off.
-- **An old server that was killed just after the cut-over had lost its `gtid_slave_pos`,** in one run of five, since it did not sync its commits. The cut-over now has it sync.
+- **An old server that was killed just after the cut-over had lost its `gtid_slave_pos`,** in one run of five, since it did not sync its commits. My first fix, `FLUSH ENGINE LOGS`, does nothing on such a server. The cut-over now turns the syncs on.

@@ -183,7 +183,8 @@ async fn all_kinds_of_changes_are_followed_and_nobody_else_may_make_any() {
         .unwrap();
 
     let said = synod(&line("cut-over", &cluster, &old)).await.ok();
-    assert!(said.contains("accounts and 510031 rows"), "{said}");
+    // The table without a key counts as one row.
+    assert!(said.contains("accounts and 510030 rows"), "{said}");
     assert_eq!(cluster.write("SELECT NEXTVAL(numbers), COUNT(*) FROM many").await.text(), [["4", "510000"]]);
     assert_eq!(
         ask(&mut session_on(&old).await, "SELECT status FROM mysql.event").await,

@@ -56,8 +56,14 @@ impl Closing {
     pub fn plan(old: &mut Client) -> Result<Self, Error> {
         old.query(SESSION)?;
         let (mut steps, mut undoing) = (Vec::new(), vec![SESSION.to_string()]);
-        // The second holds for privileged accounts too, and so for whoever logs in with this one.
-        for (variable, closed) in [("read_only", "ON"), ("tx_read_only", "ON"), ("event_scheduler", "OFF")] {
+        // The second holds for privileged accounts too, and so for whoever logs in with this one. Without the last, a crash
+        // could take the server's final commits, and its place in the cluster's binlog.
+        for (variable, closed) in [
+            ("read_only", "ON"),
+            ("tx_read_only", "ON"),
+            ("event_scheduler", "OFF"),
+            ("innodb_flush_log_at_trx_commit", "1"),
+        ] {
             let [_, now] = one_row(old, &format!("SHOW GLOBAL VARIABLES LIKE '{variable}'"))?;
             if now != "DISABLED" {
                 steps.extend((variable != "read_only").then(|| format!("SET GLOBAL {variable} = {closed}")));

@@ -183,8 +183,6 @@ fn prepare_way_back(old: &mut Client, primary: &mut Client, cluster: ClusterId) 
     old.query(&format!(
         "SET GLOBAL gtid_slave_pos = CONCAT_WS(',', NULLIF(@@gtid_binlog_pos, ''), '{gtid}')"
     ))?;
-    // A server that does not sync each commit could otherwise lose this in a crash, and its last payments too.
-    old.query("FLUSH LOCAL ENGINE LOGS")?;
     Ok(gtid)
 }
 
