@@ -3,8 +3,10 @@
 use rustix::process::Signal;
 
 use super::payments::Payments;
-use super::support::{Frozen, LONG_LEASE, Session, postmaster, setup, signal_server, start, start_with};
-use crate::support::{Cluster, Health, log, store};
+use super::support::{
+    Frozen, LONG_LEASE, Session, postmaster, setup, signal_server, sql_address, start, start_with,
+};
+use crate::support::{Cluster, Health, log, store, wait_until};
 
 fn assert_nobody_was_rebuilt(cluster: &Cluster) {
     for member in cluster.members() {
@@ -132,4 +134,27 @@ async fn a_primary_that_cannot_write_its_wal_is_not_healthy_and_is_replaced() {
     assert!(report.primary.is_none_or(|primary| primary.get() == old), "{report:?}");
     cluster.primary_other_than(old).await;
     assert_eq!(Session::on_primary(&cluster).await.run("SELECT count(*) FROM t").await, "0");
+}
+
+/// A checkpoint that is spread out may outlast every term, and each restart would then replay more than the last.
+#[tokio::test]
+async fn a_new_primary_makes_an_overdue_checkpoint_at_once() {
+    let cluster = start_with(setup(), "checkpoint_timeout = 1d\nautovacuum = off").await;
+    let successor = cluster.others(cluster.primary().await)[0];
+    let fill =
+        "CREATE TABLE t (a text); INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 40000)";
+    let session = Session::on_primary(&cluster).await;
+    session.run(fill).await;
+    // This sets the hint bits. Later, they would make enough WAL to hurry the checkpoint anyway.
+    session.run("SELECT count(*) FROM t").await;
+    let admin = Session::of_admin(&cluster, sql_address(&cluster, successor)).await;
+    admin.run("ALTER SYSTEM SET max_wal_size = '32MB'").await;
+    admin.run("SELECT pg_reload_conf()").await;
+    wait_until("a switchover", async || {
+        cluster.synod(&format!("switchover --to {successor}")).await.code == Some(0)
+    })
+    .await;
+    let admin = Session::of_admin(&cluster, sql_address(&cluster, successor)).await;
+    let is_recent = "SELECT pg_current_wal_lsn() - redo_lsn < 32e6 FROM pg_control_checkpoint()";
+    wait_until("a checkpoint", async || admin.run(is_recent).await == "t").await;
 }

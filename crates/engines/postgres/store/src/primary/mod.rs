@@ -1,6 +1,7 @@
 //! One term as primary: promotes the server, sequences what its tap sends, and tells it what is chosen.
 
 mod intake;
+mod overdue;
 mod sequencer;
 
 use std::sync::Arc;
@@ -51,6 +52,12 @@ impl WalTerm {
         shared.instance.server.memory().begin_term(epoch, end.lsn);
         let for_intake = shared.clone();
         shared.instance.spawn("intake", move |_| intake::run(&for_intake));
+        shared.instance.spawn("checkpoint", |instance| {
+            if let Err(error) = overdue::hurry_checkpoint(&instance.server) {
+                tracing::warn!("the first checkpoint of this term is left to PostgreSQL: {error}");
+            }
+            Ok(())
+        });
         Self(shared)
     }
 
