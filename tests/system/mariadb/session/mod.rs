@@ -5,5 +5,6 @@ mod hidden_aborts;
 mod id_owners;
 mod ids;
 mod kills;
+mod reordering;
 mod row_waits;
 mod sessions;

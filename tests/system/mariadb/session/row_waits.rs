@@ -6,14 +6,14 @@ use crate::mariadb::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, wait_until};
 
 /// Sends `sql`, and returns once it waits where InnoDB's tables of locks show it.
-async fn begin_wait(cluster: &Cluster, session: &mut Connection, sql: &str) {
+pub async fn begin_wait(cluster: &Cluster, session: &mut Connection, sql: &str) {
     session.send(sql);
     session.flush().await.unwrap();
     let waits = "SHOW STATUS LIKE 'Innodb_row_lock_current_waits'";
     wait_until("its wait", async || as_owner(cluster, 1, waits).await.ok().ends_with("\t1\n")).await;
 }
 
-async fn outcome(session: &mut Connection) -> Option<u16> {
+pub async fn outcome(session: &mut Connection) -> Option<u16> {
     session.receive().await.unwrap().error.map(|it| it.code)
 }
 

@@ -1,12 +1,14 @@
 //! Decides when a transaction may run, and when it may ask InnoDB for a row.
 //!
 //! [`permits`] keep hundreds from running at once, and [`lanes`] keep them from waiting inside InnoDB for one row. Both work
-//! from what the server asks of InnoDB, and so serve SQL of any shape.
+//! from what the server asks of InnoDB, and so serve SQL of any shape. [`reordering`] shortens the time for which
+//! a request of plain statements holds a hot row.
 //!
 //! All of this is advice. InnoDB still takes every lock, and every wait here ends by itself.
 
 mod lanes;
 mod permits;
+pub mod reordering;
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
@@ -44,6 +46,10 @@ pub fn admit(thread: &Thread, step: Locking) {
     OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
         Locking::Begins if std::mem::replace(is_admitted, true) => {}
         Locking::Begins => *permit = Some(PERMITS.take()),
+        // It keeps its permit, since each waiter of this kind holds all of its cooler rows.
+        Locking::Wants { index, key } if thread.is_reordered() => {
+            LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
+        }
         Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
             *permit = None;
             !thread.is_interrupted()
@@ -76,6 +82,7 @@ pub fn observe(thread: &Thread, event: Event) {
         Event::StatementEnded { ends_request: true, .. } | Event::Reset | Event::Disconnected => {
             end_transaction()
         }
+        Event::Connected => reordering::forget(),
         _ => {}
     }
 }

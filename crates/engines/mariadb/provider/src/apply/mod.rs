@@ -5,7 +5,7 @@ pub mod fulltext;
 pub mod queue;
 mod regrouping;
 pub mod replay;
-mod table_keys;
+pub mod table_keys;
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};

@@ -218,6 +218,9 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         if lock != libc::F_UNLCK && crate::schema::sequence_defaults::refuse_use(&thread, table) {
             return FAILED;
         }
+        if lock != libc::F_UNLCK && !crate::session::reordering::may_lock_table(&thread) {
+            return FAILED;
+        }
         if lock != libc::F_UNLCK && !crate::session::locking_reads::is_allowed(&thread) {
             return FAILED;
         }

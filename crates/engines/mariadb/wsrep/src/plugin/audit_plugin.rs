@@ -80,6 +80,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             }
             (GENERAL, ERROR) => {
                 crate::schema::table_cache::note_error(&thread);
+                crate::session::reordering::note_kill(&thread);
                 // An error's event has its message in place of a command.
                 if thread.interruption() == event.error as u32 {
                     cleared::note(&thread, event.error as u32, command().to_string_lossy().into());

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
+use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATUS, TRANSPORT_WORDS};
 use crate::sys::process::guarded;
@@ -26,7 +27,7 @@ const OK_OF_BATCH: u32 = 3;
 
 thread_local! {
     /// Whether the current request's answers wait for its last, and those that do.
-    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    pub(super) static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
     static COLLECTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
     static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
@@ -49,16 +50,17 @@ pub(crate) fn watch(thread: &Thread) {
     let pairs: [(Write, Write); 2] =
         [(symbols().vio_write, write_plain), (symbols().vio_ssl_write, write_tls)];
     // SAFETY: that is the session's `Vio`.
-    let is_replaced = pairs.into_iter().any(|(own, ours)| unsafe { replace_write(transport, own, ours) });
+    let is_replaced = pairs.into_iter().any(|(own, ours)| unsafe { replace_function(transport, own, ours) });
     assert!(is_replaced, "a session writes with `vio_write` or `vio_ssl_write`");
     WATCHED.set(transport);
     IS_COLLECTING.set(false);
     COLLECTED.take();
+    reordering::forget();
 }
 
 /// # Safety
 /// `transport` must be the `Vio` of this thread's session.
-unsafe fn replace_write(transport: Opaque, old: Write, new: Write) -> bool {
+pub(crate) unsafe fn replace_function(transport: Opaque, old: Write, new: Write) -> bool {
     // SAFETY: the words are within the `Vio`, and one is replaced only if it holds a function of the same type.
     unsafe {
         let mut words = (0..TRANSPORT_WORDS).map(|place| transport.cast::<usize>().add(place));
@@ -72,7 +74,7 @@ unsafe fn replace_write(transport: Opaque, old: Write, new: Write) -> bool {
 /// `transport` must be the `Vio` of this thread's session.
 pub(crate) unsafe fn greet_as_read_only(transport: Opaque) {
     // SAFETY: the caller vouches for it.
-    unsafe { replace_write(transport, symbols().vio_write, write_greeting) };
+    unsafe { replace_function(transport, symbols().vio_write, write_greeting) };
 }
 
 unsafe extern "C" fn write_greeting(transport: Opaque, bytes: *const u8, length: usize) -> isize {
@@ -81,7 +83,7 @@ unsafe extern "C" fn write_greeting(transport: Opaque, bytes: *const u8, length:
     const FLAG: (usize, u8) = (18, 1 << 5);
     // SAFETY: the server's arguments are passed on, with a copy of its bytes.
     guarded(|| unsafe {
-        replace_write(transport, write_greeting, symbols().vio_write);
+        replace_function(transport, write_greeting, symbols().vio_write);
         let mut packet = crate::sys::abi::slice(bytes, length).to_vec();
         let version_end = (HEADER_BYTES..length).find(|&at| packet[at] == 0);
         version_end.and_then(|end| packet.get_mut(end + FLAG.0)).into_iter().for_each(|it| *it |= FLAG.1);
@@ -115,12 +117,17 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     let mut collected = COLLECTED.take();
     if IS_COLLECTING.get() && !is_last && collected.len() + length <= MAX_COLLECTED_BYTES {
         collected.extend(answer);
+        reordering::note_answer(&thread, answer, &mut collected);
         COLLECTED.set(collected);
         return length as isize;
     }
     IS_COLLECTING.set(IS_COLLECTING.get() && !is_last);
     JUDGED_BYTES.set(plain_length(&thread, answer));
-    let may_send = (calls().may_send)(&thread, is_last) && (!is_last || (calls().may_answer)(&thread));
+    // SAFETY: this is the session's own `Vio`.
+    let fate = unsafe { reordering::judge(&thread, transport, is_last) };
+    let may_send = fate == Fate::Sent
+        && (calls().may_send)(&thread, is_last)
+        && (!is_last || (calls().may_answer)(&thread));
     let write_whole = |mut rest: &[u8]| {
         while !rest.is_empty() {
             // SAFETY: the length is that of the bytes.
@@ -133,6 +140,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
         Some(length as isize)
     };
     let written = match STAND_IN.take() {
+        _ if fate == Fate::Dropped => Some(length as isize),
         _ if !may_send => None,
         Some(stand_in) => write_whole(&stand_in),
         None if collected.is_empty() => Some(write()),

@@ -10,14 +10,17 @@
 //! - A transaction may hold a lock that no lane knows of, such as that of a foreign key or of another index. So it sleeps only
 //!   after it has seen somebody else have the row, which shows that it is not in their way.
 //! - If the row does not change hands, a waiter takes the baton from the slow holder, and waits in InnoDB.
+//!
+//! A [reordered](super::reordering) request cannot wait in InnoDB, and so has [other rules](reordered).
 
+mod reordered;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -28,7 +31,7 @@ use crate::park::spin_for;
 const BUCKETS: usize = 4096;
 
 /// A transaction's further rows have no lanes.
-const MAX_ROWS: usize = 16;
+const MAX_ROWS: usize = wsrep::MAX_REORDERED;
 
 /// The longest that a waiter spins. It does not begin if the row is usually held for longer.
 const SPIN: Duration = Duration::from_micros(500);
@@ -83,6 +86,8 @@ struct Handle {
     thread: Thread,
     is_urgent: AtomicBool,
     is_asleep: AtomicBool,
+    /// The row for which it waits, here or in InnoDB, or 0.
+    wanted: AtomicU64,
 }
 
 /// One thread's part in the lanes.
@@ -97,7 +102,12 @@ pub struct Runner {
 
 impl Default for Runner {
     fn default() -> Self {
-        let handle = Handle { thread: thread::current(), is_urgent: false.into(), is_asleep: false.into() };
+        let handle = Handle {
+            thread: thread::current(),
+            is_urgent: false.into(),
+            is_asleep: false.into(),
+            wanted: 0.into(),
+        };
         Self { handle: handle.into(), rows: Vec::new(), is_searching: false, to_wake: Vec::new() }
     }
 }
@@ -115,6 +125,35 @@ impl Handle {
         if self.is_asleep.load(SeqCst) {
             self.thread.unpark();
         }
+    }
+}
+
+impl Lane {
+    /// Finds a waiter in the queue, and moves an urgent one ahead of those that are not.
+    fn place_of(&mut self, waiter: &Arc<Handle>, is_urgent: bool) -> usize {
+        let mut place = self.queue.iter().position(|it| it.is(waiter)).expect("only it leaves the queue");
+        if is_urgent {
+            self.queue.remove(place);
+            place = self.queue.iter().take(place).take_while(|it| it.is_urgent()).count();
+            self.queue.insert(place, waiter.clone());
+        }
+        place
+    }
+
+    /// Rather than leave the row idle, a waiter overtakes those who have yet to wake.
+    fn is_next(&self, place: usize) -> bool {
+        self.queue.iter().take(place.min(4)).all(|it| it.is_asleep.load(Relaxed))
+    }
+
+    fn give_baton(&mut self, place: usize) {
+        self.baton =
+            self.queue.remove(place).inspect(|it| _ = it.is_urgent.fetch_or(!self.queue.is_empty(), SeqCst));
+    }
+
+    /// Makes those urgent for whom the queue waits. Gives the ones that were not, which must be woken.
+    fn urge(&self) -> [Option<Arc<Handle>>; 2] {
+        let ahead = [self.baton.as_ref(), self.owner.as_ref().map(|it| &it.0)];
+        ahead.map(|it| it.filter(|it| !it.is_urgent() && !it.is_urgent.swap(true, SeqCst)).cloned())
     }
 }
 
@@ -144,18 +183,28 @@ impl Lanes {
 
     /// Waits until the runner should ask InnoDB for `row`. `may_sleep` is asked before each sleep.
     pub fn enter(&self, runner: &mut Runner, row: u64, may_sleep: impl FnMut() -> bool) {
+        if let Some(lanes) = self.join(runner, row) {
+            self.wait_for_baton(lanes, &runner.handle, row, may_sleep);
+        }
+    }
+
+    /// Gives the row's bucket if the runner has had to queue.
+    fn join(&self, runner: &mut Runner, row: u64) -> Option<MutexGuard<'_, Vec<Lane>>> {
         if runner.rows.len() == MAX_ROWS || runner.rows.contains(&row) {
-            return;
+            return None;
         }
         runner.rows.push(row);
         runner.is_searching = true;
         let (me, mut lanes) = (&runner.handle, self.bucket(row).lock());
         let Some(lane) = lanes.iter_mut().find(|lane| lane.row == row) else {
-            return lanes.push(Lane { row, users: 1, baton: Some(me.clone()), ..Lane::default() });
+            lanes.push(Lane { row, users: 1, baton: Some(me.clone()), ..Lane::default() });
+            return None;
         };
         lane.users += 1;
         lane.queue.push_back(me.clone());
-        self.wait_for_baton(lanes, me, row, may_sleep);
+        me.wanted.store(row, SeqCst);
+        super::reordering::note_wait();
+        Some(lanes)
     }
 
     fn wait_for_baton<'a>(
@@ -171,29 +220,17 @@ impl Lanes {
         let mut spin_until = arrived + SPIN;
         loop {
             let lane = find(&mut lanes, row);
-            let mut place = lane.queue.iter().position(|it| it.is(me)).expect("only it leaves the queue");
             let is_urgent = me.is_urgent();
-            if is_urgent {
-                lane.queue.remove(place);
-                place = lane.queue.iter().take(place).take_while(|it| it.is_urgent()).count();
-                lane.queue.insert(place, me.clone());
-            }
+            let place = lane.place_of(me, is_urgent);
             is_out_of_the_way |= lane.owner.is_some() || lane.releases != patience.releases;
             let must_stay_awake = is_urgent || !is_out_of_the_way;
-            // Rather than leave the row idle, it overtakes those who have yet to wake.
-            let is_next = || lane.queue.iter().take(place.min(4)).all(|it| it.is_asleep.load(Relaxed));
-            let is_its_turn = lane.baton.is_none() && (is_tired || is_next());
+            let is_its_turn = lane.baton.is_none() && (is_tired || lane.is_next(place));
             let is_near = place < AWAKE || must_stay_awake;
             let spins = !is_tired && (lane.baton.is_none() || is_near && lane.usual_hold < SPIN);
             if is_its_turn || gives_up || patience.is_over(lane.releases) || (must_stay_awake && !spins) {
-                lane.queue.remove(place);
-                lane.baton = Some(me.clone());
-                me.is_urgent.fetch_or(!lane.queue.is_empty(), SeqCst);
-                return;
+                return lane.give_baton(place);
             }
-            let ahead = [lane.baton.as_ref(), lane.owner.as_ref().map(|it| &it.0)];
-            let urged =
-                ahead.map(|it| it.filter(|it| !it.is_urgent() && !it.is_urgent.swap(true, SeqCst)).cloned());
+            let urged = lane.urge();
             let changes = bucket.changes.load(Relaxed);
             me.is_asleep.store(!spins, SeqCst);
             drop(lanes);
@@ -229,6 +266,7 @@ impl Lanes {
         let Some(&row) = runner.rows.last().filter(|_| std::mem::take(&mut runner.is_searching)) else {
             return;
         };
+        runner.handle.wanted.store(0, Relaxed);
         if has_row {
             let bucket = self.bucket(row);
             let mut lanes = bucket.lock();

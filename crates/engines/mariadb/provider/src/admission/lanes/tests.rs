@@ -112,3 +112,21 @@ fn a_wait_ends_at_either_limit_and_at_a_kill() {
         lanes.enter(&mut waiter, 7, || panic!("it is about to sleep"));
     }
 }
+
+#[test]
+fn a_reordered_request_gives_way_in_a_circle() {
+    let lanes = &lanes_without_timeouts(1);
+    let mut holder = lanes.lock(&[1]);
+    thread::scope(|threads| {
+        threads.spawn(|| {
+            let mut reordered = lanes.lock(&[2]);
+            lanes.enter_without_innodb(&mut reordered, 1, || true);
+            lanes.note_search(&mut reordered, false);
+            lanes.leave(&mut reordered);
+        });
+        lanes.wait_for_sleepers(1, 1);
+        lanes.enter(&mut holder, 2, || true);
+    });
+    lanes.leave(&mut holder);
+    assert!(lanes.is_empty());
+}

@@ -1,0 +1,73 @@
+//! The wait of a reordered request, whose statement fails if it finds its row locked in InnoDB.
+//!
+//! Such a request takes its rows in another order than its client has, so it can meet a transaction that comes the other way. It
+//! looks for that circle itself, and then gives way by going on without the baton. Otherwise it stays until the row is free,
+//! even if it is urgent.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::{Handle, Lanes, Patience, Runner, SPIN, find};
+
+/// So many at the front of a queue may spin. These holders are done several times faster than a thread wakes.
+const AWAKE: usize = 4;
+
+/// Nobody wakes a waiter that is urgent already, so it looks for a circle after this long, and then ever more seldom.
+const RECHECK: Duration = Duration::from_millis(1);
+
+/// A longer circle ends when the row has stood still for too long, as does one through a lock that no lane knows of.
+const LONGEST_CIRCLE: usize = 8;
+
+impl Lanes {
+    /// Waits until `row` is free, or the runner should give up. `may_sleep` is asked before each sleep.
+    pub fn enter_without_innodb(&self, runner: &mut Runner, row: u64, mut may_sleep: impl FnMut() -> bool) {
+        let Some(mut lanes) = self.join(runner, row) else { return };
+        let (me, bucket, arrived) = (&runner.handle, self.bucket(row), Instant::now());
+        let mut patience = Patience::new(self.limits, arrived, find(&mut lanes, row).releases);
+        let (mut is_tired, mut gives_up) = (false, false);
+        loop {
+            let (lane, is_urgent) = (find(&mut lanes, row), me.is_urgent());
+            let place = lane.place_of(me, is_urgent);
+            let is_free = lane.baton.is_none() && lane.owner.is_none();
+            if is_free && (is_tired || gives_up || lane.is_next(place)) {
+                return lane.give_baton(place);
+            }
+            if gives_up || patience.is_over(lane.releases) {
+                return drop(lane.queue.remove(place));
+            }
+            let spins = !is_tired && (is_free || place < AWAKE && lane.usual_hold < SPIN);
+            let (urged, changes) = (lane.urge(), bucket.changes.load(Relaxed));
+            me.is_asleep.store(!spins, SeqCst);
+            drop(lanes);
+            urged.iter().flatten().for_each(|it| it.wake());
+            let has_news = || bucket.changes.load(Relaxed) != changes || me.is_urgent() != is_urgent;
+            if (is_urgent && self.leads_back(row, me)) || !(spins || may_sleep()) {
+                gives_up = true;
+            } else if spins {
+                is_tired = !self.spin(Instant::now() + SPIN, has_news);
+            } else if !has_news() {
+                let limit = patience.next_check.saturating_duration_since(Instant::now());
+                thread::park_timeout(if is_urgent {
+                    limit.min(arrived.elapsed().max(RECHECK))
+                } else {
+                    limit
+                });
+                // It spins again only if the row has moved.
+                is_tired = !has_news();
+            }
+            me.is_asleep.store(false, SeqCst);
+            lanes = bucket.lock();
+        }
+    }
+
+    /// Whether the owner of `row` waits for `me`, perhaps through others.
+    fn leads_back(&self, row: u64, me: &Arc<Handle>) -> bool {
+        let owner_of =
+            |row| Some(self.bucket(row).lock().iter().find(|it| it.row == row)?.owner.as_ref()?.0.clone());
+        let next =
+            |owner: &Arc<Handle>| Some(owner.wanted.load(SeqCst)).filter(|&row| row != 0).and_then(owner_of);
+        std::iter::successors(owner_of(row), next).take(LONGEST_CIRCLE).any(|it| it.is(me))
+    }
+}
