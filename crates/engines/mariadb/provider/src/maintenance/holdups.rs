@@ -7,10 +7,15 @@ use synod_runtime::{Holdup, HoldupCause, Role};
 use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
+use crate::park::wait_up_to;
 use crate::state::ProviderState;
 
 /// Looks are a second apart, so a cause that is this old has been seen twice, and has begun less than 3 s ago.
 const REPORT_AFTER: Duration = Duration::from_millis(1500);
+
+/// The search for a waiter stops all of InnoDB's locking for a moment. It is left out if anything commits within this time,
+/// since its finding would then be void.
+const STANDSTILL: Duration = Duration::from_millis(20);
 
 const SETTINGS: &str =
     "SELECT @@global.read_only <> 0 OR @@global.wsrep_reject_queries <> 'NONE', @@global.max_connections";
@@ -61,11 +66,16 @@ impl Holdups {
 fn find_cause(provider: &ProviderState, sql: &mut Sql) -> Result<Option<HoldupCause>, SqlError> {
     let settings = sql.cells(SETTINGS)?;
     let limit = settings[1].parse().unwrap_or(usize::MAX).min(provider.config.store.max_connections);
+    let stands_still = || {
+        let position = provider.order.position();
+        wait_up_to(STANDSTILL, || provider.order.position() != position);
+        provider.order.position() == position
+    };
     // That query needs a temporary file. A full disk must not end the SQL thread's round, and with it the primary's term.
     let mut has_waiter = || sql.query(WAITING).is_ok_and(|rows| !rows.is_empty());
     Ok(if settings[0] == "1" {
         Some(HoldupCause::Setting)
-    } else if !provider.sessions.matching(|it| it.is_busy()).is_empty() && has_waiter() {
+    } else if !provider.sessions.matching(|it| it.is_busy()).is_empty() && stands_still() && has_waiter() {
         Some(HoldupCause::Lock)
     } else {
         // The last hundredth may be kept for administrators.
