@@ -191,6 +191,24 @@ async fn a_reordered_request_keeps_its_id_and_hears_of_kills_and_schema_changes(
     assert_eq!(counts(&cluster).await - before, REPEATED);
 }
 
+/// Every payment begins with account 1, so its holder is the only one who can have account 2.
+#[tokio::test]
+async fn a_statement_that_waits_for_no_row_finds_none_locked_out_of_order() {
+    for option in ["NOWAIT", "SKIP LOCKED"] {
+        let cluster = with_hot_account().await;
+        let (mut payer, mut holder) = (cluster.connect(1).await, cluster.connect(1).await);
+        holder.query(format!("BEGIN; {HOT}")).await.unwrap();
+        payer.send(format!("BEGIN; {HOT}; {COLD}; COMMIT"));
+        payer.flush().await.unwrap();
+        // The request has account 2 for only 50 ms. On a slow machine this may miss those, and then shows nothing.
+        let read = format!("DO SLEEP(0.02); SELECT COUNT(*) FROM accounts WHERE id = 2 FOR UPDATE {option}");
+        assert_eq!(ask(&mut holder, &read).await, "1");
+        holder.query("COMMIT").await.unwrap();
+        assert_eq!(outcome(&mut payer).await, None);
+        assert_alike(&cluster, "DO 0", &format!("BEGIN; {HOT}; {COLD}; COMMIT"), UNTOUCHED).await;
+    }
+}
+
 /// Every payment begins with account 1, so the clients may take the others in any order.
 #[tokio::test]
 async fn payments_that_cannot_deadlock_do_not_when_some_are_reordered() {

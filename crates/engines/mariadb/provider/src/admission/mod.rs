@@ -54,6 +54,7 @@ pub fn admit(thread: &Thread, step: Locking) {
             *permit = None;
             !thread.is_interrupted()
         }),
+        Locking::Probes => reordering::pause(),
         Locking::Searched { has_row } => LANES.note_search(runner, has_row),
     });
 }

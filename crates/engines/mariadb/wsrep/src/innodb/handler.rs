@@ -201,6 +201,7 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
                 snapshot::note_position(position);
             }
             skip_locked::note_lock(&thread, wanted);
+            row_locks::note_lock(&thread, wanted);
             crate::session::locking_reads::note_lock(&thread, wanted);
             crate::workarounds::reopening::note_lock();
             rest

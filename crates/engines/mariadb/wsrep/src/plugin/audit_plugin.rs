@@ -121,6 +121,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             }
             (CONNECTION, DISCONNECT) => {
                 interruptions::forget(&thread);
+                crate::session::reordering::forget();
                 Event::Disconnected
             }
             (CONNECTION, CHANGE_USER) => {

@@ -155,7 +155,7 @@ impl Thread {
     }
 }
 
-/// The thread has a new session.
+/// The thread's session has ended, or it has a new one.
 pub(crate) fn forget() {
     STAGE.take();
     INPUT.take();

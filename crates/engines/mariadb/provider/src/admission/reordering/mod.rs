@@ -5,6 +5,7 @@
 //! on the way, the request is [rolled back and run as it came](wsrep::Reordering).
 
 mod heat;
+mod pauses;
 mod plan;
 mod statements;
 mod tables;
@@ -16,6 +17,7 @@ use std::cell::Cell;
 use wsrep::{MAX_REORDERED, Reordering, Thread, TrialEvent};
 
 pub use self::heat::note_wait;
+pub use self::pauses::pause;
 use self::plan::Step;
 use crate::session::{self, confirmation};
 use crate::state::ProviderState;
@@ -59,11 +61,18 @@ pub fn begin_request(provider: &'static ProviderState, thread: &Thread) {
         steps.unzip()
     });
     let order = plan::order(&steps);
-    if !order.is_empty() && (steps[0].is_begin() || !thread.is_autocommitting()) {
+    if !order.is_empty()
+        && (steps[0].is_begin() || !thread.is_autocommitting())
+        && let Some(running) = pauses::Running::begin()
+    {
         session::with(thread, |local| local.id.put_aside());
         statements.truncate(order.len());
         provider.counters.reordered.inc();
-        let is_current = Box::new(move || provider.catalog().last_change() == version.0);
+        let is_current = Box::new(move || {
+            // The trial owns this until it has succeeded, or is rolled back.
+            let _running = &running;
+            provider.catalog().last_change() == version.0
+        });
         thread.reorder(Reordering { statements, order, is_current, observe });
     }
 }
