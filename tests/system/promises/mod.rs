@@ -17,6 +17,7 @@ mod lost_outcomes;
 mod old_disks;
 mod old_voters;
 mod older_folders;
+mod orderly_reboots;
 mod reads;
 mod rebuild;
 mod store_disk;

@@ -50,7 +50,7 @@ pub use outcome::{Outcome, TurnedAway};
 pub use readiness::{Pace, Readiness};
 pub use ruling::{Ruling, Rulings, Void, Voids};
 pub use space::{DiskSpace, Headroom};
-pub use state::{Durable, Mark, Recovered, Witness, Write};
+pub use state::{Durable, Mark, OrderlyStop, Recovered, Token, Witness, Write};
 pub use symptom::Symptom;
 pub use throttle::{NotAdmitted, Throttle};
 pub use timestamp::{CommitClock, Timestamp};

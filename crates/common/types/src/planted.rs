@@ -43,6 +43,12 @@ pub enum Bug {
     SoleVoterTrustsItself,
     /// Trim as if a log-only voter had a store that has flushed everything.
     LogOnlyHasFlushed,
+    /// Return the token of an orderly stop to every later start, and not only to the first.
+    TokenSpentTwice,
+    /// Let a restart that has a receipt vote without spending its tokens.
+    TokenKeptByRestart,
+    /// Let a disk that an operator has vouched for vote without spending its tokens.
+    TokenKeptByVouch,
 }
 
 #[cfg(feature = "planted")]

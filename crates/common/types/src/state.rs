@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
-use crate::{Base, Entry, Epoch, Generation, Incarnation, MemberId, NodeId, Slot};
+use crate::{Base, Entry, Epoch, Generation, Incarnation, Level, MemberId, NodeId, Slot};
 
 /// How far a node has got: its promise, and a slot that it holds under that promise. Marks compare in that
 /// order. A disk that is below a mark which it once announced has been rolled back.
@@ -36,6 +36,33 @@ pub struct Witness {
     pub old: bool,
 }
 
+/// What a voter gives a peer that stops in order. It returns the token to that peer's next start, and to no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Token {
+    /// The voter that issued it.
+    pub issuer: NodeId,
+    /// The nonce of the issuer's boot.
+    pub nonce: u64,
+    /// Counts the tokens of that boot.
+    pub serial: u64,
+}
+
+/// What a node saves last, if it stops in order while no voter is to spare.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OrderlyStop {
+    /// The node that stopped. A later incarnation of the disk has no use for the tokens.
+    pub node: NodeId,
+    /// Their issuers and that node are a majority of the voters.
+    pub tokens: Vec<Token>,
+    /// The last epoch and slot of its log, once the stop is complete.
+    pub log: Option<(Epoch, Slot)>,
+}
+
+impl OrderlyStop {
+    /// The level from which tokens are asked for.
+    pub const LEVEL: Level = Level(4);
+}
+
 /// All that a log node keeps on disk beside its entries. It is saved atomically.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Durable {
@@ -54,6 +81,9 @@ pub struct Durable {
     /// The only generation that this node talks to. It is later than the membership's until a forced recovery is done.
     #[serde(default, with = "Added::<651, 4>")]
     pub generation: Generation,
+    /// The last orderly stop, until a later start has spent its tokens.
+    #[serde(default, with = "Added::<1510, 4>")]
+    pub orderly_stop: Option<OrderlyStop>,
 }
 
 impl Durable {
@@ -67,6 +97,7 @@ impl Durable {
             generation: base.membership.generation(),
             base,
             witnesses: Vec::new(),
+            orderly_stop: None,
         }
     }
 

@@ -109,6 +109,12 @@ impl Client {
         self.carry_out(Question::Vouch).await
     }
 
+    /// As [`vouch`](Self::vouch), and also says that the `fenced` members' log nodes are not running. So this one need not
+    /// hear from them, though they are its [token issuers](crate::Status::token_issuers).
+    pub async fn vouch_fenced(&self, fenced: Vec<MemberId>) -> Result<View, Error> {
+        self.carry_out(Question::VouchFenced(fenced)).await
+    }
+
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].
     pub async fn survivor(&self) -> Result<Survivor, Error> {
         match self.ask(&Question::Survivor).await? {

@@ -191,6 +191,8 @@ pub enum Question {
     Vouch,
     Confirmation,
     Enter(Generation),
+    /// As `Vouch`, and says that these members' log nodes are not running.
+    VouchFenced(Vec<MemberId>),
 }
 
 impl Question {
@@ -198,9 +200,12 @@ impl Question {
     /// so it may not even look up an outcome, which can abort a transaction.
     pub fn permits(&self, caller: Identity) -> bool {
         match self {
-            Self::Order(_) | Self::Force { .. } | Self::Enter(_) | Self::CheckLog { .. } | Self::Vouch => {
-                caller == Identity::Admin
-            }
+            Self::Order(_)
+            | Self::Force { .. }
+            | Self::Enter(_)
+            | Self::CheckLog { .. }
+            | Self::Vouch
+            | Self::VouchFenced(_) => caller == Identity::Admin,
             Self::Confirm | Self::Confirmation | Self::Outline => true,
             Self::ClosedAt { .. }
             | Self::Outcome { .. }

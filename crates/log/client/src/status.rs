@@ -133,6 +133,9 @@ pub struct Status {
     /// Whether it leads, and clients cannot reach its primary.
     #[serde(default, with = "Added::<812>")]
     pub is_out_of_reach: bool,
+    /// If it stopped in order while no voter was to spare: the voters that were up. It must hear from them.
+    #[serde(default, with = "Added::<1512>")]
+    pub token_issuers: Vec<NodeId>,
 }
 
 impl Status {

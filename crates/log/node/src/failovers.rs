@@ -94,7 +94,9 @@ impl Failovers {
             // A leader polls at every heartbeat. One that has not done so for this long was itself the trouble,
             // whatever it found when it woke.
             _ if now - self.observed_at > self.validity / 2 => Cause::LogNodeStalled,
-            Reason::Released | Reason::NotHandedOver => term.asked.unwrap_or(Cause::Released),
+            Reason::Released | Reason::NotHandedOver | Reason::Stopping => {
+                term.asked.unwrap_or(Cause::Released)
+            }
             Reason::NotRenewed => Cause::StoreSilent,
             Reason::StoreGone => Cause::StoreGone,
             Reason::NoMajority => Cause::NoMajority,

@@ -75,6 +75,11 @@ impl Config {
         2 * self.heartbeat()
     }
 
+    /// How long a node that stops in order waits for a majority's tokens.
+    pub fn stop_timeout(&self) -> Duration {
+        self.liveness_timeout().max(Duration::from_secs(1))
+    }
+
     /// The delay between one candidate and the next in rank. It is long enough for one election.
     pub(crate) fn stagger(&self) -> Duration {
         self.lease / 25

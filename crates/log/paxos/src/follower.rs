@@ -244,6 +244,7 @@ impl Core {
             }
             self.local.out.push(Output::Skipped { after: keep, through: base.slot });
             self.local.retained.skip_to(base.slot);
+            self.local.issued.cancel_all();
             self.local.timeline = Timeline::new(now, base.tip.position);
             self.local.log = Log::new(base);
             let durable = self.local.state_to_save(now);

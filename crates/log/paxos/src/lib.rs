@@ -135,7 +135,7 @@
 //! | sick members, and who takes over | `health`, `leader::diagnosis`, `leader::succession` |
 //! | who is ready to, and slowing the primary until one is | `timeline`, `leader::readiness` |
 //! | members, copies and trimming | `leader::membership`, `leader::copies`, `retention` |
-//! | old disks | `witness`, `election::survey` |
+//! | old disks | `witness`, `election::survey`, `tokens` |
 //! | going on without a majority, which is outside Paxos | `election::force` |
 //!
 //! # Sources
@@ -170,6 +170,7 @@ mod state;
 mod status;
 mod store;
 mod timeline;
+mod tokens;
 mod witness;
 
 pub use config::{Config, Time};

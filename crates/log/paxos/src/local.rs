@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use synod_types::{Durable, Epoch, Generation, Headroom, MemberId, Slot, Symptom, Witness, Write};
+use synod_types::{
+    Durable, Epoch, Generation, Headroom, MemberId, OrderlyStop, Slot, Symptom, Witness, Write,
+};
 
 use crate::confirm::PendingReads;
 use crate::disk::Disk;
@@ -16,6 +18,7 @@ use crate::log::Log;
 use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::timeline::Timeline;
+use crate::tokens::IssuedTokens;
 use crate::witness::Witnesses;
 use crate::{Config, Envelope, Event, Message, Output, Time, WriteId};
 
@@ -37,6 +40,9 @@ pub(crate) struct Local {
     pub removal_saved: WriteId,
     pub leader_lease: LeaderLease,
     pub witnesses: Witnesses,
+    /// The tokens that this node holds, from its stop until the end of its next survey.
+    pub orderly_stop: Option<OrderlyStop>,
+    pub issued: IssuedTokens,
     pub store: LocalStore,
     pub timeline: Timeline,
     pub reads: PendingReads,
@@ -113,6 +119,9 @@ impl Local {
     /// Marks every entry up to `slot` as chosen, and outputs each in order.
     pub fn choose_through(&mut self, now: Time, slot: Slot) {
         let was_removing = self.log.leaving().is_some();
+        if self.log.is_changing_voters() {
+            self.issued.cancel_all();
+        }
         while self.log.chosen() < slot {
             let entry = self.log.choose_next();
             self.saved.bytes_since += entry.bytes();
@@ -151,6 +160,7 @@ impl Local {
             base,
             witnesses,
             generation: self.generation,
+            orderly_stop: self.orderly_stop.clone(),
         })
     }
 

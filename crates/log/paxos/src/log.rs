@@ -84,6 +84,12 @@ impl Log {
         self.change.is_some()
     }
 
+    /// Whether any unchosen record gives or takes a vote.
+    pub fn is_changing_voters(&self) -> bool {
+        let changes_voters = |entry: &Entry| matches!(&entry.record, Record::Membership(next) if !next.voters().eq(self.base.membership.voters()));
+        self.is_changing_membership() && self.unchosen().any(changes_voters)
+    }
+
     /// The voter that an unchosen record removes, if any.
     pub fn leaving(&self) -> Option<MemberId> {
         self.change.as_ref()?.leaving

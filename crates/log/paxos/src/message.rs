@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use synod_types::codec::Added;
 use synod_types::{
-    Base, Checksum, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Symptom, Witness,
+    Base, Checksum, Entry, Epoch, Headroom, MemberId, Membership, NodeId, Position, Slot, Symptom, Token,
+    Witness,
 };
 
 use crate::{Retention, StoreProgress, Ticket, Vitals};
@@ -56,7 +57,15 @@ pub enum Message {
     /// Asks for the receiver's promise and log, because the sender's own disk may be old.
     Survey,
     /// Answers a survey. `unverified` is set if the sender's own survey is not over.
-    Surveyed { nonce: u64, promised: Epoch, summary: LogSummary, unverified: bool },
+    Surveyed {
+        nonce: u64,
+        promised: Epoch,
+        summary: LogSummary,
+        unverified: bool,
+        /// The token of the receiver's orderly stop, if this is its first start since.
+        #[serde(default, with = "Added::<1511>")]
+        token: Option<Token>,
+    },
     /// Paxos's phase 2a: the leader asks a follower to accept entries.
     Accept(Accept),
     /// The leader extends its lease at a follower, and starts a round that confirms strong reads.
@@ -86,6 +95,10 @@ pub enum Message {
     Pong { round: u64 },
     /// The sender has promised `epoch`, but its disk is slow to save that. It is not a vote.
     Promising { epoch: Epoch },
+    /// The sender stops in order, and asks for a token. `voters` are those of its log. It is sent from level 4 on.
+    Stopping { voters: Vec<NodeId> },
+    /// Answers `Stopping`.
+    Token { nonce: u64, token: Token },
 }
 
 impl Message {

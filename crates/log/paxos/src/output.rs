@@ -55,6 +55,8 @@ pub enum Reason {
     OldDisk,
     #[error("this node stands for a new epoch")]
     NewElection,
+    #[error("this node is stopping")]
+    Stopping,
 }
 
 /// Why a leader hands over without an order to.
@@ -105,6 +107,9 @@ pub enum Event {
         new: NodeId,
     },
     SurveyEnded,
+    TookTokens {
+        issuers: Vec<MemberId>,
+    },
     /// The leader removes a member that an earlier release's forced recovery left in the membership.
     Removing {
         member: MemberId,
@@ -137,6 +142,13 @@ impl fmt::Display for Event {
             }
             Self::Removing { member } => {
                 write!(f, "removing member {member}, which has been away since a forced recovery gave it up")
+            }
+            Self::TookTokens { issuers } => {
+                let issuers = Vec::from_iter(issuers.iter().map(|id| format!("member {id}"))).join(" and ");
+                write!(
+                    f,
+                    "no voter is to spare: this one will vote again through {issuers}, also after a reboot"
+                )
             }
             Self::SurveyEnded => write!(f, "this disk is level with the other members; voting again"),
         }

@@ -56,6 +56,7 @@ fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
     let in_hint = |hint: &MatchHint| max([hint.agreed.0, hint.end.0, count(hint.last_epoch)]);
     let in_message = match message {
         Message::Probe { .. } | Message::Survey | Message::Testimony | Message::Confirm { .. } => 0,
+        Message::Stopping { .. } | Message::Token { .. } => 0,
         // These rounds are only echoed and compared.
         Message::Ping { .. } | Message::Pong { .. } => 0,
         Message::ProbeGranted { summary } => in_summary(summary),

@@ -19,6 +19,7 @@ use crate::log::Log;
 use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::timeline::Timeline;
+use crate::tokens::{IssuedTokens, Stop};
 use crate::witness::Witnesses;
 use crate::{Config, Envelope, Halt, Message, Output, Reason, Time, WriteId};
 
@@ -29,6 +30,7 @@ pub(crate) enum State {
     Follower,
     Candidate(Candidate),
     Leader(Box<Leader>),
+    Stopping(Stop),
 }
 
 /// One log node's share of the protocol.
@@ -42,9 +44,11 @@ pub struct Core {
     /// The write that saves this boot and identity. Until it is synced the node ignores all messages
     /// and sends none, or peers could witness a boot number that a crash would let it use again.
     pub(crate) identity_saved: WriteId,
-    /// False from a start with a disk that may be old, until the survey is over. Meanwhile this node
-    /// votes in no election but a forced one.
+    /// False from a start with a disk that may be old or has tokens to spend, until the survey is over. Meanwhile
+    /// this node votes in no election but a forced one.
     pub(crate) verified: bool,
+    /// The machine knew at this start that the disk was current.
+    pub(crate) has_receipt: bool,
     /// An operator has said that the disk with which this process started had not gone back.
     pub(crate) is_vouched_for: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
@@ -65,8 +69,10 @@ pub struct Core {
 impl Core {
     /// Starts from what was found on disk. `nonce` must be drawn at random for each start.
     pub fn new(config: Config, recovered: Recovered, nonce: u64, now: Time) -> Self {
-        let Recovered { durable, entries, verified } = recovered;
-        let (node, boot, surveyed) = (durable.node, durable.next_boot(verified), durable.surveyed);
+        let Recovered { durable, entries, verified: has_receipt } = recovered;
+        let (node, boot, surveyed) = (durable.node, durable.next_boot(has_receipt), durable.surveyed);
+        let orderly_stop = durable.orderly_stop.filter(|stop| stop.node == node);
+        let verified = has_receipt && orderly_stop.is_none();
         let mut log = Log::new(durable.base);
         entries.into_iter().for_each(|entry| log.push(entry));
         let began = Mark { promised: durable.promised.max(log.last_epoch()), slot: log.end() };
@@ -75,6 +81,7 @@ impl Core {
         let mut core = Self {
             identity_saved: WriteId::default(),
             verified,
+            has_receipt,
             is_vouched_for: false,
             forced_epoch: None,
             has_left_generation: false,
@@ -98,6 +105,8 @@ impl Core {
                 removal_saved: WriteId::default(),
                 leader_lease: LeaderLease::none(now),
                 witnesses: Witnesses(durable.witnesses),
+                orderly_stop,
+                issued: IssuedTokens::default(),
                 store: LocalStore::default(),
                 reads: PendingReads::default(),
                 retained: Retained::default(),
@@ -116,6 +125,9 @@ impl Core {
         let is_mine = envelope.from.node.member == self.local.member();
         if is_mine || self.has_left_generation || !self.local.disk.has_synced(self.identity_saved) {
             return;
+        }
+        if let State::Stopping(stop) = &mut self.state {
+            return stop.handle_message(&self.local, envelope);
         }
         if !self.is_plausible(&envelope) || !self.hear_witnesses(now, &envelope) {
             return;
@@ -136,8 +148,8 @@ impl Core {
                 self.handle_survey(now, from, witnesses);
             }
             Message::Fetch { epoch, hint, chosen } => self.handle_fetch(now, from, epoch, hint, chosen),
-            Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
-                self.handle_surveyed(from, &witnesses, promised, summary, unverified);
+            Message::Surveyed { nonce, promised, summary, unverified, token } if nonce == my_nonce => {
+                self.handle_surveyed(from, &witnesses, promised, summary, unverified, token);
             }
             Message::Fetched { epoch, nonce, slice, asked_at } if nonce == my_nonce => {
                 self.handle_fetched(now, from, epoch, slice, asked_at);
@@ -173,6 +185,7 @@ impl Core {
             Message::Promising { epoch } => {
                 self.if_candidate(|candidate, local| candidate.handle_promising(local, now, epoch));
             }
+            Message::Stopping { voters } => self.local.issue_token(from, &voters),
             Message::Ping { round, .. } => self.local.send(peer, Message::Pong { round }),
             Message::Pong { round } => {
                 self.follower.reach.handle_pong(now, peer);
@@ -183,6 +196,7 @@ impl Core {
             | Message::Fetched { .. }
             | Message::Promise { .. }
             | Message::Confirmed { .. }
+            | Message::Token { .. }
             | Message::Testimony => {}
         }
     }
@@ -204,6 +218,9 @@ impl Core {
         if self.local.leader_lease.leader == Some(member) {
             self.local.leader_lease.end(now);
         }
+        if let State::Stopping(stop) = &mut self.state {
+            stop.handle_peer_down(member);
+        }
     }
 
     /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.
@@ -211,6 +228,8 @@ impl Core {
         let is_saved = self.local.disk.has_synced(self.identity_saved);
         if is_saved && self.has_left_generation {
             self.local.out.push(Output::Halt(Halt::NewGeneration(self.local.generation)));
+        } else if is_saved && let State::Stopping(stop) = &mut self.state {
+            stop.poll(&mut self.local, now);
         } else if is_saved {
             self.local.measure_disk(now);
             self.poll_survey(now);
@@ -239,6 +258,7 @@ impl Core {
             State::Follower => self.stands_at(now).map(|(at, _)| at),
             State::Candidate(candidate) => Some(candidate.deadline()),
             State::Leader(leader) => Some(leader.deadline()),
+            State::Stopping(stop) => return stop.deadline().unwrap_or(now + self.local.config.lease),
         };
         let promise = self.owed_promise.map(|owed| owed.notice_at);
         let rehearsal = self.follower.rehearsal.as_ref().map(|rehearsal| rehearsal.deadline());
@@ -277,7 +297,7 @@ impl Core {
             State::Leader(_) => self.resign(now, reason),
             State::Candidate(_) if self.verified => self.state = State::Follower,
             State::Candidate(_) => self.state = State::Surveying(Survey::new(now)),
-            State::Follower | State::Surveying(_) => {}
+            State::Follower | State::Surveying(_) | State::Stopping(_) => {}
         }
     }
 }

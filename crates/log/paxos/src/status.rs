@@ -123,7 +123,7 @@ impl Core {
     pub fn status(&self, now: Time) -> Status {
         let (role, peers) = match &self.state {
             State::Surveying(_) => (Role::Surveying, Vec::new()),
-            State::Follower => (Role::Follower, Vec::new()),
+            State::Follower | State::Stopping(_) => (Role::Follower, Vec::new()),
             State::Candidate(_) => (Role::Candidate, Vec::new()),
             State::Leader(leader) => {
                 (Role::Leader, leader.peers.iter().map(|peer| peer.status(now)).collect())

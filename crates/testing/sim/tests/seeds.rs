@@ -3,7 +3,7 @@
 use synod_sim::model::{self, Bounds};
 use synod_sim::simulation::{
     self, ARCHIVING_SEEDS, Counts, FETCHING_SEEDS, INHERITING_SEEDS, LASTING_SEEDS, MIXED_SEEDS,
-    REGROUPING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS,
+    REGROUPING_SEEDS, SICK_SEEDS, STOPPING_SEEDS, TURBULENT_SEEDS,
 };
 
 fn threads() -> usize {
@@ -106,6 +106,14 @@ fn five_hundred_seeds_with_an_archiver_are_safe_and_make_progress() {
 }
 
 #[test]
+fn five_hundred_seeds_with_an_orderly_stop_are_safe_and_make_progress() {
+    let counts = simulation::run_many(STOPPING_SEEDS.start..STOPPING_SEEDS.start + 500, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    let reached = [counts.stops_with_tokens, counts.rollbacks, counts.old_disks_exposed];
+    assert!(reached.iter().all(|&times| times >= 100), "some path is hardly reached any more: {counts:?}");
+}
+
+#[test]
 #[ignore = "`make mutants` runs this for each mutant, in place of the five thousand"]
 fn three_hundred_seeds_are_safe() {
     simulation::run_many(0..300, 1).unwrap();
@@ -141,6 +149,7 @@ fn small_models_are_safe() {
         Bounds { members: 2, changes: 1, ..rolled_back() },
         Bounds { changes: 1, elections: 2, ..rolled_back() },
         Bounds { outages: 1, vouches: 1, ..rolled_back() },
+        Bounds { stops: 1, ..rolled_back() },
     ] {
         model::check(bounds, threads()).unwrap_or_else(|story| panic!("{bounds:?}: {story}"));
     }

@@ -118,6 +118,7 @@ impl Node {
             routers: context.routers.count(),
             unreached: self.core.unreached(now),
             is_out_of_reach: self.core.is_out_of_reach(now),
+            token_issuers: self.core.token_issuers(),
         }
     }
 

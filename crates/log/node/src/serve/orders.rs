@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use synod_client::Cause;
 use synod_client::Client;
@@ -149,8 +150,11 @@ fn begin_handover(node: &Shared, epoch: Epoch, to: Option<MemberId>) -> bool {
     })
 }
 
-/// Hands over any lease before the process stops. It gives up after one lease period, which is what a
-/// crash would cost.
+/// A disk that is stuck must not keep the process from stopping.
+const SAVE_TOKENS_WITHIN: Duration = Duration::from_secs(10);
+
+/// Hands over any lease before the process stops. It gives up on that after one lease period, which is what a
+/// crash would cost. Then it stops the core, which may save tokens for the next start.
 pub async fn retire(node: &Shared) {
     if let Some(epoch) = node.look(|node, _| node.lease())
         && begin_handover(node, epoch, None)
@@ -158,6 +162,11 @@ pub async fn retire(node: &Shared) {
         node.wait_for(node.config.lease, |node, _| (node.core.base().epoch() > epoch).then_some(())).await;
     }
     info!("stopping");
+    let asking = node.update(|node, now| {
+        node.core.stop(now);
+        node.core.config().stop_timeout()
+    });
+    node.wait_for(asking + SAVE_TOKENS_WITHIN, |node, _| node.core.has_stopped().then_some(())).await;
 }
 
 async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
@@ -201,8 +210,11 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
     Ok(done(node))
 }
 
-pub fn vouch(node: &Shared) -> Answer {
+pub fn vouch(node: &Shared, fenced: &[MemberId]) -> Answer {
     warn!("an operator says that this disk has not been rolled back");
-    node.update(|node, _| node.core.vouch());
+    node.update(|node, _| {
+        node.core.vouch();
+        fenced.iter().for_each(|&member| node.core.handle_fenced(member));
+    });
     done(node)
 }

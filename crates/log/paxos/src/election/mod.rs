@@ -86,7 +86,8 @@ impl Core {
 
     /// Picks an epoch above all that this node has seen, and asks for promises.
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
-        if !self.local.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
+        let may_vote = (self.verified || forced.is_some()) && !matches!(self.state, State::Stopping(_));
+        if !self.local.disk.has_synced(self.identity_saved) || !may_vote {
             return;
         }
         // The answers to a probe may have named members that this node's own log does not.

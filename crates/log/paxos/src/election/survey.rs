@@ -12,6 +12,9 @@
 //! - those of everybody, as after a power cut to all, unless there is, or may since have been, only one voter;
 //! - those of any majority, once an operator has [vouched](Core::vouch) for this disk.
 //!
+//! After an orderly stop, the [tokens](crate::tokens) that come back with the answers can show that the disk is current.
+//! A disk that has tokens surveys after a mere restart too, but only until it has spent them.
+//!
 //! That leaves decisions still in the making: a leader that has not answered may hold a vote that
 //! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
 //! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
@@ -23,7 +26,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use synod_types::{Epoch, MemberId, Witness, Write};
+use synod_types::planted::{self, Bug};
+use synod_types::{Epoch, MemberId, Token, Witness, Write};
 
 use super::adoption::Adoption;
 use super::tally::{Count, Tally};
@@ -39,6 +43,8 @@ pub(crate) enum Survey {
         answers: Tally,
         unverified: BTreeSet<MemberId>,
         known: KnownBoots,
+        /// The tokens that have come back.
+        tokens: BTreeSet<Token>,
         promised: Epoch,
         resend_at: Time,
     },
@@ -54,6 +60,7 @@ impl Survey {
             answers: Tally::default(),
             unverified: BTreeSet::new(),
             known: KnownBoots::new(),
+            tokens: BTreeSet::new(),
             promised: Epoch(0),
             resend_at: now,
         }
@@ -119,11 +126,11 @@ impl Core {
             self.owed_surveys.extract_if(.., |(_, id, _)| self.local.disk.has_synced(*id)).collect();
         for ((asker, nonce), _, told) in due {
             let (promised, summary) = (self.local.promised, self.local.log.summary());
-            let unverified = !self.verified;
+            let (unverified, token) = (!self.verified, self.local.spend_token(asker, nonce));
             // The answer shows that it is recent by the boots that it was told of, with a vote or without.
             self.local.send_passing_on(
                 asker,
-                Message::Surveyed { nonce, promised, summary, unverified },
+                Message::Surveyed { nonce, promised, summary, unverified, token },
                 &told,
             );
         }
@@ -136,11 +143,13 @@ impl Core {
         theirs: Epoch,
         summary: LogSummary,
         is_unverified: bool,
+        token: Option<Token>,
     ) {
-        if let State::Surveying(Survey::Collecting { answers, unverified, known, promised, .. }) =
+        if let State::Surveying(Survey::Collecting { answers, unverified, known, tokens, promised, .. }) =
             &mut self.state
         {
             answers.add(from, summary);
+            tokens.extend(token);
             known.insert(from.node.member, witnesses.iter().map(|seen| seen.nonce).collect());
             match is_unverified {
                 true => unverified.insert(from.node.member),
@@ -156,14 +165,38 @@ impl Core {
         {
             self.state = State::Surveying(Survey::new(now));
         }
-        if let State::Surveying(Survey::Collecting { answers, unverified, known, promised, resend_at }) =
-            &mut self.state
+        if let State::Surveying(Survey::Collecting {
+            answers,
+            unverified,
+            known,
+            tokens,
+            promised,
+            resend_at,
+        }) = &mut self.state
         {
             let count = answers.count(&self.local);
+            let stop = self.local.orderly_stop.as_ref();
+            // An issuer that answers has spent its token, or has lost it. If its own disk is beyond doubt, it also knows of
+            // any start that got the token back, and would have exposed this disk.
+            let is_spent =
+                |token: &Token| count.includes(&[token.issuer]) && !unverified.contains(&token.issuer.member);
+            let has_spent = stop.is_none_or(|stop| stop.tokens.iter().all(is_spent));
+            let is_first_start = has_spent
+                && stop.is_some_and(|stop| {
+                    stop.log == Some(self.local.log.height())
+                        && stop.tokens.iter().all(|token| tokens.contains(token))
+                });
+            let is_current = is_first_start
+                || (self.has_receipt && (has_spent || planted::is_on(Bug::TokenKeptByRestart)));
+            let is_vouched_for = self.is_vouched_for && (has_spent || planted::is_on(Bug::TokenKeptByVouch));
             let has_enough = count.has_sound_majority(unverified)
                 || (count.has_everybody() && outdated(answers, &count, unverified, known).is_empty())
-                || (self.is_vouched_for && count.has_majority());
-            if has_enough {
+                || (is_vouched_for && count.has_majority());
+            if is_current {
+                self.end_survey();
+                self.local.save(now);
+                self.local.emit(Event::SurveyEnded);
+            } else if has_enough {
                 let highest = *promised;
                 if highest > self.local.promised {
                     self.promise(now, highest);
@@ -187,17 +220,18 @@ impl Core {
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.local.log))
         {
             // An operator's word makes up for nothing, so a peer that knows better may still expose the disk.
-            if !self.is_vouched_for {
+            if !self.is_vouched_for && !self.has_receipt {
                 self.local.me.surveyed = self.local.me.boot;
             }
-            self.local.save(now);
             self.end_survey();
+            self.local.save(now);
             self.local.emit(Event::SurveyEnded);
         }
     }
 
     /// From now on this node votes, and its disk gets receipts.
     pub(crate) fn end_survey(&mut self) {
+        self.local.orderly_stop = None;
         if matches!(self.state, State::Surveying(_)) {
             self.state = State::Follower;
         }

@@ -78,6 +78,10 @@ pub struct Bounds {
     /// An operator's words that no disk has gone back, each for all members at once, and after the last outage.
     #[arg(long, default_value_t = 0)]
     pub vouches: u8,
+    /// Orderly stops. Each member starts again at any later moment, with a reboot or without.
+    // It is 0 because it multiplies the states, as the counts above do. See journal/orderly-reboots.md.
+    #[arg(long, default_value_t = 0)]
+    pub stops: u8,
     /// The operator vouches even if a disk has gone back. That is what members would do if they went on by
     /// themselves with a mere majority, so a violation shows that they must not.
     // It is off because the model is then meant to lose a commit, as it does. Use it to try a design that would do

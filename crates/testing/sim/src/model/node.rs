@@ -18,6 +18,8 @@ pub(super) struct Node {
     pub unsynced: Vec<(WriteId, Write)>,
     /// The store's epoch and the end of its chain, if it was ever granted the lease.
     pub term: Option<(Epoch, Tip)>,
+    /// While it stops in order: how long it has waited for tokens. That is the only time that passes.
+    pub stopping_for: Option<Duration>,
 }
 
 impl Node {
@@ -32,7 +34,11 @@ impl Node {
         let nonce = u64::from(salt) << 56 | disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);
         core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));
-        Self { core, disk, unsynced: Vec::new(), term: None }
+        Self { core, disk, unsynced: Vec::new(), term: None, stopping_for: None }
+    }
+
+    pub fn now(&self) -> Time {
+        NOW + self.stopping_for.unwrap_or_default()
     }
 
     /// The survey that this node would send to `peer` again, if time were to pass.

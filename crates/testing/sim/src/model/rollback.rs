@@ -1,6 +1,6 @@
 //! Which disks may go back in time. This is the assumption of `docs/internals/old-disks.md`, as code.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use synod_paxos::Core;
 use synod_types::{MemberId, Membership, Recovered};
@@ -8,7 +8,8 @@ use synod_types::{MemberId, Membership, Recovered};
 /// The snapshots that have been taken, and what the assumption needs to know of the past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Rollbacks {
-    pub snapshots: BTreeMap<MemberId, Recovered>,
+    /// In order of member. One disk may have several.
+    pub snapshots: Vec<Recovered>,
     /// The members whose disks have ever gone back.
     pub rolled_back: BTreeSet<MemberId>,
     /// Those of them that have neither finished a survey nor earned a new vote since.
@@ -22,8 +23,9 @@ fn voters(membership: &Membership) -> BTreeSet<MemberId> {
 }
 
 impl Rollbacks {
-    pub fn take_snapshot(&mut self, core: &Core, disk: &Recovered) {
-        self.snapshots.insert(core.node().member, Recovered { verified: false, ..disk.clone() });
+    pub fn take_snapshot(&mut self, disk: &Recovered) {
+        self.snapshots.push(Recovered { verified: false, ..disk.clone() });
+        self.snapshots.sort_by_key(|disk| disk.durable.node.member);
     }
 
     /// Notes what a step has made of one node. `chosen` is the newest chosen membership.
@@ -42,14 +44,13 @@ impl Rollbacks {
         let forgetful_among = |voters: &BTreeSet<MemberId>| {
             voters.iter().filter(|&voter| *voter == member || self.forgetful.contains(voter)).count()
         };
-        self.snapshots.contains_key(&member)
-            && self.voter_sets.iter().all(|voters| 2 * forgetful_among(voters) <= voters.len())
+        self.voter_sets.iter().all(|voters| 2 * forgetful_among(voters) <= voters.len())
     }
 
     /// Returns the disk that the member comes back with.
-    pub fn roll_back(&mut self, member: MemberId) -> Recovered {
+    pub fn roll_back(&mut self, member: MemberId, snapshot: usize) -> Recovered {
         self.rolled_back.insert(member);
         self.forgetful.insert(member);
-        self.snapshots.remove(&member).expect("a rollback is offered only with a snapshot")
+        self.snapshots.remove(snapshot)
     }
 }

@@ -1,5 +1,7 @@
 //! The states of the model, and the steps between them.
 
+use std::time::Duration;
+
 use synod_paxos::{Change, Coverage, Envelope, Message, Output, Role};
 use synod_types::{
     Base, BatchBuilder, Durable, Epoch, Incarnation, Level, MemberId, Membership, NodeId, Position, Recovered,
@@ -27,7 +29,14 @@ pub enum Action {
     Crash(MemberId, usize),
     Wipe(MemberId),
     Snapshot(MemberId),
-    RollBack(MemberId),
+    /// The member reboots from the snapshot with that index.
+    RollBack(MemberId, usize),
+    Stop(MemberId),
+    /// A member that is stopping waits no longer for tokens.
+    StopWaiting(MemberId),
+    /// A member that has stopped starts again, on a machine that has stayed up.
+    Restart(MemberId),
+    Reboot(MemberId),
     Outage,
     Vouch,
     /// The first member adds the second to the cluster, or removes it if it is a member.
@@ -60,7 +69,7 @@ impl State {
     pub(super) fn new(bounds: Bounds) -> Self {
         let founders =
             Membership::founding((1..=bounds.members).map(|n| (MemberId::new(n), Default::default())))
-                .raised_to(Level::SERVED);
+                .raised_to(if bounds.stops > 0 { Level::NEWEST } else { Level::SERVED });
         let disk = |n| match n <= bounds.members {
             true => Durable::new(MemberId::new(n), Incarnation::FOUNDING, Base::founding(founders.clone())),
             false => Durable::new(MemberId::new(n), Incarnation(2), Base::default()),
@@ -125,9 +134,16 @@ impl State {
             offer(left.reads > 0, Action::Read(member));
             offer(left.wipes > 0, Action::Wipe(member));
             let snapshots = &self.rollbacks.snapshots;
-            let may_copy = snapshots.len() < left.rollbacks.into() && !snapshots.contains_key(&member);
-            offer(may_copy, Action::Snapshot(member));
-            offer(self.rollbacks.allows(member), Action::RollBack(member));
+            offer(snapshots.len() < left.rollbacks.into(), Action::Snapshot(member));
+            for (index, snapshot) in snapshots.iter().enumerate() {
+                let is_own = snapshot.durable.node.member == member;
+                offer(is_own && self.rollbacks.allows(member), Action::RollBack(member, index));
+            }
+            let (is_stopping, has_stopped) = (node.stopping_for.is_some(), node.core.has_stopped());
+            offer(left.stops > 0 && !is_stopping && node.core.awaited().is_none(), Action::Stop(member));
+            offer(is_stopping && !has_stopped, Action::StopWaiting(member));
+            offer(has_stopped, Action::Restart(member));
+            offer(has_stopped, Action::Reboot(member));
             self.members()
                 .for_each(|other| offer(left.in_pairs && member < other, Action::Exchange(member, other)));
             (0..=node.unsynced.len()).for_each(|kept| offer(left.crashes > 0, Action::Crash(member, kept)));
@@ -156,7 +172,7 @@ impl State {
             }
             Action::Exchange(a, b) => self.exchange(a, b),
             Action::Sync(member) => self.change(member, |node, _| {
-                node.persist(node.unsynced.len()).map(|id| node.core.handle_synced(NOW, id))
+                node.persist(node.unsynced.len()).map(|id| node.core.handle_synced(node.now(), id))
             }),
             Action::Stand(member) => {
                 self.left.elections -= 1;
@@ -186,16 +202,32 @@ impl State {
             }
             Action::Snapshot(member) => {
                 let (mut rollbacks, node) = ((*self.rollbacks).clone(), &self.nodes[index(member)]);
-                rollbacks.take_snapshot(&node.core, &node.disk);
+                rollbacks.take_snapshot(&node.disk);
                 self.rollbacks = Shared::new(rollbacks);
                 Some(())
             }
-            Action::RollBack(member) => {
+            Action::RollBack(member, snapshot) => {
                 self.left.rollbacks -= 1;
                 let mut rollbacks = (*self.rollbacks).clone();
-                let disk = rollbacks.roll_back(member);
+                let disk = rollbacks.roll_back(member, snapshot);
                 self.rollbacks = Shared::new(rollbacks);
                 self.restart(member, disk)
+            }
+            Action::Stop(member) => {
+                self.left.stops -= 1;
+                self.change(member, |node, _| {
+                    node.core.stop(NOW);
+                    node.stopping_for = Some(Duration::ZERO);
+                    Some(())
+                })
+            }
+            Action::StopWaiting(member) => self.change(member, |node, _| {
+                node.stopping_for = Some(node.core.config().stop_timeout());
+                Some(())
+            }),
+            Action::Restart(member) | Action::Reboot(member) => {
+                let disk = self.nodes[index(member)].disk.clone();
+                self.restart(member, Recovered { verified: action == Action::Restart(member), ..disk })
             }
             Action::Vouch => {
                 self.left.vouches -= 1;
@@ -291,7 +323,7 @@ impl State {
             // Holes and trimming are left to the simulator: here every log counts as complete.
             node.core.handle_coverage(Coverage { after: Some(Position(0)), as_of: node.core.base().slot });
             let (voters, chosen) = (node.core.membership().clone(), oracle.base().slot);
-            node.core.poll(NOW, &mut outputs);
+            node.core.poll(node.now(), &mut outputs);
             self.violation = self.violation.take().or(oracle.observe(&node.core, &outputs).err());
             // The poll may have changed the voters before it chose, or afterwards.
             let is_held = |voters| self.is_on_a_majority(oracle.base(), voters, &node);
@@ -310,7 +342,7 @@ impl State {
             // Without a crash to come, a slow disk shows only as slow messages.
             let at_once = if self.left.crashes == 0 { node.unsynced.len() } else { 0 };
             let Some(id) = node.persist(at_once) else { break };
-            node.core.handle_synced(NOW, id);
+            node.core.handle_synced(node.now(), id);
         }
         if self.left.rollbacks > 0 || !self.rollbacks.forgetful.is_empty() {
             let mut rollbacks = (*self.rollbacks).clone();

@@ -35,6 +35,9 @@ pub const FETCHING_SEEDS: Range<u64> = 290_000_000_000..LASTING_SEEDS.start;
 /// In these seeds some members are log-only, or standbys.
 pub const MIXED_SEEDS: Range<u64> = 280_000_000_000..FETCHING_SEEDS.start;
 
+/// In these seeds a member stops in order while a minority is away, and a copy of its disk is started a second time.
+pub const STOPPING_SEEDS: Range<u64> = 270_000_000_000..MIXED_SEEDS.start;
+
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
@@ -240,6 +243,13 @@ impl Plan {
         if FETCHING_SEEDS.contains(&seed) {
             (plan.spares, plan.kinds, plan.loses_majority_of_disks) = (0, Vec::new(), false);
             plan.loss /= 10.0;
+        }
+        if STOPPING_SEEDS.contains(&seed) {
+            plan.founders = pick(random, &[3, 3, 4, 5]);
+            let is_calm = random.random_bool(0.6);
+            plan.kinds.retain(|kind| !is_calm && !matches!(kind, LoseDisk | ChangeMembers));
+            (plan.spares, plan.loses_majority_of_disks) = (0, false);
+            (plan.gap, plan.targeting, plan.loss) = (10 * plan.gap, plan.targeting / 10.0, plan.loss / 10.0);
         }
         if MIXED_SEEDS.contains(&seed) {
             use MemberKind::{Full, LogOnly, Standby};

@@ -145,7 +145,7 @@ impl World {
     }
 
     /// Cuts the links between `side` and the other machines.
-    fn split(&mut self, side: &[MemberId], time: Duration) {
+    pub(super) fn split(&mut self, side: &[MemberId], time: Duration) {
         for other in self.members().into_iter().filter(|other| !side.contains(other)) {
             for &member in side {
                 self.network.cut(member, other, self.now + time);

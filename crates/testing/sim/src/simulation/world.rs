@@ -49,6 +49,7 @@ pub struct Counts {
     pub candidacies: u64,
     pub handovers: u64,
     pub members_changed: u64,
+    pub stops_with_tokens: u64,
 }
 
 impl Counts {
@@ -78,6 +79,7 @@ impl Counts {
         self.candidacies += other.candidacies;
         self.handovers += other.handovers;
         self.members_changed += other.members_changed;
+        self.stops_with_tokens += other.stops_with_tokens;
     }
 }
 
@@ -316,8 +318,12 @@ impl World {
         match machine.start(self.now, &self.plan, &mut self.random) {
             Ok(reincarnated) => {
                 ensure!(!reincarnated || machine.is_tampered, "member {member}'s honest disk lost its vote");
-                let waits = machine.process.as_ref().is_some_and(|process| process.core.awaited().is_some());
-                ensure!(!waits || !machine.is_verified, "member {member} waits after a mere restart");
+                let core = &machine.process.as_ref().expect("it has started").core;
+                let (waits, has_tokens) = (core.awaited().is_some(), !core.token_issuers().is_empty());
+                ensure!(
+                    !waits || !machine.is_verified || has_tokens,
+                    "member {member} waits after a mere restart"
+                );
                 self.counts.surveys += u64::from(waits);
             }
             Err(error) => return self.handle_disk_error(member, &error),
@@ -475,6 +481,7 @@ impl World {
                 self.counts.stray_epochs += u64::from(machine.is_given_up);
                 self.threaten_leader(member);
             }
+            Output::Event(Event::TookTokens { .. }) => self.counts.stops_with_tokens += 1,
             Output::Event(Event::Cut { .. }) => self.counts.cuts += 1,
             Output::Event(Event::VoteGiven { .. }) => self.counts.votes_given += 1,
             Output::Event(Event::Renounced { .. }) => {

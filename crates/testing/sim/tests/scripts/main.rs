@@ -25,4 +25,5 @@ mod replication;
 mod slow_disks;
 mod slow_links;
 mod surveys;
+mod tokens;
 mod turns;

@@ -85,6 +85,9 @@ pub enum Command {
     Vouch {
         #[command(flatten)]
         target: Target,
+        /// Members whose log nodes you know not to be running. The command says if it needs any
+        #[arg(long, value_name = "MEMBER,...", value_delimiter = ',')]
+        fenced: Vec<MemberId>,
     },
     /// Go on when no majority can form; acknowledged commits may be lost
     ///
@@ -172,7 +175,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Prefer(wish) => set_preference(wish, Preference::Preferred).await,
         Command::Bar(wish) => set_preference(wish, Preference::Barred).await,
         Command::Allow(wish) => set_preference(wish, Preference::Normal).await,
-        Command::Vouch { target } => vouch::run(target).await,
+        Command::Vouch { target, fenced } => vouch::run(target, &fenced).await,
         Command::Stranded(args) => stranded::run(args).await,
         Command::Force(args) => force::run(args).await,
     }

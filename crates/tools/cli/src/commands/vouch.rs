@@ -13,8 +13,8 @@ use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote, list};
 const TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-pub async fn run(target: Target) -> Result<()> {
-    let vouched = vouch(&target.remote()?).await?;
+pub async fn run(target: Target, fenced: &[MemberId]) -> Result<()> {
+    let vouched = vouch(&target.remote()?, fenced).await?;
     if vouched.is_empty() {
         say!("Nothing was changed: the cluster is not waiting for anybody's word.");
     } else {
@@ -24,7 +24,7 @@ pub async fn run(target: Target) -> Result<()> {
 }
 
 /// Vouches for the members that are surveying, waits until they have finished, and returns them.
-pub async fn vouch(remote: &Remote) -> Result<Vec<MemberId>> {
+pub async fn vouch(remote: &Remote, fenced: &[MemberId]) -> Result<Vec<MemberId>> {
     let poll = remote.poll(ANSWER_WITHIN).await;
     let (_, best) = poll.best_log_node()?;
     // A primary has a majority that is beyond doubt, and that ends any survey without an operator's word.
@@ -32,8 +32,14 @@ pub async fn vouch(remote: &Remote) -> Result<Vec<MemberId>> {
         return Ok(Vec::new());
     }
     let vouched = surveying(&poll);
-    for member in &vouched {
-        let answer = timeout(ANSWER_WITHIN, poll.0[member].client.vouch()).await;
+    let fences: Vec<_> =
+        vouched.iter().map(|&member| needed_fence(&poll, member, fenced)).collect::<Result<_>>()?;
+    for (member, fence) in vouched.iter().zip(fences) {
+        let client = &poll.0[member].client;
+        let answer = match fence.is_empty() {
+            true => timeout(ANSWER_WITHIN, client.vouch()).await,
+            false => timeout(ANSWER_WITHIN, client.vouch_fenced(fence)).await,
+        };
         answer.with_context(|| format!("member {member} has stopped answering: run this again"))??;
     }
     let deadline = Instant::now() + TIMEOUT;
@@ -51,6 +57,23 @@ pub async fn vouch(remote: &Remote) -> Result<Vec<MemberId>> {
         );
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// A member that holds tokens must spend them before it votes. This returns the issuers that do not answer, and fails unless the
+/// operator has fenced them. An issuer that is only cut off would still take a copy of the disk for current.
+fn needed_fence(poll: &ClusterPoll, member: MemberId, fenced: &[MemberId]) -> Result<Vec<MemberId>> {
+    let status = |member| poll.0.get(&member)?.log.as_ref().ok();
+    let issuers = status(member).into_iter().flat_map(|status| &status.token_issuers);
+    let missing = issuers.filter(|issuer| status(issuer.member).is_none_or(|log| log.node != **issuer));
+    let missing = Vec::from_iter(missing.map(|issuer| issuer.member));
+    ensure!(
+        missing.iter().all(|issuer| fenced.contains(issuer)),
+        "nothing was changed: member {member} must hear from the log nodes that were up when it stopped. Start {}, or make \
+         sure that no such log node is running and use `synod member vouch --fenced {}`",
+        list(&missing),
+        Vec::from_iter(missing.iter().map(MemberId::to_string)).join(",")
+    );
+    Ok(missing)
 }
 
 fn surveying(poll: &ClusterPoll) -> Vec<MemberId> {

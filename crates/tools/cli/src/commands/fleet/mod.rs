@@ -141,7 +141,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Drain(args) => primaries::drain(args).await,
         Command::Balance(args) => primaries::balance(args).await,
         Command::Vouch { dir } => {
-            let vouch = async |folder: &Folder| vouch::vouch(&Remote::load(&folder.admin_file())?).await;
+            let vouch = async |folder: &Folder| vouch::vouch(&Remote::load(&folder.admin_file())?, &[]).await;
             each("need no more vouching", clusters(&dir)?, vouch).await
         }
         Command::Down { dir } => {
