@@ -26,3 +26,16 @@ async fn a_list_of_hosts_may_have_blanks() {
     let said = run(BINARY, &["init", "--dir", &dir, "--hosts", "a.test, b.test , c.test"]).await.ok();
     assert!(said.contains("m2 to b.test\n"), "{said}");
 }
+
+/// A preloaded library sends the signal at the worst moment: just after its handler is installed.
+#[tokio::test]
+async fn no_server_misses_a_sigterm_as_it_starts() {
+    let cluster = Cluster::of(1).create();
+    let library = cluster.folder.path().join("early_sigterm.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/system/operations/early_sigterm.c");
+    run("cc", &["-shared", "-fPIC", "-o", library.to_str().unwrap(), source]).await.ok();
+    for process in [log(1), store(1), Process::Router] {
+        cluster.spawn_with(process, |command| _ = command.env("LD_PRELOAD", &library));
+        assert!(cluster.exit_status(process).await.success(), "{}", cluster.output(process));
+    }
+}

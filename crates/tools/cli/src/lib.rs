@@ -17,5 +17,6 @@ pub mod commands;
 pub mod engines;
 pub mod layout;
 pub mod system;
+mod termination;
 
 pub use synod_remote as remote;

@@ -11,7 +11,8 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit, umask};
 use synod_telemetry::logging;
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
+
+pub use crate::termination::termination;
 
 /// A panic is a broken invariant. A process that lived on without the thread might hold the lease
 /// while doing nothing, or vouch for state that it can no longer trust; a dead one is replaced.
@@ -94,25 +95,17 @@ pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> any
     outcome
 }
 
-/// Completes on SIGTERM or SIGINT. Listens from the call onward, not from the first poll.
-pub fn termination() -> io::Result<impl Future<Output = ()> + Send + use<>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
-}
-
 /// Has the child that `command` starts killed when the calling thread ends.
 pub fn die_with_parent(command: &mut Command) {
     // SAFETY: it is one system call, which may be made between fork and exec.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
 }
 
-/// Replaces this process with a new run of the same command. It returns only if that fails.
+/// Replaces this process with a new run of the same command, unless it has been told to stop. It returns only if that fails.
 pub fn restart() -> io::Error {
+    if crate::termination::stop_listening() {
+        exit(0);
+    }
     logging::flush();
     match std::env::current_exe() {
         Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
