@@ -13,6 +13,7 @@ mod load_shapes;
 mod member_kinds;
 mod membership;
 mod monitoring;
+mod name_servers;
 mod outages;
 mod package;
 mod reader;

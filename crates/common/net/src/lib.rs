@@ -39,7 +39,7 @@ pub use dial::{connect, dial};
 pub use error::Error;
 pub use handshake::Purpose;
 pub use listener::Listener;
-pub use lookup::{awaits_lookup, look_up};
+pub use lookup::{awaits_lookup, is_unresolved, look_up};
 pub use receiver::Receiver;
 pub use sender::Sender;
 pub use syn_filter::{Call, SynFilter};

@@ -42,6 +42,11 @@ pub fn awaits_lookup(address: &str) -> bool {
     })
 }
 
+/// Whether `address` has been asked for, and no lookup has found it yet.
+pub fn is_unresolved(address: &str) -> bool {
+    NAMES.lock().get(address).is_some_and(|name| name.borrow().addresses.is_empty())
+}
+
 async fn look_up_by(
     address: &str,
     ask: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,

@@ -95,6 +95,18 @@ pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> any
     outcome
 }
 
+/// Has the C library ask the next name server after one second, where it would wait for five. The operator's own
+/// `RES_OPTIONS` prevail.
+///
+/// # Safety
+///
+/// No other thread may be reading the environment.
+pub unsafe fn hurry_name_lookups() {
+    let options = format!("timeout:1 {}", std::env::var("RES_OPTIONS").unwrap_or_default());
+    // SAFETY: the caller has promised it.
+    unsafe { std::env::set_var("RES_OPTIONS", options) };
+}
+
 /// Has the child that `command` starts killed when the calling thread ends.
 pub fn die_with_parent(command: &mut Command) {
     // SAFETY: it is one system call, which may be made between fork and exec.

@@ -129,7 +129,7 @@ impl Summary {
         match self.health {
             Some(Health::Unavailable) => (0, None),
             Some(Health::Degraded) => (1, self.spare_votes),
-            None => (2, None),
+            None | Some(Health::Unknown) => (2, None),
             Some(Health::Healthy) if !self.advice.is_empty() => (3, None),
             Some(Health::Healthy) => (4, None),
         }

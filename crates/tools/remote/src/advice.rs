@@ -4,6 +4,9 @@ use synod_types::{MemberId, Symptom};
 
 use super::{CatchUpProgress, MemberReport, Obstacle, Role};
 
+pub(super) const ON_NAMES: &str = "The lookup of the members' names fails or is slow, so the cluster may well be taking \
+    writes. Check the names, and this machine's name servers.";
+
 /// `votes` is how many the membership has, those of disks that are gone included.
 pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Vec<String> {
     if members.iter().all(|member| member.log_error.is_some()) {

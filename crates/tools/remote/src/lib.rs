@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use synod_client::{Client, Credentials, Error, Identity};
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
 use synod_types::{Addresses, ClusterId, Epoch, Member, MemberId};
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 pub use self::archives::ArchiveReport;
@@ -68,6 +69,8 @@ pub struct Remote {
     last_found: Arc<Mutex<(Epoch, Vec<Member>)>>,
     /// The file of the router that has been started from the same folder, if one has.
     router: Option<PathBuf>,
+    /// Set once the first lookup of each of the file's names has ended.
+    looked_up: Arc<OnceCell<()>>,
 }
 
 impl Remote {
@@ -136,6 +139,7 @@ impl Remote {
             memory: Arc::default(),
             last_found: Arc::default(),
             router: None,
+            looked_up: Arc::default(),
         })
     }
 

@@ -41,10 +41,27 @@ enum PollAnswer {
 }
 
 impl Remote {
-    /// Asks the members in the file or in the last poll, and any others that they name. Takes at most `limit`. One that
-    /// [has been removed](synod_types::Hearsay) counts as giving no answer.
+    /// Asks the members in the file or in the last poll, and any others that they name. One that
+    /// [has been removed](synod_types::Hearsay) counts as giving no answer. It takes at most `limit`, once the names have
+    /// been looked up.
     pub async fn poll(&self, limit: Duration) -> ClusterPoll {
+        self.look_up_names().await;
+        self.poll_within(limit).await
+    }
+
+    /// The same within `limit`, however slow the name servers are.
+    pub(crate) async fn poll_within(&self, limit: Duration) -> ClusterPoll {
         self.poll_over(&mut Connections::default(), limit).await
+    }
+
+    /// Waits for the first lookup of each name in the file. Later ones can fall back on its answer.
+    pub(crate) async fn look_up_names(&self) {
+        let look_up_all = async || {
+            let addresses = self.peers.values().flat_map(|it| [&it.log, &it.store, &it.sql]).cloned();
+            let look_up = |address: String| async move { drop(synod_net::look_up(&address).await) };
+            JoinSet::from_iter(addresses.map(look_up)).join_all().await;
+        };
+        self.looked_up.get_or_init(look_up_all).await;
     }
 
     pub(crate) async fn poll_over(&self, connections: &mut Connections, limit: Duration) -> ClusterPoll {
@@ -156,7 +173,16 @@ impl ClusterPoll {
         })
     }
 
-    /// The epoch that that log node knows to be open.
+    /// Whether the primary may only seem to be missing, because its name has not been found.
+    pub(crate) fn lacks_names(&self) -> bool {
+        let is_unresolved = |seen: &PolledMember| synod_net::is_unresolved(&seen.addresses.log);
+        match self.best_log_node() {
+            Ok((_, status)) => status.view.primary.and_then(|id| self.0.get(&id)).is_some_and(is_unresolved),
+            Err(_) => 2 * self.0.values().filter(|seen| is_unresolved(seen)).count() > self.0.len(),
+        }
+    }
+
+    /// The epoch that the best log node knows to be open.
     pub fn epoch(&self) -> Epoch {
         self.best_log_node().map(|(_, status)| status.view.epoch).unwrap_or_default()
     }

@@ -21,6 +21,7 @@ impl Remote {
     pub async fn quick_report(&self, limit: Duration) -> ClusterReport {
         let began = Instant::now();
         let ask = async {
+            self.look_up_names().await;
             let leader = self.ask_leader().await?;
             // It may have been removed itself, and have removed the others since. Only they can tell.
             if self.peers.keys().any(|&id| leader.view.membership.get(id).is_none()) {
@@ -51,7 +52,7 @@ impl Remote {
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
-            None => ClusterReport::of(&self.poll(limit.saturating_sub(began.elapsed())).await),
+            None => ClusterReport::of(&self.poll_within(limit.saturating_sub(began.elapsed())).await),
         }
     }
 

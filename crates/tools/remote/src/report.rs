@@ -63,6 +63,8 @@ pub struct ClusterReport {
 pub enum Health {
     /// It takes no writes, or holds them up.
     Unavailable,
+    /// It cannot be asked, because the members' names cannot be looked up.
+    Unknown,
     /// It takes writes, but some member is down, behind, sick, short of disk or without its vote, or members differ.
     Degraded,
     /// Every member votes and is up to date.
@@ -178,7 +180,7 @@ impl Remote {
     /// The cluster's state, within two seconds whatever its members do.
     pub async fn report(&self) -> ClusterReport {
         let began = Instant::now();
-        let poll = self.poll(ANSWER_WITHIN).await;
+        let poll = self.poll_within(ANSWER_WITHIN).await;
         let first = ClusterReport::of(&poll);
         let first_took = began.elapsed();
         if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
@@ -188,7 +190,7 @@ impl Remote {
         // the first poll waited for it.
         tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
-        let poll = self.poll(SECOND_POLL).await;
+        let poll = self.poll_within(SECOND_POLL).await;
         ClusterReport::after(&first, between, &poll)
     }
 }
@@ -221,6 +223,7 @@ impl ClusterReport {
         let differences = Difference::all(poll);
         let disputes = poll.disputes();
         let health = match primary {
+            None if poll.lacks_names() => Health::Unknown,
             None => Health::Unavailable,
             Some(_) if disputes.iter().any(|it| it.verdict == Verdict::Deadlocked) => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
@@ -247,7 +250,10 @@ impl ClusterReport {
                 disputes.iter().map(disputes::advice).collect(),
                 disks::advice(&members),
                 writes::advice(votes, &members),
-                advice::on(primary, votes, &members),
+                match health {
+                    Health::Unknown => vec![advice::ON_NAMES.into()],
+                    _ => advice::on(primary, votes, &members),
+                },
                 Vec::from_iter(best.and(margin.advice(&members))),
                 Vec::from_iter(margin::on_log_only(poll, &members)),
                 archives.iter().filter_map(ArchiveReport::advice).collect(),
@@ -285,6 +291,8 @@ impl ClusterReport {
             Some("writes are held up")
         } else if self.router_error.is_some() {
             Some("the router does not answer")
+        } else if self.health == Health::Unknown {
+            Some("the members' names cannot be looked up")
         } else if self.health == Health::Unavailable {
             Some("the cluster takes no writes")
         } else if self.members.iter().any(|member| !member.unreadable.is_empty()) {

@@ -165,6 +165,14 @@ pub fn main() -> ! {
 }
 
 fn run(command: Command) -> Result<()> {
+    // These answer within two seconds, also while the first name server is silent.
+    if matches!(
+        command,
+        Command::Status(status::Args { watch: false, .. }) | Command::Fleet(fleet::Command::Status { .. })
+    ) {
+        // SAFETY: no thread has been started yet, apart from the allocator's.
+        unsafe { system::hurry_name_lookups() };
+    }
     match command {
         Command::Up(args) => block_on(up::run(args)),
         Command::Down(args) => block_on(down::run(args)),

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Target;
-use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, in_seconds};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, Health, MemberReport, in_seconds};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -25,7 +25,7 @@ pub struct Args {
     json: bool,
     /// Print it again every second
     #[arg(long)]
-    watch: bool,
+    pub(super) watch: bool,
 }
 
 /// What the members say, and what only the configuration knows.
@@ -77,7 +77,12 @@ async fn listens(address: Option<&str>) -> Option<bool> {
 }
 
 pub fn describe(report: &ClusterReport) -> String {
-    let primary = report.primary.map_or("no primary".into(), |id| format!("member {id} is primary"));
+    let without = if report.health == Health::Unknown {
+        "the members' names cannot be looked up"
+    } else {
+        "no primary"
+    };
+    let primary = report.primary.map_or(without.into(), |id| format!("member {id} is primary"));
     let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
     let mut lines = vec![
         format!("{}: {primary}{}\n", word(report.health), lease.unwrap_or_default()),

@@ -35,7 +35,8 @@ pub async fn run(fleet: &Path, json: bool) -> Result<()> {
 
     let count =
         |health| format!("{} {}", lines.iter().filter(|it| it.report.health == health).count(), word(health));
-    let counts = [Health::Unavailable, Health::Degraded, Health::Healthy].map(count);
+    let mut counts = Vec::from([Health::Unavailable, Health::Degraded, Health::Healthy].map(count));
+    counts.extend(lines.iter().any(|it| it.report.health == Health::Unknown).then(|| count(Health::Unknown)));
     say!("{} clusters: {}\n", lines.len(), counts.join(", "));
     say!("cluster  health       members  primary       chosen  trouble");
     lines.iter().for_each(|line| say!("{}", line.row().trim_end()));
