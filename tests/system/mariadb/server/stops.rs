@@ -1,8 +1,12 @@
 //! A store that cannot go on, or is told not to, ends.
 
+use std::time::Duration;
+
+use rustix::process::{Signal, kill_process};
+
 use crate::mariadb::{behind_the_logs_back, mariadb};
 use crate::promises::filling_disks::SmallDisk;
-use crate::support::{DATABASE, store};
+use crate::support::{DATABASE, eventually, store};
 
 /// The store waits for half a lease period before it starts over, and the signal comes meanwhile.
 #[tokio::test]
@@ -41,4 +45,20 @@ async fn a_store_that_starts_on_a_full_disk_says_so_and_ends() {
     disk.make_room();
     cluster.spawn(store(1));
     assert_eq!(cluster.write("UPDATE t SET id = 2; SELECT id FROM t").await.text(), [["2"]]);
+}
+
+#[tokio::test]
+async fn a_store_outlives_sighup_at_any_moment_of_its_start_and_stops_at_sigint() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    cluster.kill(store(1));
+    cluster.spawn(store(1));
+    let pid = eventually("its pid file", async || cluster.folder.pid(store(1))).await;
+    while tokio::net::TcpStream::connect(cluster.config(1).store.listen).await.is_err() {
+        assert!(cluster.pid(store(1)).is_some(), "{}", cluster.output(store(1)));
+        kill_process(pid, Signal::HUP).unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    kill_process(pid, Signal::INT).unwrap();
+    assert!(cluster.exit_status(store(1)).await.success());
 }

@@ -8,6 +8,7 @@ pub(crate) mod network;
 pub(crate) mod overrides;
 pub(crate) mod provider;
 pub(crate) mod search;
+mod signals;
 pub(crate) mod sql;
 pub(crate) mod step;
 pub(crate) mod thread;
