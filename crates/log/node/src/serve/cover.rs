@@ -3,7 +3,7 @@
 //! A server with a thread for each connection may have a thousand that want a core. The one that renews can then wait for
 //! seconds, for a core or for a lock whose holder has none. A failover would not help, since the sessions follow the lease.
 //!
-//! This process is not in that crowd. So it renews in the store's place, while it sees the store have hundreds of threads
+//! This process [stays ahead](super::priority) of that crowd. So it renews in the store's place, while it sees the store have hundreds of threads
 //! and use CPU. One that is frozen or deadlocked uses none. One whose commit path alone is stuck looks just like a crowded one,
 //! so the cover ends in time for a failover within ten seconds. See `journal/crowded-cores.md`.
 
@@ -12,8 +12,9 @@ use std::time::Duration;
 use synod_client::{ProcessId, ProcessState};
 use synod_paxos::Time;
 use synod_types::Position;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::priority::RaisedPriority;
 use crate::node::Shared;
 
 const LEAST_THREADS: u64 = 200;
@@ -30,13 +31,31 @@ const EXCUSED_FOR: Duration = Duration::from_secs(4);
 /// An idle primary renews ten times in a period, so one that has not since the last look is late.
 const LOOKS_PER_PERIOD: u32 = 8;
 
+/// A look that is this late shows that the crowd holds up this process too.
+const LATE_LOOK: Duration = Duration::from_millis(20);
+
+/// This process keeps a raised priority for so long after the last sign of a crowd.
+const RAISED_FOR: Duration = Duration::from_secs(30);
+
 /// Covers for the attached store, which is `process`, until it is dropped.
 pub async fn run(node: Shared, process: ProcessId) {
-    let (interval, me) = (node.config.lease / LOOKS_PER_PERIOD, node.config.member);
-    let (mut views, mut before) = (node.look(|node, _| node.view.subscribe()), None);
-    let mut last_commit = (Position(0), Time::ZERO);
+    let (mut views, me) = (node.look(|node, _| node.view.subscribe()), node.config.member);
     while views.wait_for(|view| view.primary == Some(me)).await.is_ok() {
+        tokio::select! {
+            () = cover_primary(&node, process) => {}
+            _ = views.wait_for(|view| view.primary != Some(me)) => {}
+        }
+    }
+}
+
+async fn cover_primary(node: &Shared, process: ProcessId) {
+    let interval = node.config.lease / LOOKS_PER_PERIOD;
+    let (mut before, mut last_commit) = (None, (Position(0), Time::ZERO));
+    let (mut priority, mut crowded_at) = (None, Instant::now());
+    loop {
+        let due = Instant::now() + interval;
         sleep(interval).await;
+        priority.take_if(|_| crowded_at.elapsed() > RAISED_FOR);
         let late = node.look(|node, now| {
             let chosen = node.core.base().tip.position;
             if chosen != last_commit.0 {
@@ -45,15 +64,20 @@ pub async fn run(node: Shared, process: ProcessId) {
             let store = node.store.as_ref().filter(|store| now >= store.renewed_at + interval)?;
             Some((store.lease()?, last_known_well(last_commit.1, store.renewed_at)))
         });
-        if late.is_none() && !node.look(|node, _| node.core.is_starved()) {
+        let is_held_up =
+            late.is_some() || due.elapsed() >= LATE_LOOK || node.look(|node, _| node.core.is_starved());
+        if !is_held_up && priority.is_none() {
             before = None;
             continue;
         }
         // The kernel may have to wait for the store's own locks.
         let state = node.background.spawn_blocking(move || process.state()).await.ok().flatten();
-        node.update(|node, _| {
-            node.core.set_store_crowded(state.is_some_and(|it| it.threads >= LEAST_THREADS))
-        });
+        let has_crowd = state.is_some_and(|it| it.threads >= LEAST_THREADS);
+        node.update(|node, _| node.core.set_store_crowded(has_crowd));
+        if has_crowd && is_held_up {
+            priority.get_or_insert_with(RaisedPriority::new);
+            crowded_at = Instant::now();
+        }
         let states = std::mem::replace(&mut before, state).zip(state);
         if let Some((epoch, well_at)) = late
             && states.is_some_and(|(before, now)| is_crowded(before, now))

@@ -5,6 +5,7 @@ mod cover;
 mod force;
 mod orders;
 mod outcome;
+mod priority;
 mod questions;
 mod store;
 mod subscription;

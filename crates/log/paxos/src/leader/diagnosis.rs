@@ -19,6 +19,10 @@ use crate::{Time, quorum};
 /// finds it quick. It adds to the load on a network that may be slow for everybody.
 const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
 
+/// A sync or a round takes several threads in turn, and may queue behind another. Beside a crowd of sessions, a delay of
+/// this many waits for a core therefore says nothing of the disk or the network.
+const WAITS_FOR_A_CORE: u32 = 16;
+
 /// Whether the followers are asked to rehearse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Rehearsals {
@@ -231,7 +235,10 @@ impl Leader {
             self.wait_for_majority(local, now, |peer| peer.waits.level(now, &local.config, frequency));
         let round = round.map(|length| Delay { symptom: Symptom::Network, length });
         let delays = local.health.delay(now, &local.config, frequency).into_iter().chain(round);
-        Delay::longest(delays).filter(|delay| delay.length >= local.config.sick_delay())
+        let delay = Delay::longest(delays).filter(|delay| delay.length >= local.config.sick_delay())?;
+        let for_a_core = local.health.wait_for(Symptom::Cpu, now, &local.config, Frequency::Occasionally);
+        let is_crowds_doing = local.health.is_store_crowded && delay.length <= for_a_core * WAITS_FOR_A_CORE;
+        Some(if is_crowds_doing { Delay { symptom: Symptom::Cpu, ..delay } } else { delay })
     }
 
     /// What makes a follower much slower than a majority just now, if anything does.
