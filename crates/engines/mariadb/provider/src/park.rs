@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::recheck::Recheck;
+
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
 pub const WAIT: Duration = Duration::from_secs(5);
 
@@ -82,14 +84,14 @@ pub fn block_on_unless<T, E>(
     future: impl Future<Output = T>,
     mut give_up: impl FnMut() -> Option<E>,
 ) -> Result<T, E> {
-    let mut future = pin!(future);
+    let (mut future, mut recheck) = (pin!(future), Recheck::default());
     WAKER.with(|waker| {
         loop {
             if let Poll::Ready(done) = future.as_mut().poll(&mut Context::from_waker(waker)) {
                 return Ok(done);
             }
             give_up().map_or(Ok(()), Err)?;
-            thread::park_timeout(RECHECK_PERIOD);
+            thread::park_timeout(recheck.next_sleep());
         }
     })
 }

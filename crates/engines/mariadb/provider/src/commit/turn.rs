@@ -12,9 +12,10 @@ use tokio::sync::Notify;
 use wsrep::Thread;
 
 use crate::commit::order::Order;
-use crate::park::{RECHECK_PERIOD, spin_for};
+use crate::park::spin_for;
 use crate::process::Process;
 use crate::reads::snapshots::Snapshots;
+use crate::recheck::Recheck;
 
 static TURN: Mutex<()> = Mutex::new(());
 
@@ -42,8 +43,9 @@ pub struct Turn {
 
 impl Turn {
     /// Takes it, unless the session should first look whether it has been killed.
-    pub fn try_take() -> Option<Self> {
-        let lock = spin_for(&TURN).or_else(|| TURN.try_lock_for(RECHECK_PERIOD))?;
+    pub fn try_take(recheck: &mut Recheck) -> Option<Self> {
+        let spun = if recheck.has_slept() { None } else { spin_for(&TURN) };
+        let lock = spun.or_else(|| TURN.try_lock_for(recheck.next_sleep()))?;
         Some(Self { lock: Some(lock), begins_batch: false })
     }
 }

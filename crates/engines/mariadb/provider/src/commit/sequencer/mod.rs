@@ -26,7 +26,8 @@ use crate::commit::conflicts::{Conflicts, Keys};
 use crate::commit::ids::Ids;
 use crate::commit::turn::{self, HAS_BATCH, Turn};
 use crate::commit::victims::Fate;
-use crate::park::{self, RECHECK_PERIOD, block_on_unless, spin_for};
+use crate::park::{self, block_on_unless, spin_for};
+use crate::recheck::Recheck;
 use crate::session;
 use crate::session::shared::Session;
 
@@ -306,8 +307,9 @@ impl Sequencer {
         patience: Duration,
         needs_turn: bool,
     ) -> Result<(Option<Turn>, MutexGuard<'_, State>), ClientError> {
+        let mut recheck = Recheck::default();
         loop {
-            let turn = needs_turn.then(Turn::try_take).flatten();
+            let turn = needs_turn.then(|| Turn::try_take(&mut recheck)).flatten();
             let lacks_turn = needs_turn && turn.is_none();
             let mut state = spin_for(&self.state).unwrap_or_else(|| self.state.lock());
             if state.is_deposed {
@@ -330,7 +332,7 @@ impl Sequencer {
                 return Err(ClientError::aborted());
             }
             if !lacks_turn {
-                self.gate.wait_for(&mut state, RECHECK_PERIOD);
+                self.gate.wait_for(&mut state, recheck.next_sleep());
             }
             drop(state);
             if transaction.is_some_and(|it| self.parts.victims.is_aborted(it)) {
