@@ -15,6 +15,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [lasting-faults](lasting-faults.md): a minority whose faults never end; judging a primary by all its waits, less its own work
 - [crowded-cores](crowded-cores.md): keeping the lease among thousands of threads, and handing over only to a free core
 - [unreached-primaries](unreached-primaries.md): a primary that is well, and that no client can reach
+- [orderly-reboots](orderly-reboots.md): tokens that let a bare majority outlast a planned reboot, and what they cost
 - [old-disks](old-disks.md): members that come back with an empty or restored disk, and when a restart must wait
 - [rollbacks-across-changes](rollbacks-across-changes.md): four ways in which the survey failed when the voters changed, vouching, and logs that differ
 - [copies](copies.md): a vote is not a copy, and what a change of voters waits for

@@ -2563,3 +2563,5 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
   so those tests now check the engine and not the bridge. *Check: pending*
 - **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*
 - **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: pending*
+- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: pending*
+- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: pending*

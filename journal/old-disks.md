@@ -86,7 +86,7 @@ A reboot is a deleted receipt. The first two columns are 5b3795b with each value
 
 A survey is free while there is a member to spare. With none, the receipt turns a crash, an upgrade or a full disk from an
 outage back into a moment, so we kept it and removed the setting. Reboots cost the same in both, and that is the real price
-of this decision: **three members do not survive one down and one rebooted; five do.** On the commit path it adds one
+of this decision: **three members do not survive one down and one rebooted; five do.** ([An orderly reboot](orderly-reboots.md) has since become an exception.) On the commit path it adds one
 write of 128 bytes to memory for each sync, and witnesses to each acknowledgement. We have not measured those.
 
 ## Why a receipt, and not a mark of the mount

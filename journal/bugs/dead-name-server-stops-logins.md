@@ -8,4 +8,8 @@
 A cache with a lifetime was the other option, but the C library does not give the lifetime, and a guessed one would delay following a member that has moved.
 The fence of a forced recovery now waits for its lookup, where a slow one made a running member seem to be off.
 
-**Cost.** A process's first lookup of a name is as slow as ever. So `synod status`, which must answer in 2 s, still reaches nobody, but names the lookup as the cause.
+**Commands.** That left a process's first lookup as slow as ever, and every command is a new process. So `synod status` said `unavailable` of a cluster that took writes, and `switchover` found no log node.
+Commands now wait for their first lookups before a poll's time limit begins. Status must answer in 2 s, so it sets the C library's timeout to 1 s, the least there is, and its second poll gets through.
+If no name is found by then, it says `unknown`. A file of last known addresses would work with all name servers dead, but not at the first call or in a folder that is read-only, so we did not build it.
+
+**Cost.** With two silent name servers, or one that takes over a second, status is `unknown`.

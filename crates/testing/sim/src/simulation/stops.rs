@@ -32,6 +32,10 @@ impl World {
             self.inject(member, Fault::BackUp)?;
         }
         let end = pick(&mut self.random, &[Fault::Kill(time), Fault::PowerCut(time), Fault::Move(time)]);
+        // A machine that the disk has left keeps its receipt. Without tokens, a copy that returns there looks just like a
+        // restart, to a peer that a vouched survey has not asked. `docs/internals/old-disks.md` assumes that away.
+        let may_vouch = !matches!(end, Fault::Move(_))
+            || self.core(member).is_some_and(|core| core.has_stopped() && !core.token_issuers().is_empty());
         self.inject(member, end)?;
 
         match self.random.random_range(0..3) {
@@ -51,7 +55,7 @@ impl World {
         let second = self.draw_minority(member);
         self.cut_off_only(&second);
         self.run_for(time)?;
-        if self.random.random() {
+        if self.random.random() && may_vouch {
             self.call(member, |core, _| core.vouch())?;
         }
         self.run_for(3 * LEASE)?;
