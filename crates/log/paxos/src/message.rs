@@ -95,7 +95,8 @@ pub enum Message {
     Pong { round: u64 },
     /// The sender has promised `epoch`, but its disk is slow to save that. It is not a vote.
     Promising { epoch: Epoch },
-    /// The sender stops in order, and asks for a token. `voters` are those of its log. It is sent from level 4 on.
+    /// The sender stops in order, and asks for a token. `voters` are those of its log, or none if it wants no token
+    /// yet. It is sent from level 4 on.
     Stopping { voters: Vec<NodeId> },
     /// Answers `Stopping`.
     Token { nonce: u64, token: Token },

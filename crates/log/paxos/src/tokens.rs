@@ -25,6 +25,8 @@ use crate::{Core, Envelope, Event, Message, Reason, Time, quorum};
 pub(crate) struct IssuedTokens {
     last_serial: u64,
     by_holder: BTreeMap<MemberId, Issued>,
+    /// This process is about to end, so its tokens would bind their holders and help nobody.
+    is_closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,7 +51,10 @@ impl Local {
         if self.log.is_changing_voters() || !self.log.membership().voters().eq(voters.iter().copied()) {
             return;
         }
-        let IssuedTokens { last_serial, by_holder } = &mut self.issued;
+        if self.issued.is_closed {
+            return self.send(to.node.member, Message::Stopping { voters: Vec::new() });
+        }
+        let IssuedTokens { last_serial, by_holder, .. } = &mut self.issued;
         if by_holder.get(&to.node.member).is_none_or(|issued| issued.asked_by != to.nonce) {
             *last_serial += 1;
             let token = Token { issuer: self.me.node, nonce: self.me.nonce, serial: *last_serial };
@@ -164,6 +169,11 @@ impl Asking {
 }
 
 impl Core {
+    /// Says that this node will [stop](Self::stop) once it has handed over. It issues no more tokens.
+    pub fn expect_stop(&mut self) {
+        self.local.issued.is_closed = true;
+    }
+
     /// Begins an orderly stop. The node votes no more, and the process may end once it [has stopped](Self::has_stopped).
     /// Ending it sooner is as safe as any crash.
     pub fn stop(&mut self, now: Time) {

@@ -156,6 +156,7 @@ const SAVE_TOKENS_WITHIN: Duration = Duration::from_secs(10);
 /// Hands over any lease before the process stops. It gives up on that after one lease period, which is what a
 /// crash would cost. Then it stops the core, which may save tokens for the next start.
 pub async fn retire(node: &Shared) {
+    node.update(|node, _| node.core.expect_stop());
     if let Some(epoch) = node.look(|node, _| node.lease())
         && begin_handover(node, epoch, None)
     {

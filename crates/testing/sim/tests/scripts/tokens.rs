@@ -61,6 +61,15 @@ fn no_token_is_kept_if_a_voter_is_to_spare_or_all_stop_together() {
 }
 
 #[test]
+fn no_token_is_kept_from_a_primary_that_only_stays_to_hand_over() {
+    let mut cluster = at_the_newest_level(3);
+    cluster.step(B, Core::stop);
+    cluster.round_trip(B, A);
+    cluster.step(A, |core, _| core.expect_stop());
+    assert_eq!(stop(&mut cluster, B, &[A, B]).durable.orderly_stop, None);
+}
+
+#[test]
 fn no_token_is_asked_for_before_the_upgrade_is_finished() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
     cluster.step(B, Core::stop);
