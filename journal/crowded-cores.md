@@ -53,3 +53,23 @@ The demand for a free core [kept starved primaries in place](bugs/starved-primar
 
 With both changes, `crowded-overload` **failed** on MariaDB in its one run, on four cores of a very busy machine. No payment was lost. One primary handed over because its log's disk seemed slow, for which no free core is demanded.
 The next one's lease ran out, although the longest gap was 2.3 s, which is well within the cover. That was not traced. Nobody was called unreached.
+
+## Tracing it
+
+We then watched each thread's wait for a core during the scenario, on three cores of a machine at a load average of 100 to 190. There were three causes, and each hid the next.
+
+| build | runs | failovers in each | longest gap | payments a second |
+|---|--:|---|--:|--:|
+| before | 3 | 3, 3, 1 | 1.6 and 4.3 s, in two | 655 and 1,515, in two |
+| the log node raises its priority, and blames no disk | 4 | 0, 1, 1, 1 | 5.7 to 10.5 s, and one never recovered | 914, in one |
+| waiting sessions also stop spinning | 3 | none | 0.4 to 1.0 s | 1,696 to 2,896 |
+
+**The log node was not outside the crowd.** That holds only where the kernel groups threads by session or service, and the harness starts everything in one. The node's loop waited for a core nine tenths of the time, and missed its heartbeats.
+It now lowers its nice value by 15 while its store has 200 threads and something is late. Doing so always would be simpler, but a node [polls](busy-polling.md) at times, and would then starve whatever shares its core.
+It takes root or `LimitNICE`. Without those, the grouping must do.
+
+**A sync that waits for a core looks like a slow disk,** since it takes several threads in turn. Beside a crowd, a delay of up to 16 waits for a core now counts as one for the CPU, and so needs a successor with a free core. These two changes were not measured apart.
+
+**The failovers had been hiding a livelock.** With the lease safe, one primary acknowledged nothing for two minutes, and another had 1,700 runnable threads. We first guessed at a storm of logins. A profile showed four fifths of the time in `Turn::try_take`.
+A session that waited for its turn woke every 20 ms to see whether it had been killed, and then spun for 100 µs again. So 200 waiters took a whole core, the holder got almost none, and more sessions joined them.
+A wait now spins once. After its first sleep, all waiters together wake at most 2,000 times a second. The price is that a `KILL` can take a second when 2,000 sessions wait.
