@@ -66,7 +66,8 @@ fn no_token_is_kept_from_a_primary_that_only_stays_to_hand_over() {
     cluster.step(B, Core::stop);
     cluster.round_trip(B, A);
     cluster.step(A, |core, _| core.expect_stop());
-    assert_eq!(stop(&mut cluster, B, &[A, B]).durable.orderly_stop, None);
+    cluster.run_for(2 * LEASE, &[A, B]);
+    assert!(cluster.core(B).has_stopped() && cluster.core(B).token_issuers().is_empty());
 }
 
 #[test]
