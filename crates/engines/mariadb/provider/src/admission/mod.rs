@@ -77,6 +77,11 @@ pub fn end_transaction() {
     });
 }
 
+/// Stays awake until `is_over`, for up to `limit`, if others wait for the session's rows and a core is spare.
+pub fn spin_if_wanted(limit: std::time::Duration, is_over: impl Fn() -> bool) {
+    OWN.with_borrow(|own| LANES.spin_if_urgent(&own.runner, limit, is_over));
+}
+
 pub fn observe(thread: &Thread, event: Event) {
     match event {
         Event::StatementEnded { ends_request: true, .. } if !thread.is_autocommitting() => give_up_permit(),

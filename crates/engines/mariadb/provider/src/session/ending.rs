@@ -1,14 +1,18 @@
 //! The end of a statement: what it leaves of the transaction, of its ID and of the request.
 
 use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::time::Duration;
 
 use wsrep::Thread;
 
-use crate::client_error;
 use crate::session::held_id::Ending;
 use crate::session::statements::{addresses, has_denial, only_explains, only_reads};
 use crate::session::{Local, Request, last_call, with};
 use crate::state::ProviderState;
+use crate::{admission, client_error};
+
+/// A client in the same zone sends the next statement of its transaction within this time.
+const NEXT_REQUEST: Duration = Duration::from_micros(400);
 
 pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: bool, ends_request: bool) {
     if ends_request && !failed {
@@ -17,10 +21,15 @@ pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: b
     if !failed && has_ended_with_transaction(thread, ends_request) {
         thread.answer_release();
     }
+    let has_answered = with(thread, |local| local.request.has_sent);
     with(thread, |local| local.end_statement(thread, failed, ends_request));
     if ends_request {
         provider.schema.reply_gate.end_request(thread);
         last_call::end_request(thread);
+    }
+    if ends_request && has_answered && !thread.is_autocommitting() {
+        // The server would sleep until the next request, and the transaction's rows would stay locked while it wakes.
+        admission::spin_if_wanted(NEXT_REQUEST, || thread.has_input());
     }
 }
 

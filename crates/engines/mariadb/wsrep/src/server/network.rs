@@ -42,6 +42,15 @@ impl Thread {
         (connection.thread == self.0).then_some((start, connection))
     }
 
+    /// Whether the client's next request, or the end of its connection, is waiting in the socket.
+    pub fn has_input(&self) -> bool {
+        self.network().is_none_or(|network| {
+            let mut socket = libc::pollfd { fd: network.socket, events: libc::POLLIN, revents: 0 };
+            // SAFETY: the list has one entry.
+            unsafe { libc::poll(&mut socket, 1, 0) != 0 }
+        })
+    }
+
     /// Gives `read` the command of the current request, and its text if it has any.
     ///
     /// The server drops a request that finds its transaction aborted. That one is known only until its answer is written.

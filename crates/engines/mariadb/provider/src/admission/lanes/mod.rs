@@ -261,6 +261,13 @@ impl Lanes {
         Instant::now() < until
     }
 
+    /// Lets an urgent runner spin for something else than a row.
+    pub fn spin_if_urgent(&self, runner: &Runner, limit: Duration, is_over: impl Fn() -> bool) {
+        if runner.handle.is_urgent() {
+            self.spin(Instant::now() + limit, is_over);
+        }
+    }
+
     /// InnoDB has answered the search that followed [`enter`](Self::enter).
     pub fn note_search(&self, runner: &mut Runner, has_row: bool) {
         let Some(&row) = runner.rows.last().filter(|_| std::mem::take(&mut runner.is_searching)) else {
