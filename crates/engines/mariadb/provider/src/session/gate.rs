@@ -9,7 +9,6 @@
 //! - The errors which say that this member is not the primary, or does not know an outcome.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use synod_types::Position;
 use wsrep::{Sight, Thread};
@@ -18,9 +17,6 @@ use crate::client_error::{NOT_PRIMARY, UNKNOWN_OUTCOME};
 use crate::session::{confirmation, verdict, with};
 use crate::state::ProviderState;
 use crate::{admission, planted};
-
-/// A round of the log within one zone takes less than this.
-const ROUND: Duration = Duration::from_micros(1500);
 
 #[derive(Default)]
 pub struct Gate {
@@ -85,7 +81,6 @@ fn wait_until_chosen(provider: &ProviderState, thread: &Thread, position: Positi
     admission::give_up_permit();
     let session = with(thread, |local| local.session.clone());
     session.is_at_gate.store(true, SeqCst);
-    admission::spin_if_wanted(ROUND, || provider.order.is_chosen(position));
     let is_chosen = provider.order.wait_until_chosen(position);
     session.is_at_gate.store(!is_chosen, SeqCst);
     is_chosen
