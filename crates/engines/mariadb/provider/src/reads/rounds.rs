@@ -10,9 +10,6 @@ use tokio::sync::Notify;
 use crate::commit::order::Order;
 use crate::park::{self, block_on_unless};
 
-/// The task wakes so many of a round's sessions, and those wake the rest. So the next round need not wait for all those wake-ups.
-const FIRST_WOKEN: usize = 2;
-
 #[derive(Default)]
 pub struct Rounds {
     /// The round that has yet to begin. One that is under way may have missed a commit from before a session came.
@@ -54,11 +51,8 @@ impl Round {
     /// Its sessions must see `position`. They sleep on until InnoDB shows that.
     pub fn finish(&self, order: &Order, position: Position) {
         self.position.set(position).expect("a round ends once");
-        order.wake_at(self.take_sleepers().take(FIRST_WOKEN).map(|waker| (position, waker)));
-    }
-
-    fn take_sleepers(&self) -> impl Iterator<Item = Waker> {
-        std::iter::from_fn(|| self.sleepers.lock().pop())
+        let sleepers = std::mem::take(&mut *self.sleepers.lock());
+        order.wake_at(sleepers.into_iter().map(|waker| (position, waker)));
     }
 
     /// Waits until this member has all that the round confirms, unless `give_up` has a reason not to.
@@ -70,10 +64,8 @@ impl Round {
         let confirmed = async {
             let finished = || self.position.get().copied().map_or(Poll::Pending, Poll::Ready);
             let position = std::future::poll_fn(|_| finished()).await;
-            order.shown(position).await;
-            self.take_sleepers().for_each(Waker::wake);
-            // A deposed primary's InnoDB may show a commit of its own at the position that its successor has confirmed.
-            order.until_chosen(position).await;
+            // It must count as chosen too. A deposed primary's InnoDB may show a commit of its own at that position.
+            order.reached(position).await;
             position
         };
         // A round lasts as long as there is no majority, and sessions give up and come back meanwhile.
