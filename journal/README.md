@@ -79,6 +79,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [early-commit](early-commit.md): InnoDB commits before the log has chosen, behind a gate and a fence, and a restart is the undo
 - [mariadb-hot-rows](mariadb-hot-rows.md): transactions queue for a row outside InnoDB; what each part gains, and how far the roofline is
 - [gate-by-row](gate-by-row.md): an answer on MariaDB waits only for the writers of what it has read
+- [late-confirmation](late-confirmation.md): `BEGIN` does not wait for the majority
+- [mariadb-shapes](mariadb-shapes.md): round trips, sysbench and reads beside the peers, and what limits them
 - [mariadb-gaps](mariadb-gaps.md): a rebuild that never ended, spacing schema changes, and damage without a checksum
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [generated-columns](generated-columns.md): who computes a generated column, and under whose settings

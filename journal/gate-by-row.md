@@ -29,4 +29,9 @@ At first a table that was locked in advance covered everything too. The test sho
 
 ## Checks
 
-`mariadb::commit::footprints` cuts a primary off during a commit. Six reads of other rows must be answered, and 32 that rest on the commit must not.
+`mariadb::commit::footprints` cuts a primary off during a commit. Six reads of other rows must be answered, and 28 that rest on the commit must not.
+Without the rule for checked keys, three of those were answered. Two more tests failed without the rules for cascades and for large commits.
+
+## Gain
+
+With 16 connections, transfers that read `FOR UPDATE` made 3,156 a second with it and 2,446 without, in [one run each](mariadb-shapes.md#each-change-by-itself). Noting footprints costs every write a little, which was not measured.
