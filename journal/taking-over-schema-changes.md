@@ -47,4 +47,7 @@ An approval at the start says nothing of how long the change takes. An existing 
 Each change calls the other stores while writes wait. A frozen store adds 0.1 s, and all of them 1 s. A failover inside a change waits for the successor to run it.
 A statement that crashes the server after its approval now crashes two.
 
+One outside run played 22 faults in schema changes, builds and denied statements. Two changes were taken over and nine voided, and none of those cost a rebuild.
+D37 still broke once, for [another cause](bugs/a-crash-in-an-index-build-is-taken-for-damage.md). The check excuses a rebuild after a crash that may have split a change, as before.
+
 The tests are in `mariadb::schema::takeover`.

@@ -38,6 +38,20 @@ const EXTENT_BYTES: usize = 40;
 const EXTENT_STATE_AT: usize = 23;
 const EXTENT_BITS_AT: usize = 24;
 const EXTENT_IN_USE: std::ops::RangeInclusive<u8> = 2..=4;
+/// The state of an extent that one segment has to itself. Its entry then begins with that segment's ID.
+const EXTENT_OF_SEGMENT: u8 = 4;
+
+/// This page lists a file's first 85 segments, two for each index. An entry has an ID, and ends with the segment's single pages.
+const SEGMENTS_PAGE: u64 = 2;
+const SEGMENTS_AT: usize = 50;
+const SEGMENT_BYTES: usize = 192;
+const SEGMENT_PAGES_AT: usize = 64;
+/// The kind of an index's page, and where that counts its records.
+const INDEX_TYPE: [u8; 2] = [0x45, 0xbf];
+const RECORDS_AT: usize = 54;
+/// Where a root has the page and the offset of the entries of its two segments.
+const ROOT_SEGMENTS_AT: [usize; 2] = [78, 88];
+
 /// This bounds the memory of a scrub. Unwritten pages are in the buffer pool, and this is 16 GiB of them.
 const MAX_BLANKS: usize = 1 << 20;
 
@@ -186,7 +200,37 @@ pub fn find_damaged_page(
             is_blank_in_use(file, *number).unwrap_or(false) && is_current(path, file)
         });
     }
-    Ok(blanks.first().map(|(path, _, number)| format!("page {number} of {}", path.display())))
+    for (path, file, number) in &blanks {
+        // InnoDB may free such an index at any moment, so the page is looked at once more.
+        if !is_in_unfinished_index(file, *number)? && is_blank_in_use(file, *number)? {
+            return Ok(Some(format!("page {number} of {}", path.display())));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether the page belongs to an index whose root is an empty leaf, so that nothing leads to it. InnoDB fills a new index from the
+/// bottom, and a crash meanwhile leaves pages that it has allocated and will never write.
+fn is_in_unfinished_index(file: &File, number: u64) -> io::Result<bool> {
+    let big = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+    let index = number % PAGES_PER_MAP;
+    let (segments, map) = (read_page(file, SEGMENTS_PAGE)?, read_page(file, number - index)?);
+    let extent = &map[EXTENTS_AT + index as usize / 64 * EXTENT_BYTES..];
+    let has_page = |segment: &[u8]| match extent[EXTENT_STATE_AT] {
+        EXTENT_OF_SEGMENT => segment[..8] == extent[..8],
+        _ => segment[SEGMENT_PAGES_AT..].chunks_exact(4).any(|page| big(page) == number),
+    };
+    for segment in segments[SEGMENTS_AT..].chunks_exact(SEGMENT_BYTES).filter(|it| !is_zeros(&it[..8])) {
+        // A root is the first page of a segment.
+        let root = read_page(file, big(&segment[SEGMENT_PAGES_AT..][..4]))?;
+        let is_empty = root[TYPE_AT..][..2] == INDEX_TYPE && is_zeros(&root[RECORDS_AT..][..2]);
+        let places = ROOT_SEGMENTS_AT.map(|at| (big(&root[at..][..4]), big(&root[at + 4..][..2]) as usize));
+        let own = places.iter().filter(|(page, _)| is_empty && *page == SEGMENTS_PAGE);
+        if own.filter_map(|&(_, at)| segments.get(at..at + SEGMENT_BYTES)).any(has_page) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// InnoDB writes no more to the file of a table that has been dropped or rebuilt.
@@ -411,5 +455,30 @@ mod tests {
         assert!(scrub(USUAL_FLAGS, Some(71 * PAGE_BYTES + 99)).unwrap().starts_with("page 71 of"));
         assert!(scrub(USUAL_FLAGS, Some(99)).unwrap().starts_with("page 0 of"));
         assert_eq!(scrub([0, 0, 0, 0x29], Some(71 * PAGE_BYTES + 99)), None);
+    }
+
+    #[test]
+    fn a_blank_page_is_lost_only_once_its_index_is_finished() {
+        let dir = tempfile::tempdir().unwrap();
+        for (records, is_lost) in [(0, false), (1, true)] {
+            // Page 3 is the root, and page 4 is blank.
+            let mut pages = vec![vec![0; PAGE_BYTES]; 5];
+            pages[0][FLAGS_AT..][..4].copy_from_slice(&USUAL_FLAGS);
+            pages[0][EXTENTS_AT + EXTENT_STATE_AT] = 2;
+            pages[0][EXTENTS_AT + EXTENT_BITS_AT + 1..][..15].fill(0xff);
+            pages[0][EXTENTS_AT + EXTENT_BITS_AT + 1] = 0xfc;
+            let segment = &mut pages[2][SEGMENTS_AT..];
+            (segment[7], segment[SEGMENT_PAGES_AT + 3], segment[SEGMENT_PAGES_AT + 7]) = (1, 3, 4);
+            pages[3][TYPE_AT..][..2].copy_from_slice(&INDEX_TYPE);
+            pages[3][ROOT_SEGMENTS_AT[1]..][..6].copy_from_slice(&[0, 0, 0, 2, 0, SEGMENTS_AT as u8]);
+            pages[3][RECORDS_AT + 1] = records;
+            for page in &mut pages[..4] {
+                let (body, checksum) = page.split_last_chunk_mut().unwrap();
+                *checksum = crc32c::crc32c(body).to_be_bytes();
+            }
+            fs::write(dir.path().join("t.ibd"), pages.concat()).unwrap();
+            let found = find_damaged_page(dir.path(), &mut |_| true, &mut || Ok(())).unwrap();
+            assert_eq!(found.is_some(), is_lost, "{found:?}");
+        }
     }
 }
