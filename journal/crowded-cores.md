@@ -62,7 +62,7 @@ We then watched each thread's wait for a core during the scenario, on three core
 |---|--:|---|--:|--:|
 | before | 3 | 3, 3, 1 | 1.6 and 4.3 s, in two | 655 and 1,515, in two |
 | the log node raises its priority, and blames no disk | 4 | 0, 1, 1, 1 | 5.7 to 10.5 s, and one never recovered | 914, in one |
-| waiting sessions also stop spinning | 3 | none | 0.4 to 1.0 s | 1,696 to 2,896 |
+| waiting sessions also stop spinning | 5 | none | 0.2 to 3.1 s | 1,696 to 2,896 |
 
 **The log node was not outside the crowd.** That holds only where the kernel groups threads by session or service, and the harness starts everything in one. The node's loop waited for a core nine tenths of the time, and missed its heartbeats.
 It now lowers its nice value by 15 while its store has 200 threads and something is late. Doing so always would be simpler, but a node [polls](busy-polling.md) at times, and would then starve whatever shares its core.

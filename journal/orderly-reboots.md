@@ -41,4 +41,5 @@ Two more rules came from reasoning alone. A change of voters cancels tokens, sin
 
 The simulator's seeds from 2.7 x 10^11 stop a member, start it, and start its copy, with another minority away each time. The model has `--stops`. Both catch each of the three planted bugs by a lost commit.
 `TokenSpentTwice` is the hardest, because the issuer's witness exposes most second starts. It takes a first start whose votes the issuer never sees.
-The model with a stop has three voters that do not change. Four and five are left to the simulator, and a change of voters to a script.
+The model with a stop has three voters that do not change. With one rollback and one election it passes, in 448,646 states. The planted bugs take a second election or an append, and **without a bug those larger models did not finish** in the minutes that they were given on three busy cores.
+Four and five are left to the simulator, and a change of voters to a script.
