@@ -115,13 +115,15 @@ pub fn tamper(dir: &Path, database: &str, table: &str) -> serde_json::Value {
 }
 
 /// A temporary folder whose files can leave the page cache and be read directly, as they cannot if `/tmp` is in memory.
-/// If this machine has none, it says that the test is skipped.
+/// If this machine has none, it says that the test is skipped, or fails it if `CI` is set.
 pub fn folder_on_disk() -> Option<TempDir> {
     let dir = TempDir::new_in("/var/tmp").expect("a temporary folder");
     let kind = rustix::fs::statfs(dir.path()).expect("the folder exists").f_type;
     let suitable = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
     if !suitable.contains(&kind) {
-        eprintln!("SKIPPED: /var/tmp is not on ext4, XFS or Btrfs");
+        let why = "/var/tmp is not on ext4, XFS or Btrfs";
+        assert!(std::env::var_os("CI").is_none(), "this test cannot run: {why}");
+        eprintln!("SKIPPED: {why}");
         return None;
     }
     Some(dir)
