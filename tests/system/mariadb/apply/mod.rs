@@ -3,4 +3,5 @@
 mod before_images;
 mod failovers;
 mod fulltext;
+mod read_ahead;
 mod regrouping;

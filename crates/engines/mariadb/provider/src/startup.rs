@@ -17,6 +17,7 @@ use wsrep::{Fence, Server, Sql};
 use crate::accounts::configured;
 use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
+use crate::apply::read_ahead::ReadAhead;
 use crate::apply::{fulltext, replay};
 use crate::commit::order::Order;
 use crate::commit::sequences::Caches;
@@ -54,6 +55,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     let provider = ProviderState {
         process: Process::new(server.clone(), paths),
         standing: Standing::new(config.member),
+        read_ahead: ReadAhead::new(server.clone(), config.store.memory, &metrics),
         config,
         server,
         order: Order::new(tip),
@@ -264,6 +266,7 @@ pub fn stop(provider: &'static ProviderState) {
     wait_up_to(Duration::MAX, is_quiet);
     provider.is_stopped.store(true, SeqCst);
     provider.sql_thread.join();
+    provider.read_ahead.join();
     provider.inspections.join();
     logging::flush();
 }

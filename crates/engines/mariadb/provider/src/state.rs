@@ -16,6 +16,7 @@ use wsrep::Server;
 
 use crate::accounts::logins::Logins;
 use crate::apply::queue::Queue;
+use crate::apply::read_ahead::ReadAhead;
 use crate::catalog::Catalog;
 use crate::commit::order::{Hold, Order};
 use crate::commit::sequences::Caches;
@@ -50,6 +51,7 @@ pub struct ProviderState {
     pub is_ready: AtomicBool,
     pub wakers: Wakers,
     pub queue: Queue,
+    pub read_ahead: ReadAhead,
     pub schema: Schema,
     /// The schema changes that are void because they lost their primary.
     pub void_changes: Mutex<Vec<TxnId>>,
@@ -137,6 +139,7 @@ impl ProviderState {
 
     pub fn apply_parts(&self) -> apply::Parts<'_> {
         apply::Parts {
+            read_ahead: &self.read_ahead,
             queue: &self.queue,
             order: &self.order,
             turns: self.turns(),

@@ -11,7 +11,9 @@ mod binlog;
 mod format;
 mod json;
 
-pub use binlog::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
+pub use binlog::{
+    BeforeImage, BeforeImages, ChangedRow, ChangedRows, ColumnDifference, Malformed, RowValues,
+};
 pub use binlog::{
     Digest, Event, NetChanges, Summary, Version, events, sequence_step, spell_out_zone, statements, tables,
     with_clock, with_text, without_foreign_key_checks,

@@ -79,6 +79,7 @@ enum Kind {
 
 #[derive(Debug)]
 struct Key {
+    name: String,
     /// The place of each column, and whether the index has all of it.
     parts: Vec<(usize, bool)>,
     is_hashed: bool,
@@ -141,6 +142,7 @@ impl Indexes {
             let is_unique = is_hashed || number(rest, 0, 2)? & NOT_UNIQUE == 0;
             let is_fulltext = number(rest, 0, 2)? & FULLTEXT != 0;
             keys.push(Key {
+                name: String::new(),
                 parts: parts.collect::<Option<_>>()?,
                 is_hashed,
                 is_ordered,
@@ -148,6 +150,9 @@ impl Indexes {
                 is_unique,
             });
             rest = &rest[8 + records.len()..];
+        }
+        for (key, name) in keys.iter_mut().zip(rest.split(|&byte| byte == 255).skip(1)) {
+            key.name = String::from_utf8_lossy(name).into();
         }
         let is_plain = |&(place, is_whole): &(usize, bool)| {
             is_whole && !columns[place].is_nullable && !columns[place].is_virtual
@@ -211,7 +216,13 @@ impl Indexes {
         self.keys.iter().filter(|key| key.is_ordered).map(|key| key.parts.iter().map(|it| it.0).collect())
     }
 
-    /// The same for each unique key.
+    /// The name of each ordered index, and the places of the columns by which InnoDB sorts it.
+    pub fn sort_orders(&self) -> impl Iterator<Item = (&str, Vec<usize>)> {
+        let names = self.keys.iter().filter(|key| key.is_ordered).map(|key| &*key.name);
+        names.zip(self.ordered().map(|parts| parts.iter().map(|it| it.0).collect()))
+    }
+
+    /// The places of the columns of each unique key.
     pub fn unique_keys(&self) -> impl Iterator<Item = Vec<usize>> {
         self.keys.iter().filter(|key| key.is_unique).map(|key| key.parts.iter().map(|it| it.0).collect())
     }

@@ -3,6 +3,7 @@
 pub mod before_images;
 pub mod fulltext;
 pub mod queue;
+pub mod read_ahead;
 mod regrouping;
 pub mod replay;
 pub mod table_keys;
@@ -18,6 +19,7 @@ use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags, Gtid, Thread};
 
 use crate::apply::queue::{Entry, Job, Queue};
+use crate::apply::read_ahead::ReadAhead;
 use crate::catalog::Catalog;
 use crate::client_error;
 use crate::commit::order::Order;
@@ -30,6 +32,7 @@ use crate::process::Process;
 /// The parts of the provider that the appliers work with.
 pub struct Parts<'a> {
     pub queue: &'a Queue,
+    pub read_ahead: &'a ReadAhead,
     pub order: &'a Order,
     pub turns: Turns<'a>,
     pub catalog: Catalog<'a>,
@@ -95,6 +98,7 @@ pub fn gtid(tip: Tip) -> Gtid {
 /// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
 /// same. That would hide the gap for ever, so such a thread never gets in, unless it stores nothing and tries again.
 pub fn enter(parts: &Parts, thread: &Thread, position: Position) {
+    read_ahead::end();
     let mut turn = TURN.take().expect("only what is chosen enters the commit order");
     match turn {
         Turn::WriteSets { is_regrouped, .. }
@@ -229,7 +233,8 @@ fn apply_as_one(
             }
             _ => apply(),
         };
-        let has_worked = before_images::check(parts.catalog, parts.process, events, attempt);
+        let checked = || before_images::check(parts.catalog, parts.process, events, attempt);
+        let has_worked = parts.read_ahead.during(parts.catalog, events, checked);
         let (first, last) = (previous.next(), tip.position);
         match TURN.take() {
             None if has_worked => break,

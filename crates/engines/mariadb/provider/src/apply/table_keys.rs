@@ -1,4 +1,4 @@
-//! Reads what [regrouping](synod_mariadb_record::Regrouped) needs to know of each table. This opens no table.
+//! Reads what [regrouping](synod_mariadb_record::Regrouped) and reading ahead need to know of each table. This opens no table.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,13 +10,14 @@ use synod_types::Position;
 use wsrep::NewTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::apply::read_ahead::targets::{Target, Targets};
 use crate::catalog::Catalog;
 use crate::commit::key_graph::LISTED_LENGTH;
 use crate::rules::foreign_keys::{self, Key};
 
 // The two sides of a foreign key.
-const CHILD: usize = 0;
-const PARENT: usize = 1;
+pub const CHILD: usize = 0;
+pub const PARENT: usize = 1;
 
 /// The keys of one version of the catalog.
 pub struct KeyCatalog {
@@ -26,6 +27,7 @@ pub struct KeyCatalog {
     built: Option<NewTable>,
     /// The tables that have been asked for.
     tables: Mutex<HashMap<[String; 2], Option<Arc<TableKeys>>>>,
+    targets: Mutex<HashMap<[String; 2], Targets>>,
 }
 
 impl KeyCatalog {
@@ -43,6 +45,7 @@ impl KeyCatalog {
                     foreign_keys,
                     built: catalog.built_table(),
                     tables: Mutex::default(),
+                    targets: Mutex::default(),
                 })
             });
         }
@@ -53,6 +56,12 @@ impl KeyCatalog {
     pub fn keys_of(&self, names: [&str; 2]) -> Option<Arc<TableKeys>> {
         let read = || self.read(&wsrep::file_name(names.map(str::as_bytes))).map(Arc::new);
         self.tables.lock().entry(names.map(String::from)).or_insert_with(read).clone()
+    }
+
+    /// The indexes in which InnoDB looks when it changes a row of the table.
+    pub fn targets_of(&self, names: [&str; 2]) -> Targets {
+        let read = || Target::all_of(names, self.foreign_keys.as_deref().unwrap_or_default());
+        self.targets.lock().entry(names.map(String::from)).or_insert_with(read).clone()
     }
 
     fn read(&self, name: &str) -> Option<TableKeys> {

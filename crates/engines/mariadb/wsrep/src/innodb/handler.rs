@@ -459,6 +459,7 @@ unsafe extern "C" fn delete_row(table: Opaque, old: Opaque) -> c_int {
 unsafe fn change_row(table: Opaque, change: Change) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
+        crate::innodb::progress::note_change();
         changes::change_row(table, change, |change| match change {
             Change::Insert(new) => (subclass().own.insert_row)(table, new),
             Change::Update { old, new } => (subclass().own.update_row)(table, old, new),

@@ -14,6 +14,7 @@ pub(crate) mod handler;
 pub(crate) mod history;
 pub(crate) mod images;
 pub(crate) mod old_rows;
+pub(crate) mod progress;
 pub(crate) mod retry;
 pub(crate) mod row_locks;
 pub(crate) mod sight;

@@ -1,0 +1,64 @@
+//! A replica reads the pages that the log names before its appliers need them.
+
+use crate::mariadb::mariadb;
+use crate::mariadb::rules::definitions::assert_members_are_unharmed;
+use crate::support::*;
+
+const MEMORY: f64 = (16 << 20) as f64;
+
+/// All rows have the same values in these columns, which lead the key. If one were misread, every lookup would end on one page.
+const COLUMNS: &str = "a VARCHAR(9) CHARSET latin1 DEFAULT 'é''', `b``` CHAR(4) DEFAULT '€', c BINARY(3) DEFAULT 'x',
+    d UUID DEFAULT '123e4567-e89b-12d3-a456-426614174000', e DECIMAL(30, 2) DEFAULT -1234567890123456789012.05,
+    f TIMESTAMP(3) DEFAULT '2020-01-02 03:04:05.678', g ENUM('y', 'x') DEFAULT 'x', h BIGINT UNSIGNED DEFAULT 18446744073709551614";
+
+#[tokio::test]
+async fn rows_index_entries_and_parents_are_read_ahead_and_schema_changes_go_on() {
+    let home = Home::new(1);
+    if rustix::fs::statfs(home.path()).unwrap().f_type == libc::TMPFS_MAGIC {
+        return skip("temporary files are in memory");
+    }
+    let options = home.path().join("options.cnf");
+    std::fs::write(
+        &options,
+        format!("[mariadbd]\ninnodb_buffer_pool_size = {MEMORY}\ndefault_time_zone = '+02:00'\n"),
+    )
+    .unwrap();
+    let setup = mariadb(2).not_comparing().set(&format!("mariadb.options_file={}", options.display()));
+    let cluster = setup.options(&["--lease", "5s"]).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let tables = format!(
+        "SET NAMES utf8mb4;
+        CREATE TABLE keyed ({COLUMNS}, id INT, n INT DEFAULT 0, pad BLOB, PRIMARY KEY (a, `b```, c, d, e, f, g, h, id));
+        CREATE TABLE indexed (id INT PRIMARY KEY, nothing INT, v VARBINARY(3000), KEY `by v` (nothing, v));
+        CREATE TABLE child (id INT AUTO_INCREMENT PRIMARY KEY, parent INT REFERENCES indexed (id));
+        INSERT keyed (id, pad) SELECT seq, REPEAT('x', 6000) FROM seq_1_to_4000;
+        INSERT indexed SELECT seq, NULL, RPAD(MD5(seq), 3000, 'x') FROM seq_1_to_8000 ORDER BY MD5(seq)"
+    );
+    let mut session = cluster.connect_primary().await;
+    session.query(tables).await.unwrap();
+    let read_ahead = async || {
+        let mut reader = cluster.connect(replica).await;
+        wait_until("the replica to catch up", async || {
+            reader.query("SELECT 1 FROM child LIMIT 1").await.is_ok()
+        })
+        .await;
+        cluster.metric(store(replica), "synod_mariadb_read_ahead_bytes_total").await
+    };
+    // Each of these finds only one index cold.
+    for (table, change) in [
+        ("keyed", "UPDATE keyed SET n = n + 1 WHERE id % 3 = 0 ORDER BY MD5(id)"),
+        (
+            "indexed",
+            "INSERT indexed SELECT (SELECT MAX(id) FROM indexed) + seq, NULL, MD5(RAND()) FROM seq_1_to_1000",
+        ),
+        ("child", "INSERT child (parent) SELECT 1 + FLOOR(RAND() * 8000) FROM seq_1_to_1000"),
+    ] {
+        wait_until(change, async || {
+            let before = read_ahead().await;
+            session.query(format!("{change}; {change}; ALTER TABLE {table} COMMENT 'new'")).await.unwrap();
+            read_ahead().await - before > 0.6 * MEMORY
+        })
+        .await;
+    }
+    assert_members_are_unharmed(&cluster).await;
+}
