@@ -117,6 +117,34 @@ async fn a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica(
     cluster.synod("verify").await.ok();
 }
 
+/// A crash in any of these changes costs a member its rows, and here no other member would have any.
+#[tokio::test]
+async fn a_failover_behind_a_query_that_no_kill_ends_keeps_the_successors_rows() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(TABLE).await;
+    for (value, change) in
+        ["OPTIMIZE TABLE u, t", "ALTER TABLE t DROP PARTITION p", "DROP DATABASE d2"].into_iter().enumerate()
+    {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let (replica, mut changer) = (cluster.others(primary)[0], cluster.connect(primary).await);
+        let tables = "CREATE TABLE u LIKE synod.t; CREATE TABLE t (id INT PRIMARY KEY)
+            PARTITION BY LIST (id) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2)); INSERT t VALUES (1)";
+        changer.query(format!("CREATE DATABASE d{value}; USE d{value}; {tables}")).await.unwrap();
+        let _bystander = cluster.connect(replica).await;
+        let script = format!("SELECT * FROM t | USE d{value}");
+        let _deaf = holder(&cluster, replica, &script, DEAF, "Sending data").await;
+        changer.query(format!("{change}; UPDATE synod.t SET v = -1")).await.unwrap();
+        cluster.kill(store(primary));
+        cluster.write(&format!("UPDATE t SET v = {value} WHERE v = -1")).await;
+        cluster.restart(store(primary)).await;
+        wait_for_value(&cluster, primary, &value.to_string()).await;
+    }
+    let has_hurried = |member| cluster.output(store(member)).contains("holds up a failover");
+    assert!(cluster.members().into_iter().any(has_hurried));
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
+
 /// The server goes on to the next table after a wait has ended in vain.
 #[tokio::test]
 async fn a_change_of_many_tables_waits_in_vain_only_once() {

@@ -39,6 +39,11 @@ impl Standing {
         holder.is_some_and(|(member, _)| member != self.member)
     }
 
+    /// Whether the cluster may be waiting for this member to become its primary.
+    pub fn is_lease_open(&self) -> bool {
+        !self.follows_another() && !self.is_primary()
+    }
+
     /// The term in which the thread's session may write.
     pub fn sequencer_for(&self, thread: &Thread) -> Result<Arc<Sequencer>, ClientError> {
         let sequencer = self.term_of(thread)?;

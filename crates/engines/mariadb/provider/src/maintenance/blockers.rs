@@ -6,7 +6,11 @@
 //!
 //! 1. It closes those sessions.
 //! 2. The server notices a `KILL` only between rows, and rolls back at its own pace. So a session's change gives up with 1205.
-//! 3. An applier cannot give up. The server is restarted, since nothing else ends such a session.
+//! 3. An applier cannot give up. The server is restarted, since nothing else ends such a session. If the applier is in a schema
+//!    change, its wait is failed first, so that the restart does not leave the change half done.
+//!
+//! While the cluster has no primary, the first session that is in the way has all closed at once, and all waits count together.
+//! A failover is then held up for a bounded time, however many sessions take turns.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -25,6 +29,8 @@ const LIMIT: Duration = Duration::from_secs(4);
 const EVICT_ALL_AFTER: Duration = Duration::from_secs(5);
 /// After this long the server is restarted for a session's change that waits in InnoDB, and so cannot give up either.
 const LAST_LIMIT: Duration = Duration::from_secs(7);
+/// After this long in all, the wait is ended for a failover.
+const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
 
 /// The most that counts between two looks. A process that was frozen has given its sessions no time to end.
 const MAX_STEP: Duration = Duration::from_millis(1100);
@@ -54,6 +60,8 @@ pub struct Blockers {
     /// For how long the log has been waiting for some connection, and for each.
     waited: Option<Duration>,
     held: BTreeMap<u64, Duration>,
+    /// For how long clients' sessions have held up the log since the lease became vacant, if it is.
+    in_failover: Option<Duration>,
     /// Whether the change at this position has had a wait ended. `OPTIMIZE` then goes on to its next table, and waits no more.
     has_timed_out: bool,
     /// For how long the log has been showing a state of waiting at this position.
@@ -80,7 +88,7 @@ impl Blockers {
             self.held.clear();
         }
         if provider.order.is_quiet() {
-            self.waited = None;
+            (self.waited, self.in_failover) = (None, None);
             provider.schema.set_needs_tables(None);
             return Ok(());
         }
@@ -116,9 +124,9 @@ impl Blockers {
         Ok(())
     }
 
-    /// Whether the last look found somebody in the way.
+    /// Whether the last look found somebody in the way, or a failover that waits for the appliers.
     pub fn is_waiting(&self) -> bool {
-        self.waited.is_some()
+        self.waited.is_some() || self.in_failover.is_some()
     }
 
     fn row_waits(&mut self, sql: &mut Sql) -> Result<&[[u64; 2]], SqlError> {
@@ -135,19 +143,36 @@ impl Blockers {
         self.held = holders.iter().map(|(it, _)| (*it, longer(self.held.get(it).copied()))).collect();
         self.waited =
             (!holders.is_empty()).then(|| if self.has_timed_out { LIMIT } else { longer(self.waited) });
-        let Some(waited) = self.waited.filter(|&it| it >= EVICT_AFTER) else { return };
         let sessions = provider.sessions.matching(|it| self.held.contains_key(&it.connection));
         let changer = provider.schema.connection();
+        let is_held_by_client = sessions.iter().any(|it| it.is_remote);
+        self.in_failover = (changer.is_none() && provider.standing.is_lease_open()).then(|| {
+            self.in_failover.map_or(Duration::ZERO, |it| if is_held_by_client { it + step } else { it })
+        });
+        let Some(waited) = self.waited.filter(|&it| it >= EVICT_AFTER || self.in_failover.is_some()) else {
+            return;
+        };
         // A server that shuts down ends no session before the log has stopped waiting.
         for session in sessions.iter().filter(|it| it.is_remote || provider.server.is_shutting_down()) {
             let kind = holders.iter().find(|(it, _)| *it == session.connection).map_or("", |(_, kind)| kind);
             evict(provider, session, &format!("a {kind} lock holds up the log"));
-            let limit = if changer.is_none() { Some(LIMIT) } else { (kind == "row").then_some(LAST_LIMIT) };
-            if limit.is_some_and(|limit| self.held[&session.connection] >= limit) {
-                let (connection, user) = (session.connection, &session.user);
-                provider
-                    .process
-                    .restart(&format!("session {connection} of {user} holds up the log, and does not end"));
+            let (connection, user, held) =
+                (session.connection, &session.user, self.held[&session.connection]);
+            let is_overdue = match changer {
+                None => held >= LIMIT || self.in_failover >= Some(FAILOVER_LIMIT),
+                Some(_) => kind == "row" && held >= LAST_LIMIT,
+            };
+            if is_overdue {
+                let why = format!("session {connection} of {user} holds up the log, and does not end");
+                if held >= LAST_LIMIT || !provider.schema.restart_after_change(&why) {
+                    provider.process.restart(&why);
+                }
+            }
+        }
+        // The others may hold what the log needs next, and finding each in turn would take a while.
+        if self.in_failover.is_some() && is_held_by_client {
+            for session in provider.sessions.matching(|it| it.is_remote) {
+                evict(provider, &session, "a session's lock holds up a failover");
             }
         }
         // A backup is waited for, and so are the machine's owner and our own sessions, which have no number.

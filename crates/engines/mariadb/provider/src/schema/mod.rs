@@ -70,6 +70,8 @@ pub struct Schema {
     footprint: Mutex<Option<Footprint>>,
     /// Is held for as long as a change runs, since each member has other things in its caches.
     uncached: Mutex<Option<Uncached>>,
+    /// Why the server must restart, once the applier's change that runs now has ended.
+    restart: Mutex<Option<String>>,
     /// The tables that the last change to begin has dropped.
     dropped: Mutex<Vec<[String; 2]>>,
     /// The last statement about accounts that a session has begun, and the [configured] users before it.
@@ -131,6 +133,7 @@ impl Schema {
             last: Mutex::new(last),
             running: Mutex::default(),
             footprint: Mutex::default(),
+            restart: Mutex::default(),
             uncached: Mutex::default(),
             dropped: Mutex::new(dropped),
             users_before: Mutex::default(),

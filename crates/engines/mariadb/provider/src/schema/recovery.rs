@@ -8,13 +8,14 @@ use synod_runtime::Fault;
 use synod_types::{Position, Tip};
 use wsrep::{Sql, Uncached};
 
-use crate::schema::outcome::Outcome;
-use crate::schema::{rewrites, statement_of};
+use crate::schema::outcome::{Ending, Outcome, shows_in_definitions};
+use crate::schema::{Schema, rewrites, statement_of};
 use crate::state::ProviderState;
 
 /// Records what a recovery will need, should the server crash during the change.
 pub fn start(provider: &ProviderState, tip: Tip, events: &[u8], may_write_system_tables: bool) {
     provider.schema.dropped.lock().clear();
+    *provider.schema.restart.lock() = None;
     provider.schema.last_begun.store(tip.position.0, SeqCst);
     rewrites::note(tip.position, &statement_of(events));
     provider.schema.observer.begin(provider, may_write_system_tables);
@@ -91,6 +92,37 @@ pub fn forget(provider: &ProviderState, position: Position) {
     provider.schema.observer.texts.lock().save(".".as_ref(), Texts::NO_CHANGE);
     provider.order.give_up_claim(position);
     provider.counters.schema_changes.inc();
+}
+
+impl Schema {
+    /// If an applier is between [`start`] and [`finish`], this fails its wait for a table, and leaves it to [`restart_if_due`] to
+    /// restart the server. Otherwise it returns false.
+    pub fn restart_after_change(&self, why: &str) -> bool {
+        // This keeps the change from ending meanwhile, so that no write set's wait is failed.
+        let running = self.uncached.lock();
+        if running.is_some() {
+            *self.restart.lock() = Some(why.into());
+            wsrep::waits().into_iter().for_each(|(waiter, _)| wsrep::time_out_wait(waiter));
+        }
+        running.is_some()
+    }
+}
+
+/// Restarts the server if the change has gone wrong since its wait was failed. If that has left everything as it was, the next start runs it anew.
+pub fn restart_if_due(provider: &ProviderState, events: &[u8], outcome: &Outcome, ending: Option<Ending>) {
+    let Some(why) = provider.schema.restart.lock().clone() else { return };
+    if outcome.errors.is_empty() && ending.is_some_and(|it| outcome.difference_from(it).is_none()) {
+        return;
+    }
+    // `OPTIMIZE` and its like report a success whatever has become of their tables.
+    let is_idle = || {
+        shows_in_definitions(&statement_of(events))
+            && provider.schema.observer.has_kept_definitions(provider, outcome)
+    };
+    if outcome.is_without_effect || is_idle() {
+        remove_marker(provider);
+    }
+    provider.process.restart(&why)
 }
 
 pub fn remove_marker(provider: &ProviderState) {

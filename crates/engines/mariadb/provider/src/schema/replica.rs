@@ -124,6 +124,7 @@ fn apply_change(
     let is_for_earlier_build =
         ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(provider, it));
     let outcome = provider.schema.observer.end(provider, errors, is_for_earlier_build);
+    recovery::restart_if_due(provider, events, &outcome, ending);
     // A full disk says nothing against these rows. An `ALTER TABLE` of partitions has no footprint, but its files tell too.
     if has_succeeded
         && has_lacked_room
