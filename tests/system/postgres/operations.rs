@@ -7,7 +7,7 @@ use synod_types::Position;
 
 use super::payments::Payments;
 use super::support::{Failure, Session, data_directory, read_everywhere, setup, start, start_with};
-use crate::support::{Cluster, Home, log, run, store, synod, wait_until};
+use crate::support::{Cluster, Home, Link, log, run, store, synod, wait_until};
 
 #[tokio::test]
 async fn the_command_that_up_prints_works_with_tls_before_and_after_a_stop() {
@@ -68,6 +68,46 @@ async fn a_member_that_has_lost_its_rows_is_rebuilt_under_payments_and_can_take_
     cluster.restart(store(member)).await;
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
     cluster.wait_until_settled().await;
+    wait_until("a switchover", async || {
+        cluster.synod(&format!("switchover --to {member}")).await.code == Some(0)
+    })
+    .await;
+    payments.wait_for_more(100).await;
+    payments.check(&cluster).await;
+}
+
+/// A sparse file that no base backup takes makes each donor's rows look large.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_rows_are_streamed_by_a_replica_or_a_primary_and_copied_after_a_stream_has_failed() {
+    let cluster = start_with(setup().proxied(), "").await;
+    let payments = Payments::start(&cluster).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [member, replica] = cluster.others(primary)[..] else { panic!("there are three members") };
+    for donor in [primary, replica] {
+        let ballast = data_directory(&cluster, donor).join("pg_stat_tmp/ballast");
+        std::fs::File::create(ballast).unwrap().set_len(1 << 30).unwrap();
+    }
+    let count = |words: &str| cluster.output(store(member)).matches(words).count();
+    for (round, (donor, other, is_broken)) in
+        (1..).zip([(replica, primary, true), (primary, replica, false), (replica, primary, false)])
+    {
+        cluster.stop(store(member)).await;
+        std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+        let streams = count("as a stream");
+        cluster.link(Link::Store(member, other)).cut();
+        if is_broken {
+            cluster.link(Link::Store(member, donor)).cut_replies_after(2 << 20);
+            cluster.spawn(store(member));
+            cluster.wait_for_output(store(member), "as a stream").await;
+            cluster.kill(store(member));
+            cluster.link(Link::Store(member, donor)).heal();
+        }
+        cluster.spawn(store(member));
+        wait_until("a rebuild", async || count("rebuilt from a checkpoint") == round).await;
+        assert_eq!(count("as a stream"), streams + 1);
+        cluster.heal();
+        cluster.wait_until_settled().await;
+    }
     wait_until("a switchover", async || {
         cluster.synod(&format!("switchover --to {member}")).await.code == Some(0)
     })

@@ -25,9 +25,6 @@ impl MariaDb {
             is_given_up.get()
         };
         copy(&holds_up_a_failover).map_err(|error| {
-            if let Error::NoRoom { .. } = error {
-                return io::Error::new(io::ErrorKind::StorageFull, error);
-            }
             // The backup checks every page that it copies, so damage is one of the reasons for which it fails.
             if !is_given_up.get() {
                 self.0.inspections.suspect_damage();

@@ -53,14 +53,6 @@ pub enum Error {
         /// What it complained of.
         output: String,
     },
-    /// A copy of the rows would fill the disk.
-    #[error("a copy of the rows takes {} MiB, and the disk has {} MiB to spare", needed >> 20, free >> 20)]
-    NoRoom {
-        /// The size of the rows.
-        needed: u64,
-        /// The free bytes beyond the reserve.
-        free: u64,
-    },
     /// A backup is not fit to found a cluster with.
     #[error("{} cannot be adopted:\n{why}", backup.display())]
     CannotAdopt {

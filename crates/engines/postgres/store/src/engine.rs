@@ -1,18 +1,18 @@
 //! The server as the runtime sees it.
 
 use std::future::pending;
-use std::io;
+use std::io::{self, Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 
 use rustix::net::{Shutdown, shutdown};
 use synod_config::Config;
-use synod_runtime::{Closed, Engine, Fault, NoBinlog};
+use synod_runtime::{Closed, Engine, Fault, NoBinlog, Streaming};
 use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::damage::scrub;
-use crate::folder::{checkpoint, holds_rows};
+use crate::folder::{checkpoint, holds_rows, stream};
 use crate::instance::Instance;
 use crate::pages::Pages;
 use crate::primary::WalTerm;
@@ -130,7 +130,17 @@ impl Engine for Postgres {
     }
 
     fn checkpoint(&self, dir: &Path) -> io::Result<Position> {
-        checkpoint::make(self.instance().ok_or(io::ErrorKind::NotFound)?, dir).map_err(io::Error::other)
+        let instance = self.instance().ok_or(io::ErrorKind::NotFound)?;
+        synod_runtime::check_room_for_copy(
+            &instance.server.data.path(),
+            self.stream_bytes(),
+            instance.disk_reserve,
+        )?;
+        checkpoint::make(instance, dir).map_err(io::Error::other)
+    }
+
+    fn streaming(&self) -> Option<&dyn Streaming> {
+        Some(self)
     }
 
     fn snapshot_at(&self, position: Position) -> impl Future<Output = io::Result<Option<Pages>>> + use<> {
@@ -143,5 +153,26 @@ impl Engine for Postgres {
 
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
         self.instance().map_or(Ok(()), |instance| scrub::run(instance, pace))
+    }
+}
+
+impl Streaming for Postgres {
+    fn stream_bytes(&self) -> u64 {
+        let bytes = |path: &Path| synod_runtime::size_of_tree(path, std::fs::Metadata::len);
+        let data = self.instance().map(|it| &it.server.data);
+        data.map_or(0, |data| bytes(&data.path()).saturating_sub(bytes(&data.join("pg_wal"))))
+    }
+
+    fn send(&self, sink: &mut (dyn Write + Send)) -> io::Result<()> {
+        stream::send(self.instance().ok_or(io::ErrorKind::NotFound)?, sink).map_err(io::Error::other)
+    }
+
+    fn unpack(&self, stream: &mut dyn Read, dir: &Path) -> io::Result<Position> {
+        stream::unpack(stream, dir).map_err(io::Error::other)
+    }
+
+    /// The stream has everything.
+    fn supplement(&self, dir: &Path, position: Position) -> io::Result<Position> {
+        std::fs::create_dir(dir).map(|()| position)
     }
 }

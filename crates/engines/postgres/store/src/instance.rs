@@ -43,6 +43,8 @@ pub struct Instance {
     pub sockets: Sockets,
     /// The number that all copies of the database share.
     pub system: u64,
+    /// The bytes that are to stay free on its disk.
+    pub disk_reserve: u64,
     pub progress: Progress,
     pub feed: Feed,
     /// It is taken away as the folder is let go of.
@@ -105,6 +107,7 @@ impl Instance {
             progress: Progress::new(dir.into(), saved),
             feed: Feed::new(backlog),
             census: Mutex::new(Some(census)),
+            disk_reserve: config.store.disk_reserve,
             first_end,
             fault,
             heartbeat: Mutex::new((0, Instant::now())),

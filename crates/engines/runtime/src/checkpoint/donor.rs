@@ -1,13 +1,14 @@
 //! The sending end of a checkpoint transfer. It keeps at most one checkpoint for each other member,
 //! and one for each place that is backed up to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::listing::Listing;
 use super::streaming::StreamWriter;
 use super::{
-    Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROOM, NO_ROWS, Piece, QUEUED_CHUNKS, Request,
+    ASK_FOR_STREAM, Answer, CHUNK_BYTES, CheckpointDir, Manifest, NO_ROWS, Piece, QUEUED_CHUNKS, Request,
     STOPPED_COPY, hash_next,
 };
 use crate::dispute::ProvenanceFile;
@@ -46,6 +47,13 @@ const KEEP_ALIVE_EVERY_BYTES: u64 = 16 << 20;
 
 /// How long a recipient may take to unpack a stream after its end.
 const UNPACK_TIMEOUT: Duration = Duration::from_secs(6 * 60 * 60);
+
+/// Rows of this size are streamed though there is room for a copy, which would be written and read once more. Smaller ones are
+/// copied in seconds, and a copy pauses the donor for a shorter time.
+const MIN_STREAM_BYTES: u64 = 1 << 30;
+
+/// How long an engine may take for the next part of a stream. It may have to write out its memory first.
+const STREAM_PATIENCE: Duration = Duration::from_secs(10 * 60);
 
 const ENDED: &str = "the transfer has ended";
 
@@ -88,6 +96,9 @@ impl fmt::Display for Taker {
 pub(crate) struct Donor {
     outgoing: PathBuf,
     transfers: Mutex<BTreeMap<Taker, Transfer>>,
+    /// Those who have been offered a stream, and have not finished a transfer since. Their next checkpoint is a copy, since that can be
+    /// resumed, and is not failed by a slow link.
+    offered_stream: Mutex<BTreeSet<Taker>>,
     /// Held while a checkpoint is made or deleted, because the calls of a restarted recipient can overlap.
     changing_dirs: tokio::sync::Mutex<()>,
 }
@@ -100,7 +111,12 @@ struct Transfer {
 impl Donor {
     /// Resumes the transfers that an earlier run left in `outgoing`.
     pub fn open(outgoing: PathBuf) -> io::Result<Self> {
-        let donor = Self { outgoing, transfers: Mutex::default(), changing_dirs: Default::default() };
+        let donor = Self {
+            outgoing,
+            transfers: Mutex::default(),
+            offered_stream: Mutex::default(),
+            changing_dirs: Default::default(),
+        };
         let entries = match fs::read_dir(&donor.outgoing) {
             Err(error) if folder::is_missing(&error) => return Ok(donor),
             entries => entries?,
@@ -149,6 +165,9 @@ impl Donor {
         state: &State<E>,
     ) -> Result<(), synod_net::Error> {
         let opened = match receiver.recv().await? {
+            Request::Open { resume: None } if self.offers_stream(recipient, state).await => {
+                Err(ASK_FOR_STREAM.into())
+            }
             Request::Open { resume } => tokio::select! {
                 opened = self.open_transfer(recipient, resume, state, E::checkpoint) => opened,
                 never = self.keep_alive_while_making(&sender) => match never {},
@@ -178,9 +197,19 @@ impl Donor {
             }
         }
         if self.touch(recipient, manifest.id).is_some() {
+            self.offered_stream.lock().remove(&recipient);
             self.end_transfer(recipient).await;
         }
         Ok(())
+    }
+
+    async fn offers_stream<E: Engine>(&self, recipient: Taker, state: &State<E>) -> bool {
+        let engine = state.engine();
+        let is_large = move || engine.streaming().is_some_and(|it| it.stream_bytes() >= MIN_STREAM_BYTES);
+        !recipient.is_backup()
+            && check_fit_to_give(recipient, state).is_ok()
+            && blocking(is_large).await
+            && self.offered_stream.lock().insert(recipient)
     }
 
     /// Tells the recipient to go on waiting for as long as the outgoing files keep changing, so that it still
@@ -224,7 +253,7 @@ impl Donor {
         let can_stream = engine.streaming().is_some() && !recipient.is_backup();
         let made = blocking(move || make(&dir, |files| checkpoint(&engine, files), &provenance)).await;
         let manifest = made.map(Arc::new).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull if can_stream => NO_ROOM.into(),
+            io::ErrorKind::StorageFull if can_stream => ASK_FOR_STREAM.into(),
             _ => format!("it cannot make a checkpoint: {error}"),
         })?;
         tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);
@@ -251,7 +280,7 @@ impl Donor {
         let unpacked = async {
             state.comparison.check_above_suspicion()?;
             check_fit_to_give(recipient, state)?;
-            tracing::info!("streaming the rows to {recipient}, since there is no room for a copy");
+            tracing::info!("streaming the rows to {recipient}");
             let sent = self.send_stream(to, recipient, &manifest, state.engine()).await;
             sent.map_err(|error| format!("it cannot stream its rows: {error}"))?;
             match timeout(UNPACK_TIMEOUT, from.recv()).await {
@@ -290,7 +319,7 @@ impl Donor {
             blocking(move || engine.streaming().expect("it has a size").send(&mut StreamWriter(sink)));
         let sending = async move {
             let mut hash = Xxh3::new();
-            while let Some(chunk) = chunks.recv().await {
+            while let Some(chunk) = keeping_alive(to, chunks.recv()).await {
                 self.touch(recipient, manifest.id).ok_or_else(|| io::Error::other(ENDED))?;
                 hash.update(&chunk);
                 let piece = Answer::Ready(Piece::Chunk(chunk));
@@ -382,6 +411,18 @@ impl Donor {
         let transfer = transfers.get_mut(&recipient).filter(|transfer| transfer.manifest.id == id)?;
         transfer.used = Instant::now();
         Some(transfer.manifest.clone())
+    }
+}
+
+/// Tells the recipient of a stream to go on waiting for `next`, within reason.
+async fn keeping_alive<T>(to: &Sender, next: impl Future<Output = T>) -> T {
+    let (mut next, began) = (pin!(next), Instant::now());
+    loop {
+        match timeout(KEEP_ALIVE_EVERY, &mut next).await {
+            Ok(next) => return next,
+            Err(_) if began.elapsed() < STREAM_PATIENCE => to.post(&Answer::<Piece>::Working),
+            Err(_) => {}
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod download;
 mod listing;
 mod parts;
 mod recipient;
+mod room;
 mod streaming;
 
 use std::io::{self, Read};
@@ -31,6 +32,7 @@ pub(crate) use self::donor::{Donor, Taker};
 pub use self::download::Download;
 pub use self::listing::Listing;
 pub(crate) use self::recipient::{Fetched, Recipient};
+pub use self::room::{check_room_for_copy, size_of_tree};
 pub use self::streaming::Streaming;
 use crate::folder;
 
@@ -49,8 +51,8 @@ const NO_ROWS: &str = "it is recovering itself, and has found no donor either";
 /// The same from one whose rows are a copy of a stopped store's. A recipient with a worse copy leaves it to that one to go first.
 const STOPPED_COPY: &str = "it has only a copy of a stopped store's files, and has found no donor either";
 
-/// The reason of a donor that can only [stream](Streaming) its rows.
-const NO_ROOM: &str = "it has no room for a copy of its rows";
+/// The reason of a donor that wants to [stream](Streaming) its rows.
+const ASK_FOR_STREAM: &str = "it offers its rows as a stream";
 
 /// How many chunks may wait between a disk and the link.
 const QUEUED_CHUNKS: usize = 8;

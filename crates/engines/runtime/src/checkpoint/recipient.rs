@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::Xxh3;
 use super::parts::{self, CheckError, Part, Unchecked};
 use super::streaming::StreamReader;
 use super::{
-    CheckpointDir, Manifest, NO_ROOM, NO_ROWS, Piece, QUEUED_CHUNKS, Request, STOPPED_COPY, TransferError,
-    receive,
+    ASK_FOR_STREAM, CheckpointDir, Manifest, NO_ROWS, Piece, QUEUED_CHUNKS, Request, STOPPED_COPY,
+    TransferError, receive,
 };
 use crate::error::blocking;
 use crate::port::protocol::Call;
@@ -173,7 +173,7 @@ impl<E: Engine> Recipient<'_, E> {
         let mut connection = connect().await?;
         connection.sender.post(&Request::Open { resume: begun.as_ref().map(|manifest| manifest.id) });
         let (manifest, is_streamed): (Manifest, _) = match receive(&mut connection).await {
-            Err(TransferError::Declined(why)) if why == NO_ROOM => {
+            Err(TransferError::Declined(why)) if why == ASK_FOR_STREAM => {
                 connection = connect().await?;
                 (self.fetch_stream(&mut connection, donor).await?, true)
             }

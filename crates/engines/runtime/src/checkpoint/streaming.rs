@@ -1,4 +1,4 @@
-//! A checkpoint whose bulk never lies on the donor's disk. It cannot be resumed, so it is used only if the donor has no room.
+//! A checkpoint whose bulk never lies on the donor's disk. It cannot be resumed, so after a failure a donor with room makes a copy.
 //!
 //! The donor's engine writes a stream, and the recipient's unpacks it. The donor then makes an ordinary checkpoint of the
 //! few files that are still missing, which the recipient adds to the same folder.

@@ -1,14 +1,12 @@
 //! Has the server check every page on its disk, by sending a base backup that is thrown away.
 
-use std::io::{self, Read};
-use std::process::Stdio;
+use std::io;
 use std::time::Duration;
 
 use crate::Error;
 use crate::instance::Instance;
 use crate::server::tools;
 
-const STEP_BYTES: u64 = 1 << 20;
 const LOOK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_millis(200);
 
 /// See [`Engine::scrub`](synod_runtime::Engine::scrub).
@@ -30,7 +28,7 @@ pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result
 }
 
 /// Runs a base backup, and has the member rebuilt if that meets a damaged page.
-pub fn judged(instance: &Instance, base_backup: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+pub fn judged<T>(instance: &Instance, base_backup: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     let has_whole_pages = instance.has_whole_pages();
     base_backup().inspect_err(|error| {
         let complaint = error.to_string();
@@ -43,17 +41,7 @@ pub fn judged(instance: &Instance, base_backup: impl FnOnce() -> Result<(), Erro
 }
 
 fn read_all(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Error> {
-    let mut command = tools::client(&instance.programs, &instance.server, "pg_basebackup");
-    command.args(["--format=tar", "--pgdata=-", "--wal-method=none", "--no-manifest", "--no-estimate-size"]);
-    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-    let (mut copy, complaints) = child.stdout.take().zip(child.stderr.take()).expect("they are piped");
-    let complaints = std::thread::Builder::new().spawn(|| io::read_to_string(complaints))?;
-    while let Ok(bytes @ 1..) = io::copy(&mut (&mut copy).take(STEP_BYTES), &mut io::sink()) {
-        if !pace(bytes) {
-            break;
-        }
-    }
-    drop(copy);
-    let (status, complaints) = (child.wait()?, complaints.join().expect("reading does not panic")?);
-    status.success().then_some(()).ok_or_else(|| Error::Refused(format!("{status}: {}", complaints.trim())))
+    let discard =
+        |bytes: &[u8]| pace(bytes.len() as u64).then_some(()).ok_or(io::ErrorKind::Interrupted.into());
+    tools::stream_base_backup(&instance.programs, &instance.server, &["--wal-method=none"], discard).map(drop)
 }

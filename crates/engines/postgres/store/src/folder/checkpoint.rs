@@ -21,32 +21,43 @@ const MANIFEST: &str = "backup_manifest";
 
 /// Makes the new folder `dir`, and returns the position from which the log must go on.
 pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
-    let (programs, mark) = (&instance.programs, instance.progress.last_whole());
+    let programs = &instance.programs;
     fs::create_dir(dir)?;
     let copy = OpenFolder::create(&dir.join(DATA), programs.account)?;
+    let (end, saved) = around_base_backup(instance, || {
+        tools::base_backup(tools::client(programs, &instance.server, "pg_basebackup"), &copy)?;
+        end_of(&copy)
+    })?;
+    copy.remove(MANIFEST)?;
+    PgWal::of(&copy)?.end_at(end, saved.mark, &PgWal::of(&instance.server.data)?, programs.account)?;
+    saved.save(dir)?;
+    synod_runtime::sync_tree(dir)?;
+    Ok(saved.mark.tip.position)
+}
+
+/// Runs `base_backup`, which says how far the backup's own WAL goes. Returns that, and the first saved state beyond it.
+pub fn around_base_backup(
+    instance: &Instance,
+    base_backup: impl FnOnce() -> Result<Option<Lsn>, Error>,
+) -> Result<(Lsn, Saved), Error> {
+    let mark = instance.progress.last_whole();
     // A standby's backup ends where it has replayed to only if it finds no new checkpoint record to make a restart point
     // of. Otherwise it ends after that record. This uses up the records before the mark.
     instance.server.checkpoint()?;
-    scrub::judged(instance, || {
-        tools::base_backup(tools::client(programs, &instance.server, "pg_basebackup"), &copy)
-    })?;
+    let end = scrub::judged(instance, base_backup)?;
+    let end = end.ok_or_else(|| Error::Refused("the base backup does not say where it ends".into()))?;
     // The copy has no census, and so could never tell that a file was short.
     instance.check_files()?;
-    let end = end_of(&copy)?;
     if end < mark.lsn {
         return Err(Error::Refused(format!("the base backup ends at {end}, before {}", mark.lsn)));
     }
-    copy.remove(MANIFEST)?;
     // A restore of this position must bring back nothing later. Only a saved mark is known to be in `pg_wal`.
     let saved = saved_beyond(instance, end)?;
     let last = saved.timelines.last();
     if last.number != saved.mark.timeline || last.start > end {
         return Err(Error::Refused("the primary has changed as the base backup ended".into()));
     }
-    PgWal::of(&copy)?.end_at(end, saved.mark, &PgWal::of(&instance.server.data)?, programs.account)?;
-    saved.save(dir)?;
-    synod_runtime::sync_tree(dir)?;
-    Ok(saved.mark.tip.position)
+    Ok((end, saved))
 }
 
 fn saved_beyond(instance: &Instance, lsn: Lsn) -> Result<Saved, Error> {
@@ -58,10 +69,9 @@ fn saved_beyond(instance: &Instance, lsn: Lsn) -> Result<Saved, Error> {
 }
 
 /// How far the backup's own WAL goes.
-fn end_of(copy: &OpenFolder) -> Result<Lsn, Error> {
+fn end_of(copy: &OpenFolder) -> Result<Option<Lsn>, Error> {
     let manifest: serde_json::Value =
         serde_json::from_str(&copy.read(MANIFEST)?.unwrap_or_default()).unwrap_or_default();
     let ranges = manifest["WAL-Ranges"].as_array().into_iter().flatten();
-    let end = ranges.filter_map(|range| range["End-LSN"].as_str()?.parse().ok()).max();
-    end.ok_or_else(|| Error::Refused("the base backup does not say where it ends".into()))
+    Ok(ranges.filter_map(|range| range["End-LSN"].as_str()?.parse().ok()).max())
 }

@@ -14,6 +14,7 @@ pub mod open_folder;
 pub mod pg_wal;
 pub mod saved;
 pub mod sealed;
+pub mod stream;
 
 use std::fs;
 use std::path::Path;

@@ -36,20 +36,33 @@ impl PgWal {
 
     /// Has these files, which reach `from` at least, end exactly at `to`. What they lack comes from `source`.
     pub fn end_at(&self, from: Lsn, to: Mark, source: &Self, account: Account) -> io::Result<()> {
-        let mut start = from.segment_start();
-        while start < to.lsn {
-            let mut segment = source
-                .read(to.timeline, start, to.lsn.min(start + SEGMENT_BYTES))?
-                .ok_or(io::ErrorKind::NotFound)?;
-            segment.resize(SEGMENT_BYTES as usize, 0);
-            self.0.write(&segment_name(to.timeline, start), segment, account)?;
-            start = start + SEGMENT_BYTES;
-        }
+        let mut start =
+            source.copy_segments(from, to, |name, segment| self.0.write(name, segment, account))?;
         while fs::exists(self.0.join(&segment_name(to.timeline, start)))? {
             self.0.remove(&segment_name(to.timeline, start))?;
             start = start + SEGMENT_BYTES;
         }
         Ok(())
+    }
+
+    /// Gives `write` the name and the content of each segment from `from` on, with nothing beyond `to`. Returns where the next
+    /// segment starts.
+    pub fn copy_segments(
+        &self,
+        from: Lsn,
+        to: Mark,
+        mut write: impl FnMut(&str, &[u8]) -> io::Result<()>,
+    ) -> io::Result<Lsn> {
+        let mut start = from.segment_start();
+        while start < to.lsn {
+            let mut segment = self
+                .read(to.timeline, start, to.lsn.min(start + SEGMENT_BYTES))?
+                .ok_or(io::ErrorKind::NotFound)?;
+            segment.resize(SEGMENT_BYTES as usize, 0);
+            write(&segment_name(to.timeline, start), &segment)?;
+            start = start + SEGMENT_BYTES;
+        }
+        Ok(start)
     }
 
     /// Removes what a promotion has left that the log never chose. Its number may since have gone to another timeline.

@@ -1,7 +1,7 @@
 //! PostgreSQL's programs that run to their end.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -14,6 +14,7 @@ use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
 
 const CONTROL_FILE_BYTES: u64 = 8192;
+const STEP_BYTES: usize = 1 << 20;
 
 /// The settings that must be as high on a standby as they were on the primary, with their names in the control file.
 pub const LIMITS: [(&str, &str); 5] = [
@@ -154,6 +155,39 @@ pub fn base_backup(mut command: Command, copy: &OpenFolder) -> Result<(), Error>
         .args(["--checkpoint=fast", "--wal-method=stream", "--no-sync", "--manifest-checksums=none", "-D"])
         .arg(copy.path());
     run(command, "").map(drop)
+}
+
+/// Has a server send a base backup as a tar archive, which `take` gets in steps. Returns the program's messages.
+pub fn stream_base_backup(
+    programs: &Programs,
+    server: &Server,
+    options: &[&str],
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<String, Error> {
+    let mut command = client(programs, server, "pg_basebackup");
+    command.args(["--format=tar", "--pgdata=-", "--no-manifest", "--no-estimate-size"]).args(options);
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let (mut archive, messages) = child.stdout.take().zip(child.stderr.take()).expect("they are piped");
+    // A larger pipe only saves time, and the system may refuse it.
+    let _ = rustix::pipe::fcntl_setpipe_size(&archive, STEP_BYTES);
+    let messages = std::thread::Builder::new().spawn(|| io::read_to_string(messages))?;
+    let mut step = Vec::with_capacity(STEP_BYTES);
+    let taken = loop {
+        step.clear();
+        let read = (&mut archive).take(STEP_BYTES as u64).read_to_end(&mut step);
+        if let ended @ (Ok(0) | Err(_)) =
+            read.and_then(|bytes| if bytes == 0 { Ok(0) } else { take(&step).map(|()| bytes) })
+        {
+            break ended;
+        }
+    };
+    drop(archive);
+    let (status, messages) = (child.wait()?, messages.join().expect("reading does not panic")?);
+    match taken {
+        Ok(_) if status.success() => Ok(messages),
+        Ok(_) => Err(Error::Refused(format!("{status}: {}", messages.trim()))),
+        Err(error) => Err(Error::Refused(format!("{error}: {}", messages.trim()))),
+    }
 }
 
 /// A program that logs in to a running server.
