@@ -72,6 +72,30 @@ fn a_trimmed_file_becomes_a_later_tail() {
 }
 
 #[test]
+fn a_log_that_saves_bandwidth_writes_no_zeros_and_still_knows_a_torn_tail() {
+    for seed in 0..50 {
+        let disk = SimDisk::new(seed);
+        let mut log = start(Arc::new(disk.clone()));
+        log.segments().save_bandwidth(true);
+        let before = disk.bytes_written();
+        for last in 16..=75 {
+            append_to(&mut log, last).unwrap();
+            trim_and_zero(&log, last - 10).unwrap();
+        }
+        let times = (disk.bytes_written() - before) as f64 / (60 * payload(0).len()) as f64;
+        assert!(times < 1.5, "each byte was written {times} times");
+
+        log.append(76, &payload(76)).and_then(|()| log.flush()).unwrap();
+        drop(log);
+        disk.crash();
+        let log = open(Arc::new(disk));
+        assert!(
+            log.is_end_certain() && log.end().index >= 75 && missing(&log).iter().all(|&index| index <= 65)
+        );
+    }
+}
+
+#[test]
 fn spares_are_bounded_and_do_not_outlive_a_restart() {
     let disk = SimDisk::new(0);
     let mut log = start(Arc::new(disk.clone()));

@@ -20,6 +20,10 @@ const KEEP_SPARES_FOR: Duration = Duration::from_secs(60);
 /// Zeroing goes on for at most this long before trimming has its turn.
 const ZERO_FOR: Duration = crate::TICK;
 
+/// A log that grows by more bytes a second than this writes no zeros. They make a small sync quicker, but double what the disk must
+/// take. 120,000 payments a second are well below it. See `journal/log-bandwidth.md`.
+const MAX_ZEROED_PER_SECOND: f64 = 100e6;
+
 /// The rate at which the log grows is taken over this long.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -50,8 +54,9 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     loop {
         let period = shared.host.now().saturating_sub(measured_at);
         if period >= RATE_PERIOD {
-            let rate = growth.measure(shared.new_bytes.swap(0, Relaxed), period);
-            shared.bytes_per_second.store(rate, Relaxed);
+            let bytes = shared.new_bytes.swap(0, Relaxed);
+            shared.bytes_per_second.store(growth.measure(bytes, period), Relaxed);
+            shared.files.save_bandwidth(bytes as f64 / period.as_secs_f64() > MAX_ZEROED_PER_SECOND);
             measured_at += period;
         }
         let (policy, moved) = (shared.policy(), shared.clone());

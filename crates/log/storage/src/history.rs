@@ -248,6 +248,11 @@ impl HistoryFiles {
         self.0.segments.set_spare_budget(bytes)
     }
 
+    /// See [`Segments::save_bandwidth`].
+    pub fn save_bandwidth(&self, saves: bool) {
+        self.0.segments.save_bandwidth(saves);
+    }
+
     /// Whether [`zero_spares`](Self::zero_spares) has work to do.
     pub fn has_spares_to_zero(&self) -> bool {
         self.0.segments.has_spares_to_zero()

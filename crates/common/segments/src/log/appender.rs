@@ -127,14 +127,15 @@ impl Appender {
     }
 
     /// Makes the records after the offset `synced` durable, and with them room for those to come.
-    pub fn sync(&mut self, synced: u64) -> io::Result<()> {
+    pub fn sync(&mut self, synced: u64, saves_bandwidth: bool) -> io::Result<()> {
         self.flush()?;
         let end = self.end.offset;
         if end > self.size / 4 * 3 {
             self.grow()?;
         }
         // A sync that has to allocate blocks takes two to four times as long as one that does not.
-        if end > self.allocated && end - synced <= MAX_SMALL_SYNC_BYTES && !self.is_full() {
+        let is_small = end - synced <= MAX_SMALL_SYNC_BYTES && !saves_bandwidth;
+        if end > self.allocated && is_small && !self.is_full() {
             self.allocated =
                 (end + MAX_ZEROS_BYTES.min(end / 4)).next_multiple_of(BLOCK_BYTES).min(self.size);
             self.file.write_at(&vec![0; (self.allocated - end) as usize], end)?;

@@ -45,6 +45,8 @@ pub struct SegmentCatalog {
     /// How far records have been written.
     pub end: Point,
     pub spares: Spares,
+    /// See [`Segments::save_bandwidth`].
+    pub saves_bandwidth: bool,
     /// The reports of damage that [`Segments::take_damage`] has not collected yet.
     found: Vec<(String, Span)>,
     last_id: u64,

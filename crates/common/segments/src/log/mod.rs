@@ -112,7 +112,8 @@ impl Log {
         if self.watermark.synced == self.tail.end {
             return Ok(());
         }
-        self.tail.sync(self.watermark.synced.offset)?;
+        let saves_bandwidth = self.segments.catalog().saves_bandwidth;
+        self.tail.sync(self.watermark.synced.offset, saves_bandwidth)?;
         self.publish();
         self.watermark.synced = self.tail.end;
         self.watermark.write(&*self.watermark_file, self.segments.options.owner)

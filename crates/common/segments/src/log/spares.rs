@@ -78,9 +78,16 @@ impl Segments {
         surplus.try_for_each(|spare| self.folder.remove(&spare.name))
     }
 
+    /// While this is set, no zeros are written ahead of the records or over spares. That halves the bytes that reach the disk, but
+    /// each sync must then allocate blocks.
+    pub fn save_bandwidth(&self, saves: bool) {
+        self.catalog().saves_bandwidth = saves;
+    }
+
     /// Whether [`zero_spares`](Self::zero_spares) has work to do.
     pub fn has_spares_to_zero(&self) -> bool {
-        !self.catalog().spares.files.iter().all(Spare::is_ready)
+        let catalog = self.catalog();
+        !catalog.saves_bandwidth && !catalog.spares.files.iter().all(Spare::is_ready)
     }
 
     /// Takes one short step toward making the spares ready. Only one thread may call it.

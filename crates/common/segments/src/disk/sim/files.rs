@@ -123,6 +123,7 @@ impl File for SimFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.0.lock().bytes_written += bytes.len() as u64;
         self.change(offset + bytes.len() as u64, |inode| inode.write(offset as usize, bytes))
     }
 

@@ -48,6 +48,7 @@ struct State {
     lock: Weak<()>,
     operations: u64,
     bytes_read: u64,
+    bytes_written: u64,
     fail_from: Option<u64>,
     capacity: Option<u64>,
     /// The memory of the machine that the disk is in.
@@ -68,6 +69,7 @@ impl SimDisk {
             lock: Weak::new(),
             operations: 0,
             bytes_read: 0,
+            bytes_written: 0,
             fail_from: None,
             capacity: None,
             memory: [0; MEMORY_BYTES],
@@ -140,6 +142,11 @@ impl SimDisk {
     /// How many bytes have been read.
     pub fn bytes_read(&self) -> u64 {
         self.0.lock().bytes_read
+    }
+
+    /// How many bytes have been written.
+    pub fn bytes_written(&self) -> u64 {
+        self.0.lock().bytes_written
     }
 
     /// Makes writes fail that would take the files beyond so many bytes in all.
