@@ -17,7 +17,7 @@ use synod_config::{Ports, units};
 use synod_types::{BatchBuilder, MemberId, Position, Tip};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{interval, timeout};
+use tokio::time::{interval, sleep_until, timeout};
 
 use self::floor::Floor;
 use super::options::parse_ports;
@@ -49,6 +49,9 @@ pub struct Args {
     /// Transactions in flight; 1 measures a single client's latency
     #[arg(long, default_value_t = 8192, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
     in_flight: u64,
+    /// Transactions due each second; latency then counts from when each was due [default: as many as the log takes]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
     /// The size of a transaction
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(8..=1 << 20))]
     bytes: u32,
@@ -141,21 +144,30 @@ async fn write(client: Client, args: &Args) -> Result<(Tip, Histogram<u64>)> {
     let mut batches = BatchBuilder::new(lease.epoch(), lease.tip());
     let (mut payload, mut chosen) = (vec![0; args.bytes as usize], lease.tip());
     let (mut sent, mut latencies) = (VecDeque::new(), Histogram::new(3)?);
-    let counts_from = Instant::now() + WARM_UP;
+    let (start, first) = (Instant::now(), chosen.position);
+    let due_after = |tip: Tip| {
+        let since_start = |rate| Duration::from_secs(tip.position.since(first)) / rate;
+        args.rate.map(|rate| start + since_start(rate))
+    };
+    let counts_from = start + WARM_UP;
     let measured = counts_from..counts_from + args.duration;
     while Instant::now() < measured.end || !sent.is_empty() {
         let limit =
             Position(chosen.position.0 + if Instant::now() < measured.end { args.in_flight } else { 0 });
-        while batches.tip().position < limit {
-            let began = Instant::now();
-            while batches.tip().position < limit && batches.bytes() < BATCH_BYTES {
+        let now = Instant::now();
+        let may_follow = |tip: Tip| tip.position < limit && due_after(tip).is_none_or(|due| due <= now);
+        while may_follow(batches.tip()) {
+            let began = due_after(batches.tip()).unwrap_or_else(Instant::now);
+            while may_follow(batches.tip()) && batches.bytes() < BATCH_BYTES {
                 let number = batches.tip().position.next().0;
                 batches.push(number, fill(&mut payload, number));
             }
             sent.push_back((batches.tip(), began));
             lease.append(batches.take().expect("something was pushed"))?;
         }
+        let next_due = due_after(batches.tip()).filter(|_| batches.tip().position < limit);
         tokio::select! {
+            () = sleep_until(next_due.unwrap_or(now).into()), if next_due.is_some() => {}
             _ = renewals.tick() => {
                 lease.renew();
                 attachment.reporter().report(flushed_at(chosen.position));
