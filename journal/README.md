@@ -33,6 +33,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [log-node](log-node.md): one loop, one disk thread, and where the time goes
 - [tail-writes](tail-writes.md): growing, preallocated or direct writes
+- [log-bandwidth](log-bandwidth.md): a fast log writes no zeros
 - [deleting-files](deleting-files.md): discards and flushes that stalled every commit, and reusing segments
 - [torn-or-damaged](torn-or-damaged.md): telling an unfinished write from a lost one
 - [history](history.md): one policy for trimming, filling and mending
