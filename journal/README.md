@@ -75,6 +75,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-snapshots](mariadb-snapshots.md): making each of InnoDB's snapshots a prefix of the log, without making readers wait
 - [sharing-the-gap](sharing-the-gap.md): many readers take exact snapshots between the same two commits
 - [applying-payments](applying-payments.md): a replica's appliers wait for each other only at the rows that they share
+- [reading-ahead](reading-ahead.md): a replica fetches cold pages before its appliers need them
 - [mariadb-speed](mariadb-speed.md): one thread commits for all sessions, writes skip the read's round, and only 32 run at once
 - [mariadb-tail](mariadb-tail.md): five packets, preemption and a second of redo made the tail; hot rows get polled rounds, and keep their locks
 - [early-commit](early-commit.md): InnoDB commits before the log has chosen, behind a gate and a fence, and a restart is the undo

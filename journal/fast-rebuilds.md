@@ -25,7 +25,7 @@ Both members used one disk. A bare writer made 1,345 MB/s on a disk of that kind
 It needed [room for a second copy](mariadb-copies.md), so with disks more than half full nobody could be rebuilt. Such a donor now streams `mariadb-backup`'s output, and the recipient prepares it.
 The files that Synod keeps beside the rows depend on the copy's position, which is known only after that. So the recipient names the position, and fetches them as a small ordinary checkpoint.
 
-Streaming always would be less code. But a stream cannot be resumed, and a slow link slows the copying of the redo log. So a donor with room still makes a copy.
+Streaming always would be less code. But a stream cannot be resumed, and a slow link slows the copying of the redo log. So a donor with room at first still made a copy.
 The last step of a backup pauses the donor, and a stalled recipient would prolong that. The stream is given up once that step has waited 2 s for it.
 A backup still needs the room, and a stream's speed has not been measured on a quiet machine.
 
@@ -40,3 +40,19 @@ A review tried these by hand, on donors without room. They have no tests.
 | A page that is in use is damaged on the donor | The recipient could not prepare the copy, and took the other donor's. The first donor is not told, so it does not look for the damage as it would after a failed copy. |
 
 The 2 s count all waits for the link, so a link that cannot carry the last step in that time would fail every stream. That was not tried.
+
+## Streaming first, and on PostgreSQL too
+
+A copy of 2 TB is written on the donor and read again, and nothing is sent until it is whole. PostgreSQL's donor did not even look whether it had the room.
+Now rows of 1 GiB or more are streamed. The donor offers each recipient one stream, and makes a copy for its next attempt, so a slow link or an older recipient still gets one that can be resumed.
+Streaming every size would be one rule less. But a small copy takes seconds, and its last step never waits for the link.
+
+PostgreSQL's stream is the server's own tar archive, whose pages the server checks as it sends them. A temporary slot keeps the WAL that it sends last, and the stream is given up if the disk gets nearly full.
+The recipient could have taken that WAL from the log instead. That was not built, since it would have to start at a position at which its rows are not yet consistent.
+
+`bench/beyond-memory rebuild --members 2`, with both members on three cores of a machine whose load average was about 100. So these show no more than which way is quicker:
+
+| MB/s, from the store's start to serving | a copy | a stream |
+|---|--:|--:|
+| MariaDB, 1.1 GB | 127, 143 | 168, 166 |
+| PostgreSQL, 1.4 GB | not measured | 179, 143 |

@@ -33,5 +33,5 @@ among many short ones, so it refuses only a transaction that has also taken over
 
 On crowded cores the case above now gets 1041, and the failover after it is immediate. The test is `mariadb::apply::failovers::few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken_long`.
 
-**Still open.** Short entries can take over 10 s too, if their pages are cold. Counting the pages that the session reads was not built.
+**Still open.** Short entries can take over 10 s too, if their pages are cold, though [reading ahead](../reading-ahead.md) shortens that. Counting the pages that the session reads was not built.
 A limit on time for all transactions [was tried and undone](failover-waits-for-a-large-transaction.md), since it refuses ordinary ones on a busy machine. A replica may also be slower than its primary.
