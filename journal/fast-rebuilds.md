@@ -56,3 +56,6 @@ The recipient could have taken that WAL from the log instead. That was not built
 |---|--:|--:|
 | MariaDB, 1.1 GB | 127, 143 | 168, 166 |
 | PostgreSQL, 1.4 GB | not measured | 179, 143 |
+
+With 10,000 empty tables and about 1.5 GB in all, a stream took PostgreSQL 18 s. MariaDB took 19 s in one run, and its donor paused for about 1 s.
+In another, beside other clusters on the same cores, the donor paused for 7 s, and we stopped the run after 85 s. The aim of 400 MB/s has not been shown on either engine.

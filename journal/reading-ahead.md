@@ -28,6 +28,9 @@ One transaction updates 20,000 random rows of a table of about 500 MB. The repli
 | The first version | 4.6, 4.1 | 21,500 | 3,900 | 2.9, 2.9 |
 | Now | 1.9, 1.7, 2.0 | 23,200 | 22,000 to 23,100 | 2.6, 2.5, 2.6 |
 
+With `bench/beyond-memory large` on the same cores, a failover after 50,000 cold rows took 5.3 and 6.1 s, against 9.8 s in both runs without.
+One run of uniform payments showed a lag of at most 0.1 s, but the primary made only 850 a second there. The gain for payments has not been measured on a quiet machine.
+
 ## What went wrong
 
 The first version gained nothing on uniform payments on a quiet machine: `bench/apply` made 6,348 a second with it and 6,257 without. We blamed the writing of dirty pages, but neither `innodb_lru_scan_depth` nor `innodb_io_capacity` changed much.
@@ -43,3 +46,4 @@ The test had passed, because it asked for too few pages. It now asks for more.
 ## PostgreSQL
 
 Nothing was built. Its WAL has the whole page at the first change after a checkpoint, and `recovery_prefetch`, which is on by default, reads ahead the others.
+In two crowded runs of uniform payments, at 1,400 and 1,700 a second, the lag was at most 0.2 s.

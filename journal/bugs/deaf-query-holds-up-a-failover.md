@@ -16,6 +16,7 @@ If it has not, the marker is removed, and the next start runs the change anew. I
 | Restart the moment that the lease is vacant | A query that ends within 2 s would cost a crash recovery, which can take far longer. |
 
 The test is `mariadb::maintenance::holdups::a_failover_behind_a_query_that_no_kill_ends_keeps_the_successors_rows`. Without the fix it ended in "member 1 lost its rows".
+With such a query on both replicas of three, and hardly any data, writes stopped for 4.1 s in each of three failovers on crowded cores.
 
 **A wrong guess.** We expected 400 sessions with one row lock each to be closed one after another. A test of that passed without the fix: InnoDB gives all readers one number, so they were closed together already. The test was dropped.
 
