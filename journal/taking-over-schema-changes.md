@@ -48,6 +48,8 @@ Each change calls the other stores while writes wait. A frozen store adds 0.1 s,
 A statement that crashes the server after its approval now crashes two.
 
 One outside run played 22 faults in schema changes, builds and denied statements. Two changes were taken over and nine voided, and none of those cost a rebuild.
-D37 still broke once, for [another cause](bugs/a-crash-in-an-index-build-is-taken-for-damage.md). The check excuses a rebuild after a crash that may have split a change, as before.
+D37 still broke once, for [another cause](bugs/a-crash-in-an-index-build-is-taken-for-damage.md).
+With that mended, a shorter run of the same seed played 15 faults, and every promise held. It excused five rebuilds after a crash in the middle of a change, as it always has. No takeover helps there.
+A script also killed the primary's log node again and again in a stream of builds. Seven changes were taken over and 14 voided, no member was rebuilt, and `synod verify` passed.
 
 The tests are in `mariadb::schema::takeover`.
