@@ -16,8 +16,8 @@
 believes them. The library sees each `pread`, and looks a page up only if it is all zeros. That covers sessions, replay, the scrub and the donor of a rebuild.
 A process that finds damage exits without an answer, and the member is rebuilt.
 
-There is one exception to that rule. `CREATE DATABASE` logs a blank page as it is, so replay can blank a page and then fill it again. Only a base backup could see that, since it reads past the buffers. So its
-reads count only after the first checkpoint since the start, as its checksums do.
+There is one exception to that rule. `CREATE DATABASE` logs a blank page as it is, so replay can blank a page and then fill it again. Only a base backup could see that, since it reads past the buffers. Until the
+first checkpoint since the start, such a backup therefore only fails, as it does on a wrong checksum.
 
 **The cost.** Each new page is read once more, at 32 MB a second at most. So 2 TB take at least 17 hours to be covered after a rebuild. The check of a page that is not blank ends at its first bytes, and was not measured.
 PostgreSQL 18 can read through `io_uring`, which the library cannot see, so that setting is refused.

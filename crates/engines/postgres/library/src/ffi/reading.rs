@@ -70,7 +70,7 @@ unsafe extern "C" fn preadv64(file: c_int, buffers: *const iovec, count: c_int, 
     unsafe { preadv(file, buffers, count, offset) }
 }
 
-/// Gives `read`, which is how many bytes have been read into `buffers`. If a check cannot be made, the read fails and `errno` says why.
+/// Gives `read`, which is how many bytes have been read into `buffers`. If a page may be damaged, the read fails.
 unsafe fn checked(file: c_int, buffers: &[iovec], offset: i64, read: isize) -> isize {
     let starts = buffers
         .iter()
@@ -83,8 +83,10 @@ unsafe fn checked(file: c_int, buffers: &[iovec], offset: i64, read: isize) -> i
             || unsafe { next_pread(file, start, PAGE, offset) } == PAGE as isize && is_blank();
         if is_blank()
             && let Some(path) = path_of(file)
-            && blanks::check(path, (offset as u64 / PAGE_BYTES) as u32, is_still_blank).is_err()
+            && let Err(error) = blanks::check(path, (offset as u64 / PAGE_BYTES) as u32, is_still_blank)
         {
+            // SAFETY: it is this thread's own variable.
+            unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
             return -1;
         }
     }
