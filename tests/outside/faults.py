@@ -268,7 +268,9 @@ def power_all_and_vouch(e):
 
 def erase(member, parts=("store", "log")):
     for part in parts:
-        shutil.rmtree(f"{member.dir}/{part}")
+        for _ in range(100):  # A server that has lost its store can still be making and removing files as it quits.
+            shutil.rmtree(f"{member.dir}/{part}", ignore_errors=True)
+        assert not os.path.exists(f"{member.dir}/{part}")
     member.note("lost disk")
 
 
