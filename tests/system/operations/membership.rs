@@ -106,15 +106,22 @@ async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile(engin
     payments.finish().await.check(&cluster).await;
 }
 
-for_each_engine!(a_switchover_leaves_no_payment_in_doubt);
+for_each_engine!(a_switchover_leaves_no_payment_in_doubt, and_postgres);
 async fn a_switchover_leaves_no_payment_in_doubt(engine: Engine) {
     let cluster = engine.cluster(3).start().await;
     let payments = cluster.pay().await;
+    let until_former_primary_is_back = async || {
+        if engine.name == "postgres" {
+            cluster.wait_until_settled().await;
+        }
+    };
     for to in [2, 3, 1, 3] {
+        until_former_primary_is_back().await;
         cluster.synod(&format!("switchover --to {to}")).await.ok();
         assert_eq!(cluster.status().await.primary, Some(MemberId::new(to)));
         payments.wait_for_more(50).await;
     }
+    until_former_primary_is_back().await;
     cluster.synod("switchover").await.ok();
     assert_ne!(cluster.primary().await, 3);
 
@@ -229,7 +236,7 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
     assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
 }
 
-for_each_engine!(a_new_member_has_the_aliases_and_the_options_file_of_the_others);
+for_each_engine!(a_new_member_has_the_aliases_and_the_options_file_of_the_others, and_postgres);
 async fn a_new_member_has_the_aliases_and_the_options_file_of_the_others(
     Engine { name: engine, .. }: Engine,
 ) {
@@ -243,10 +250,26 @@ async fn a_new_member_has_the_aliases_and_the_options_file_of_the_others(
         let file = cluster.folder.member_folder(first).join("own.cnf");
         std::fs::write(file, "[mariadbd]\nmax_heap_table_size = 1M\n").unwrap();
         cluster.edit(1, |config| config.mariadb.options_file = Some("own.cnf".into()));
+    } else if engine == "postgres" {
+        std::fs::write(cluster.folder.member_folder(first).join("own.conf"), "work_mem = 1MB\n").unwrap();
+        cluster.edit(1, |config| config.postgres.options_file = Some("own.conf".into()));
     }
     cluster.synod("up").await.ok();
     cluster.synod("member add 2").await.ok();
 
+    if engine == "postgres" {
+        let config = cluster.config(2);
+        let login = format!(
+            "host=ledger.example hostaddr=127.0.0.1 port={} user={USER} password={PASSWORD} dbname=postgres \
+             sslmode=verify-full sslrootcert={}",
+            config.store.sql.port(),
+            config.tls.unwrap().ca.display()
+        );
+        let ask = async || {
+            Some(run("psql", &["-XAtqc", "SHOW work_mem", &login]).await).filter(|it| it.code == Some(0))
+        };
+        return assert_eq!(eventually("a session under the alias", ask).await.stdout, "1MB\n");
+    }
     let connect = format!(
         "import pymysql, socket
 session = pymysql.connect(host='ledger.example', user='{USER}', password='{PASSWORD}', defer_connect=True,

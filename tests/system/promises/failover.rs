@@ -123,6 +123,12 @@ impl Stranded {
     /// Asserts that every commit is answered with `code`, and that its session is then closed.
     async fn expect_answers(&mut self, code: u16) {
         for (session, txn) in &mut self.sessions {
+            if !self.engine.answers_when_deposed {
+                let answer =
+                    tokio::time::timeout(PATIENCE, session.receive()).await.expect("the session stays open");
+                assert!(answer.is_err(), "an unagreed commit was answered");
+                continue;
+            }
             let error = session.receive().await.unwrap().error.expect("an unagreed commit was acknowledged");
             // Where a session cannot ask for a longer wait, a slow machine can outlast it.
             let has_run_out = self.engine.fixed_wait.is_some_and(|wait| self.sent.elapsed() >= wait);
@@ -155,7 +161,7 @@ impl Stranded {
     }
 }
 
-for_each_engine!(a_deposed_primary_refuses_what_was_never_agreed_and_discards_it);
+for_each_engine!(a_deposed_primary_refuses_what_was_never_agreed_and_discards_it, and_postgres);
 async fn a_deposed_primary_refuses_what_was_never_agreed_and_discards_it(engine: Engine) {
     let mut stranded = Stranded::new(engine, PATIENCE).await;
     stranded.cluster.heal();
@@ -163,7 +169,7 @@ async fn a_deposed_primary_refuses_what_was_never_agreed_and_discards_it(engine:
     stranded.expect_discarded().await;
 }
 
-for_each_engine!(a_crashed_primary_serves_nothing_until_it_has_discarded_what_was_never_agreed);
+for_each_engine!(a_crashed_primary_serves_nothing_until_it_has_discarded_what_was_never_agreed, and_postgres);
 async fn a_crashed_primary_serves_nothing_until_it_has_discarded_what_was_never_agreed(engine: Engine) {
     let mut stranded = Stranded::new(engine, Duration::from_millis(200)).await;
     stranded.expect_answers(1180).await;

@@ -68,6 +68,8 @@ pub struct Engine {
     pub distrusts_copies: bool,
     /// Whether a deposed primary may close a session with requests unread.
     pub leaves_requests_unread: bool,
+    /// Whether a deposed primary answers a commit with an error. Otherwise it only closes the connection.
+    pub answers_when_deposed: bool,
 }
 
 impl Engine {
@@ -90,6 +92,7 @@ impl Engine {
         admits_while_recovering: false,
         distrusts_copies: false,
         leaves_requests_unread: false,
+        answers_when_deposed: true,
     };
 
     /// MariaDB, whose reads are strong by default.
@@ -109,6 +112,7 @@ impl Engine {
         admits_while_recovering: true,
         distrusts_copies: true,
         leaves_requests_unread: true,
+        answers_when_deposed: true,
     };
 
     /// PostgreSQL, through a [bridge](super::bridge). What the tests call a database is a schema there.
@@ -127,6 +131,7 @@ impl Engine {
         limit_waits: |_| "RESET lock_timeout".into(),
         admits_while_recovering: false,
         distrusts_copies: false,
+        answers_when_deposed: false,
         ..Self::MARIADB
     };
 
@@ -167,7 +172,13 @@ impl Cluster {
     /// Asserts that a member is not fit to serve, and so shows nothing of `table` to any kind of read.
     pub async fn assert_serves_nobody(&self, member: u8, table: &str) {
         let engine = self.engine(member);
-        let mut session = match Connection::open(&self.options(member)).await {
+        // PostgreSQL's server comes and goes some time after its store, and nothing answers meanwhile.
+        let has_server_of_its_own = engine.name == Engine::POSTGRES.name;
+        let log_in = async || match Connection::open(&self.options(member)).await {
+            Err(silence) if has_server_of_its_own && silence.code().is_none() => None,
+            answer => Some(answer),
+        };
+        let mut session = match super::eventually("an answer to a login", log_in).await {
             Ok(session) => session,
             Err(refusal) => return assert_eq!(refusal.code(), Some(1040), "{refusal}"),
         };
