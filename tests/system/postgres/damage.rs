@@ -11,7 +11,7 @@ use super::payments::Payments;
 use super::support::{
     Failure, Session, data_directory, read_everywhere, setup, sql_address, start, start_with,
 };
-use crate::support::{Cluster, store, wait_until};
+use crate::support::{Cluster, run, store, wait_until};
 
 #[tokio::test]
 async fn a_page_that_fails_its_checksum_gets_its_member_rebuilt_and_a_faked_error_does_not() {
@@ -143,6 +143,28 @@ async fn a_page_that_the_disk_has_blanked_is_never_served_and_one_that_the_serve
     cluster.wait_for_output(store(member), "has become blank").await;
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
     assert_eq!(read_everywhere(&cluster, ROWS).await, [ALL_ROWS]);
+}
+
+/// The kernel reports a lost write to only the first who syncs that file. The server's next checkpoint would then succeed.
+#[tokio::test]
+async fn a_sync_that_fails_for_the_census_stops_the_server() {
+    let cluster = start().await;
+    let (primary, member) = (cluster.primary().await, cluster.others(cluster.primary().await)[0]);
+    // A pipe cannot be synced, and the server never looks at this one.
+    let pipe = data_directory(&cluster, member).join("global/99999");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    let _ends = File::options().read(true).write(true).open(pipe).unwrap();
+    let admin = Session::of_admin(&cluster, sql_address(&cluster, primary)).await;
+    let login = cluster.folder.admin().unwrap().login.unwrap();
+    wait_until("the member to stop", async || {
+        admin.run("CHECKPOINT").await;
+        match Session::open_as(sql_address(&cluster, member), &login.user, &login.password).await {
+            Ok(session) => session.try_run("CHECKPOINT").await.is_err(),
+            Err(_) => true,
+        }
+    })
+    .await;
+    cluster.wait_for_output(store(member), "could not be synced").await;
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
+use rustix::process::Signal;
 use synod_config::Config;
 use synod_postgres_shared::{Door, Inheritance, Lsn};
 use synod_runtime::Fault;
@@ -147,7 +148,8 @@ impl Instance {
         instance.spawn("page census", |it| {
             while let Some(read) = { it.census.lock().as_mut().map(|census| census.read_pages(READ_PAGES.0)) }
             {
-                read.unwrap_or_else(|error| tracing::warn!("cannot count PostgreSQL's pages: {error}"));
+                read.map_err(|error| it.stop_if_unsynced(error))
+                    .unwrap_or_else(|error| tracing::warn!("cannot count PostgreSQL's pages: {error}"));
                 thread::sleep(READ_PAGES.1);
             }
             Ok(())
@@ -168,7 +170,16 @@ impl Instance {
                 self.fail(Fault::Restart("the primary has raised `max_connections` or its kin".into()));
             }
         }
-        census.renew(control.as_ref())
+        census.renew(control.as_ref()).map_err(|error| self.stop_if_unsynced(error))
+    }
+
+    /// The server must not finish another checkpoint after a failed sync. Its next start replays what may be lost.
+    fn stop_if_unsynced(&self, error: Error) -> Error {
+        let Error::Unsynced(_) = error else { return error };
+        let refusal = Error::Refused(error.to_string());
+        self.fail(error.into());
+        self.server.signal(Signal::QUIT);
+        refusal
     }
 
     /// Whether a checkpoint has replaced every page that the last crash may have torn. Until then, a page on the disk can

@@ -91,7 +91,8 @@ impl Census {
         unsynced.extend(control.map(|_| "global/pg_control"));
         synod_runtime::side_by_side(&Vec::from_iter(unsynced), |path| {
             self.data.file(path, File::options().read(true))?.map_or(Ok(()), |file| file.sync_all())
-        })?;
+        })
+        .map_err(Error::Unsynced)?;
         // This comes after the counting, so that damage in between is not taken over as the truth.
         let mut losses = Vec::new();
         for (path, before) in self.files.iter().filter(|(path, _)| !shrunk_before.contains(*path)) {
@@ -117,7 +118,7 @@ impl Census {
 
     /// Looks at up to `budget` pages that are not known to be written. The next renewal saves what it finds, and forgets it
     /// for any file that has shrunk meanwhile. Blocks.
-    pub fn read_pages(&mut self, mut budget: usize) -> io::Result<()> {
+    pub fn read_pages(&mut self, mut budget: usize) -> Result<(), Error> {
         while budget > 0
             && let Some((path, first)) = self.unread.pop_first()
         {
@@ -132,7 +133,7 @@ impl Census {
                 found.extend((!written::is_blank(&bytes)).then_some(page));
             }
             if !found.is_empty() {
-                file.sync_data()?;
+                file.sync_data().map_err(Error::Unsynced)?;
                 found.into_iter().for_each(|page| counted.written.insert(page));
                 self.is_saved = false;
             }

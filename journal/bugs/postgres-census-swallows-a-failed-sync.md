@@ -1,0 +1,11 @@
+# PostgreSQL's census swallowed a failed sync
+
+**The problem.** [The census](postgres-short-file.md) syncs the server's files before it believes their lengths or pages. If that failed, it only logged a warning. But once Linux has reported a lost write to one caller, a process
+that opens the file later hears nothing. The server's next checkpoint could then succeed without that write, and give up the WAL that would have restored it.
+
+**How it was known.** The warning stood in a store's output after the outside check's `failed-sync`. No loss was seen, since that fault loses no write.
+
+**The fix.** A failed sync stops the server at once, as one of its own does. The next start replays from the last checkpoint. One that ends in the moment before the signal arrives could still pass the loss on, which the comparison would find.
+Rebuilding the member would close that gap too, but one failing disk array could then retire every member's rows.
+
+The test, in `postgres::damage`, puts a pipe among the files, since a pipe cannot be synced. Without the fix the member ran on.
