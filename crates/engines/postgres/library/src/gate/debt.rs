@@ -62,7 +62,9 @@ impl Debt {
     /// After any other transaction. One that has been prepared, or has only sent a notification, still `has_effects`.
     pub fn after_transaction(self, has_effects: bool) -> Self {
         let reveals = if has_effects { Reveals::Anything } else { self.reveals };
-        Self { reveals, latest: Latest::Other, freshness: self.freshness.after_transaction(), ..self }
+        // Outside `BEGIN`, a query's transaction ends between its row and its tag.
+        let latest = if self.latest == Latest::KeyedRowSent { self.latest } else { Latest::Other };
+        Self { reveals, latest, freshness: self.freshness.after_transaction(), ..self }
     }
 
     /// Before the server sends a row that it has found by its key.
