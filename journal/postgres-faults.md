@@ -65,7 +65,8 @@ The first try of `stale-primary` broke off: logging 1,000 sessions in took so lo
 With the sixth bug fixed, the variant that freezes the store held, with 222,474 lookups. The other was stopped before its verdict.
 The stories held in one round on three members. The races and the SQL fuzzer do not run on this engine.
 
-A story now reads from a deposed primary after the load has stopped. **It still missed the planted `no-confirmation`,** probably because its read waits for WAL that vacuum has written. `postgres::gate` checks such a read.
+A story now reads from a deposed primary after the load has stopped. At first it missed the planted `no-confirmation` too, and we blamed vacuum. So did a read by a key, and playing the story twice changed nothing.
+Such a read should not have waited for the WAL at all. It did because outside `BEGIN` its tag comes after the end of its transaction, which made the gate forget the row. With that fixed, the story got the stale row in both of two plays.
 
 ## What was found
 

@@ -48,4 +48,4 @@ Each ran once through the router, on three members of 15.20. The three drivers w
 
 ## Versions
 
-The library builds for 15, 16, 17 and 18. On 18, the 30 system tests that need no planted library passed in one run. No test has run on 16 or 17.
+The library builds for 15, 16, 17 and 18. On 18, all 47 tests of `postgres::` passed in one run, with the check for blank pages and strong reads. No test has run on 16 or 17.

@@ -113,6 +113,7 @@ As measured it had no limit on the number of spinners, and did not give up on sl
 | Nine reads to one prepared payment with `FOR UPDATE`, 32 connections; all but 32 | 14,234 (13,414-15,207) | 14,086 (14,020-14,591) | 18,212 (17,370-18,914) |
 
 **Reads hardly gained.** In a closed loop a read arrives just after a round has begun, so it waits for two, and those took about 0.85 ms each.
+The last row may also have paid for a bug that [a story found](postgres-faults.md) later: a keyed read that was sent as text outside `BEGIN` waited for all WAL. That fix was not timed.
 
 An `UPDATE ... RETURNING` of one row by its key no longer waits for its own WAL. That saves a round for each such statement, and was not timed.
 `INSERT ... RETURNING` still takes a round. Its number from a sequence, and the parents that its foreign keys have found, can rest on any WAL.
