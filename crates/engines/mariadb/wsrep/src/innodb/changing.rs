@@ -2,10 +2,9 @@
 
 use std::ptr::null_mut;
 
-use crate::innodb::generated::IN_KEY;
 use crate::server::fields::Fields;
 use crate::sys::abi::Opaque;
-use crate::sys::layout::{FIELD_FLAGS, TABLE_COLUMNS, TABLE_GENERATED_COLUMNS, field};
+use crate::sys::layout::{FIELD_FLAGS, IN_KEY, TABLE_COLUMNS, TABLE_GENERATED_COLUMNS, field};
 
 /// A change of one row, with the server's records for it.
 #[derive(Clone, Copy)]

@@ -25,7 +25,7 @@ use crate::sys::abi::{Buffer, Opaque};
 use crate::sys::hook::ObjectHook;
 use crate::sys::layout::{
     FIELD_FLAGS, FIELD_GENERATOR, FIELD_TABLE, FIELD_VALUE, GENERATOR_EXPRESSION, GENERATOR_IS_STORED,
-    SHARE_PATH, STRING_WORDS, TABLE_GENERATED_COLUMNS, TABLE_RECORDS, field, outer_handler, table_of,
+    IN_KEY, SHARE_PATH, STRING_WORDS, TABLE_GENERATED_COLUMNS, TABLE_RECORDS, field, outer_handler, table_of,
 };
 use crate::sys::methods::{self, Save};
 use crate::sys::process::guarded;
@@ -35,7 +35,6 @@ use crate::{Sql, Thread};
 
 // The flags of a column.
 const BLOB: u32 = 1 << 4;
-pub(crate) const IN_KEY: u32 = 1 << 14;
 const IN_PARTITION_FUNCTION: u32 = 1 << 19;
 const BEHIND_VIRTUAL_KEY: u32 = 1 << 20;
 const HASH_OF_KEY: u32 = 1 << 30;

@@ -37,6 +37,8 @@ pub(crate) const FIELD_VALUE: usize = 8;
 pub(crate) const FIELD_TABLE: usize = 24;
 pub(crate) const FIELD_NAME: usize = 48;
 pub(crate) const FIELD_FLAGS: usize = 136;
+/// The flag there of a column that some index has.
+pub(crate) const IN_KEY: u32 = 1 << 14;
 pub(crate) const FIELD_GENERATOR: usize = 176;
 pub(crate) const GENERATOR_IS_STORED: usize = 13;
 pub(crate) const GENERATOR_EXPRESSION: usize = 24;
