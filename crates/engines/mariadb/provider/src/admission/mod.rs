@@ -19,7 +19,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::lanes::{Lanes, Runner};
 use self::permits::{Permit, Permits};
 
-static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS));
+static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS, permits::LIFETIME));
+static REORDERED_PERMITS: LazyLock<Permits> =
+    LazyLock::new(|| Permits::new(permits::PERMITS, permits::REORDERED_LIFETIME));
 static LANES: LazyLock<Lanes> =
     LazyLock::new(|| Lanes::new(std::thread::available_parallelism().map_or(1, usize::from)));
 
@@ -38,15 +40,17 @@ thread_local! {
 
 /// Must run for as long as sessions do.
 pub async fn expire_permits() {
-    PERMITS.expire().await;
+    tokio::join!(PERMITS.expire(), REORDERED_PERMITS.expire());
 }
 
 /// Waits until the session should go on from this step.
 pub fn admit(thread: &Thread, step: Locking) {
     OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
         Locking::Begins if std::mem::replace(is_admitted, true) => {}
-        Locking::Begins => *permit = Some(PERMITS.take()),
-        // It keeps its permit, since each waiter of this kind holds all of its cooler rows.
+        Locking::Begins => {
+            *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take())
+        }
+        // It keeps its permit, which limits how many wait here with their cooler rows.
         Locking::Wants { index, key } if thread.is_reordered() => {
             LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
         }

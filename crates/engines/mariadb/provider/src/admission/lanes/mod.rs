@@ -86,6 +86,8 @@ struct Handle {
     thread: Thread,
     is_urgent: AtomicBool,
     is_asleep: AtomicBool,
+    /// Whether [reordered] requests queue behind it.
+    is_favoured: AtomicBool,
     /// The row for which it waits, here or in InnoDB, or 0.
     wanted: AtomicU64,
 }
@@ -106,6 +108,7 @@ impl Default for Runner {
             thread: thread::current(),
             is_urgent: false.into(),
             is_asleep: false.into(),
+            is_favoured: false.into(),
             wanted: 0.into(),
         };
         Self { handle: handle.into(), rows: Vec::new(), is_searching: false, to_wake: Vec::new() }
@@ -274,6 +277,7 @@ impl Lanes {
             return;
         };
         runner.handle.wanted.store(0, Relaxed);
+        runner.handle.is_favoured.store(false, Relaxed);
         if has_row {
             let bucket = self.bucket(row);
             let mut lanes = bucket.lock();

@@ -3,13 +3,16 @@
 //! Such a request takes its rows in another order than its client has, so it can meet a transaction that comes the other way. It
 //! looks for that circle itself, and then gives way by going on without the baton. Otherwise it stays until the row is free,
 //! even if it is urgent.
+//!
+//! It holds its cooler rows meanwhile, so it queues ahead of the others. Behind a long queue it would meet many circles, and each
+//! would make that queue longer, by a request that runs as it came.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::{Handle, Lanes, Patience, Runner, SPIN, find};
+use super::{Handle, Lane, Lanes, Patience, Runner, SPIN, find};
 
 /// So many at the front of a queue may spin. These holders are done several times faster than a thread wakes.
 const AWAKE: usize = 4;
@@ -20,6 +23,22 @@ const RECHECK: Duration = Duration::from_millis(1);
 /// A longer circle ends when the row has stood still for too long, as does one through a lock that no lane knows of.
 const LONGEST_CIRCLE: usize = 8;
 
+/// The other waiters get one turn in about so many.
+const SHARE_OF_OTHERS: u64 = 4;
+
+impl Lane {
+    /// Moves the waiter that has just arrived to the end of those who go first.
+    fn favour_last(&mut self) {
+        let waiter = self.queue.pop_back().expect("it has just joined");
+        waiter.is_favoured.store(true, Relaxed);
+        self.queue.insert(self.first_unfavoured(), waiter);
+    }
+
+    fn first_unfavoured(&self) -> usize {
+        self.queue.iter().take_while(|it| it.is_urgent() || it.is_favoured.load(Relaxed)).count()
+    }
+}
+
 impl Lanes {
     /// Waits until `row` is free, or the runner should give up. `may_sleep` is asked before each sleep.
     pub fn enter_without_innodb(&self, runner: &mut Runner, row: u64, mut may_sleep: impl FnMut() -> bool) {
@@ -27,11 +46,18 @@ impl Lanes {
         let (me, bucket, arrived) = (&runner.handle, self.bucket(row), Instant::now());
         let mut patience = Patience::new(self.limits, arrived, find(&mut lanes, row).releases);
         let (mut is_tired, mut gives_up) = (false, false);
+        find(&mut lanes, row).favour_last();
         loop {
             let (lane, is_urgent) = (find(&mut lanes, row), me.is_urgent());
             let place = lane.place_of(me, is_urgent);
-            let is_free = lane.baton.is_none() && lane.owner.is_none();
+            // The baton does not show all who have gone on to wait in InnoDB.
+            let is_free = lane.users == lane.queue.len();
             if is_free && (is_tired || gives_up || lane.is_next(place)) {
+                if lane.releases.is_multiple_of(SHARE_OF_OTHERS)
+                    && let Some(other) = lane.queue.get(lane.first_unfavoured())
+                {
+                    other.is_favoured.store(true, Relaxed);
+                }
                 return lane.give_baton(place);
             }
             if gives_up || patience.is_over(lane.releases) {

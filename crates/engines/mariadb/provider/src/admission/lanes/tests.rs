@@ -130,3 +130,26 @@ fn a_reordered_request_gives_way_in_a_circle() {
     lanes.leave(&mut holder);
     assert!(lanes.is_empty());
 }
+
+#[test]
+fn a_reordered_request_goes_ahead_of_the_sleepers() {
+    let (lanes, (tell, order)) = (&lanes_without_timeouts(1), &channel());
+    let mut holder = lanes.lock(&[7]);
+    thread::scope(|threads| {
+        for number in 1..=4 {
+            threads.spawn(move || {
+                let mut runner = Runner::default();
+                match number {
+                    ..=2 => lanes.enter(&mut runner, 7, || true),
+                    _ => lanes.enter_without_innodb(&mut runner, 7, || true),
+                }
+                lanes.note_search(&mut runner, true);
+                tell.send(number).unwrap();
+                lanes.leave(&mut runner);
+            });
+            lanes.wait_for_sleepers(7, number);
+        }
+        lanes.leave(&mut holder);
+    });
+    assert_eq!(Vec::from_iter(order.try_iter()), [3, 4, 1, 2]);
+}
