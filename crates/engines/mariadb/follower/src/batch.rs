@@ -9,9 +9,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
 use crate::mark::Mark;
+use crate::runs::{ENDS_STATEMENT, Runs, TABLE_ID_BYTES};
 use crate::sequences::{self, Sequences};
 use crate::statement::Statement;
-use crate::stream::{Event, FORMAT_DESCRIPTION, HEADER_BYTES};
+use crate::stream::{Event, FORMAT_DESCRIPTION};
 use crate::{Error, Place};
 
 const QUERY: u8 = 2;
@@ -32,10 +33,6 @@ const CONTEXT: [u8; 6] = [5, 9, 13, 14, 17, 18];
 const HAS_NO_COMMIT: u8 = 1;
 const IS_SCHEMA_CHANGE: u8 = 32;
 const IS_XA: u8 = 64 | 128;
-
-/// A table map and a rows event start with this ID, and then have flags.
-const TABLE_ID_BYTES: usize = 6;
-const ENDS_STATEMENT: u8 = 1;
 
 /// A batch takes no further transaction once it has this many bytes.
 const FULL_BYTES: usize = 128 << 10;
@@ -68,15 +65,13 @@ pub struct Batch<'a> {
     open: Option<Transaction>,
     /// A format description that the session has not had yet.
     format: Vec<u8>,
-    events: Vec<u8>,
+    runs: Runs,
     /// The table maps of the current statement.
-    maps: Vec<u8>,
+    maps: Vec<Event>,
     /// The ID and the name of each sequence that it maps.
     mapped_sequences: Vec<(Vec<u8>, String)>,
     /// The last step of each sequence.
     steps: BTreeMap<String, String>,
-    /// Where in `events` the current statement's last rows event begins, if it has one there.
-    last_rows: Option<usize>,
 }
 
 impl<'a> Batch<'a> {
@@ -89,12 +84,11 @@ impl<'a> Batch<'a> {
             skipped,
             open: None,
             format: Vec::new(),
-            events: Vec::new(),
+            runs: Runs::default(),
             maps: Vec::new(),
             sequences,
             mapped_sequences: Vec::new(),
             steps: BTreeMap::new(),
-            last_rows: None,
         }
     }
 
@@ -104,7 +98,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.events.len() >= if self.is_open() { SPLIT_BYTES } else { FULL_BYTES }
+        self.runs.bytes() >= if self.is_open() { SPLIT_BYTES } else { FULL_BYTES }
     }
 
     /// Takes the next event. If it is a schema change, the caller must send the batch, run that, and then [`pass`](Self::pass) it.
@@ -160,11 +154,9 @@ impl<'a> Batch<'a> {
     ///
     /// A `BINLOG` must end its request. The server's answer to it says that no more answers follow, even if some do.
     pub fn take_requests(&mut self, stored: &Mark) -> Vec<String> {
-        self.end_statement();
         self.transactions = 0;
-        let [format, events] = [&mut self.format, &mut self.events].map(|bytes| {
-            (!bytes.is_empty()).then(|| format!("BINLOG '{}'", STANDARD.encode(std::mem::take(bytes))))
-        });
+        let [format, events] = [std::mem::take(&mut self.format), self.runs.take()]
+            .map(|bytes| (!bytes.is_empty()).then(|| format!("BINLOG '{}'", STANDARD.encode(bytes))));
         let mut work = vec!["BEGIN".into(), stored.move_to(&self.mark)];
         work.extend(std::mem::take(&mut self.steps).into_values().chain(events));
         format.into_iter().chain([work.join("; "), "COMMIT".into()]).collect()
@@ -230,17 +222,17 @@ impl<'a> Batch<'a> {
     }
 
     fn add_map(&mut self, event: &Event, is_wanted: bool) -> Result<(), Error> {
-        let start = self.maps.len();
-        event.append_to(&mut self.maps);
-        let table =
-            synod_mariadb_record::tables(&self.maps[start..]).next().ok_or_else(|| self.stuck(MALFORMED))?;
+        let mut map = Vec::new();
+        event.append_to(&mut map);
+        let table = synod_mariadb_record::tables(&map).next().ok_or_else(|| self.stuck(MALFORMED))?;
         // Those are not InnoDB's, so only the primary would get their rows.
         if is_wanted && matches!(table[0], b"mysql" | b"sys") {
             return Err(self.stuck("it writes rows of the server's own tables"));
         }
         if let Some(name) = self.sequences.find(table) {
             self.mapped_sequences.push((event.body()[..TABLE_ID_BYTES].into(), name));
-            self.maps.truncate(start);
+        } else {
+            self.maps.push(event.clone());
         }
         Ok(())
     }
@@ -253,27 +245,15 @@ impl<'a> Batch<'a> {
                 let step = sequences::step(name, body).ok_or_else(|| self.stuck(MALFORMED))?;
                 self.steps.insert(name.clone(), step);
             } else {
-                if self.last_rows.is_none() {
-                    self.events.extend_from_slice(&self.maps);
-                }
-                self.last_rows = Some(self.events.len());
-                event.append_to(&mut self.events);
+                self.runs.add(&self.maps, event);
             }
             self.mark.applied = event.end();
         }
         if flags & ENDS_STATEMENT != 0 {
-            self.end_statement();
             self.maps.clear();
             self.mapped_sequences.clear();
         }
         Ok(())
-    }
-
-    /// Any further rows of the current statement will come with its maps again.
-    fn end_statement(&mut self) {
-        if let Some(start) = self.last_rows.take() {
-            self.events[start + HEADER_BYTES + TABLE_ID_BYTES] |= ENDS_STATEMENT;
-        }
     }
 
     fn stuck(&self, why: &str) -> Error {

@@ -18,6 +18,7 @@ mod cut_over;
 mod error;
 mod follower;
 mod mark;
+mod runs;
 mod sequences;
 mod statement;
 mod stream;

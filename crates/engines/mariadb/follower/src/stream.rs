@@ -25,6 +25,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
 const REPLICA_SETTINGS: &str = "SET @master_heartbeat_period = 1000000000, @mariadb_slave_capability = 4, @master_binlog_checksum = 'NONE'";
 
 /// One event, whose checksum was right and has been taken off.
+#[derive(Clone)]
 pub struct Event(Bytes);
 
 impl Event {
