@@ -15,4 +15,4 @@ The time zone is the one option that I found `--bootstrap` to pass over.
 **Cost.** A member with a named zone runs one more short check at each start. A rebuilt one uses its machine's rules for that zone until its next restart, so `tzdata` should match the tables.
 A zone is lent only to a store that had that option when it first started or got new rows. Otherwise one member could take a zone in which the others cannot run a schema change.
 
-**Test.** `settings::a_member_with_a_named_time_zone_is_rebuilt_from_the_log`.
+**Test.** `settings::a_member_with_a_named_time_zone_is_rebuilt_from_the_log`. Without the loan, that member ended with "Illegal or unknown default time zone".

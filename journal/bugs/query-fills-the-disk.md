@@ -15,4 +15,4 @@
 **Cost.** Each such call now asks for the thread's statement. On a disk that is that full already, no statement can sort more than a MiB on disk.
 An explicit temporary table is stopped one extension late, and InnoDB keeps its room until a restart. A schema change is not covered, since it has its own rules for a full disk.
 
-**Test.** `scratch_files::only_the_query_fails_whose_files_would_fill_the_disk`.
+**Test.** `scratch_files::only_the_query_fails_whose_files_would_fill_the_disk`. Without the limit its sort ran until the disk was full, and the store refused writes.
