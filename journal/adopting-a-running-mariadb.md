@@ -35,6 +35,18 @@ On the old server `read_only` alone fails in the same way, and a restart forgets
 The follower stops at the place of a snapshot of the old server, the cluster takes its own, and the follower goes on. Both are read for 2 s, and then renewed.
 So no snapshot grows old, a failover costs one such round, and nothing but the sequences is compared while writes stand still. A stock server lacks `synod_sum`, so both hash each row with `MD5`.
 
+## Figures
+
+`bench/adoption SYNOD 3000 8` on 32 cores, with three members and double-entry Zipf payments, in alternating runs. The host stole 126 s of processor time in the very last, and none in the others.
+
+| | Payments followed a second | Writes stopped | Whole cut-over, 1.3 million rows |
+|---|---|---|---|
+| Each statement as it was logged | 7,343, 7,316, 7,462 | 0.07, 0.05, 0.06 s | 6, 5, 5 s |
+| A batch's statements joined, so that tables are opened once | 12,436, 12,562, 4,030 | 0.06, 0.06, 0.11 s | 4, 4, 12 s |
+
+That is 80 µs a payment, and one of a replica's appliers takes about 70. So one session has little more to give, and 30,000 a second would need several.
+The comparison uses one thread on each side. At its rate ten billion such rows would take nine hours, which was not tried.
+
 ## What failed
 
 - **A schema change ran twice.** The server's answer to `BINLOG` lacks the flag that more answers follow. The client took it for the end of `BEGIN; UPDATE ...; BINLOG ...; COMMIT`, and from then on read every answer late.

@@ -67,6 +67,8 @@ A test that kept InnoDB writing pages lost an answer in one run of four, which l
 
 One run at 1,000 payments a second, with a redo log of 256 MiB on a crowded machine, served again 2.4 s after its term had ended, with its 1,594 cached pages loaded.
 The prototype took 18 s with 1 GB of redo. A full redo log of 8 GiB, the largest default, will take far longer than 30 s, and was not tried.
+`bench/deposed-primary` times it under load. Single runs on crowded machines served again after 6, 7 and 9 s with 65, 127 and 231 MiB of redo to recover, and had two thirds or more of their pages cached.
+With that middle amount, logs of 1 GiB and of 8 GiB took the same 7 s, so the file's size costs nothing by itself. That run was meant to fill the log, but the host took most of its processor time.
 
 ## What went
 
