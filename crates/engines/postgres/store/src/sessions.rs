@@ -148,7 +148,7 @@ async fn take_call(
         Call::PositionOf(lsn) => Answer::Position(instance.progress.position_of(lsn)),
         Call::PositionBy(lsn) => Answer::Position(instance.progress.position_by(lsn)),
         Call::Reach(position, limit) => {
-            let _ = runtime.wait_position(&admission, position, limit).await;
+            let _ = instance.feed.hurry_during(runtime.wait_position(&admission, position, limit)).await;
             Answer::Position(instance.progress.applied().position)
         }
     };
