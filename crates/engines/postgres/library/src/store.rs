@@ -78,13 +78,14 @@ impl Confirmation {
         if !has_come() {
             bell.wait(count, Bell::channel(self.0), CHECK_STORE_EVERY);
         }
-        has_come()
+        has_come().then(|| bell.relay(Bell::channel(self.0))).is_some()
     }
 
     pub fn wait(self) {
         wait_until(&memory().confirmed_bell, Bell::channel(self.0), || {
             memory().confirmed.load(SeqCst) >= self.0
         });
+        memory().confirmed_bell.relay(Bell::channel(self.0));
     }
 }
 

@@ -18,6 +18,7 @@ pub struct Bell(AtomicU32);
 impl Bell {
     /// Every channel.
     pub const ALL: NonZeroU32 = NonZeroU32::MAX;
+    const FEW: u32 = 3;
 
     /// One channel, which is shared by numbers that are 32 apart.
     pub fn channel(number: u64) -> NonZeroU32 {
@@ -33,6 +34,18 @@ impl Bell {
     pub fn wait(&self, count: u32, channels: NonZeroU32, limit: Duration) {
         let deadline = clock_gettime(ClockId::Monotonic) + Timespec::try_from(limit).expect("it is short");
         let _ = futex::wait_bitset(&self.0, Flags::empty(), count, Some(&deadline), channels);
+    }
+
+    /// Wakes only the first few who listen on `channels`, since each costs the ringer many microseconds. Whoever finds their
+    /// condition met after a [`wait`](Self::wait) must [`relay`](Self::relay) it.
+    pub fn ring_in_relay(&self, channels: NonZeroU32) {
+        self.0.fetch_add(1, SeqCst);
+        self.relay(channels);
+    }
+
+    /// Wakes the next few. If all of those die or freeze before they relay, the rest wake when their waits run out.
+    pub fn relay(&self, channels: NonZeroU32) {
+        futex::wake_bitset(&self.0, Flags::empty(), Self::FEW, channels).expect("the futex is mapped");
     }
 
     /// Wakes all who listen on `channels`.

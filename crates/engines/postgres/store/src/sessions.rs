@@ -77,8 +77,7 @@ fn reload(instance: &Instance, config: &Config) {
     }
 }
 
-/// Has a majority confirm the log, each time on behalf of all sessions that have asked so far. A primary must find its own epoch
-/// there, and a replica must replay that far.
+/// Sleeps until a session asks for a confirmation. The rounds run as a task, on the thread at which their answers arrive.
 fn confirm_reads(
     instance: &Instance,
     runtime: &Runtime<Postgres>,
@@ -87,29 +86,45 @@ fn confirm_reads(
 ) -> Result<(), Fault> {
     let memory = instance.server.memory();
     while !admission.is_over() {
-        let (rings, asked) = (memory.asked_bell.count(), memory.asked.load(SeqCst));
-        if asked == memory.confirmed.load(SeqCst) {
+        let rings = memory.asked_bell.count();
+        if memory.asked.load(SeqCst) == memory.confirmed.load(SeqCst) {
             memory.asked_bell.wait(rings, Bell::ALL, IDLE_WAKE_EVERY);
-            continue;
+        } else if !tasks
+            .block_on(tasks.spawn(run_rounds(runtime.clone(), admission.clone())))
+            .unwrap_or(false)
+        {
+            break;
         }
-        // The thread of the member's last role may still be ending.
+    }
+    Ok(())
+}
+
+/// Has a majority confirm the log, each time on behalf of all sessions that have asked so far. A primary must find its own epoch
+/// there, and a replica must replay that far. Returns true once nobody waits, and false if the member's role has ended.
+async fn run_rounds(runtime: Runtime<Postgres>, admission: Admission<Postgres>) -> bool {
+    let instance = admission.engine().instance().expect("a store without rows serves nothing");
+    let memory = instance.server.memory();
+    loop {
+        let asked = memory.asked.load(SeqCst);
+        if asked == memory.confirmed.load(SeqCst) {
+            return true;
+        }
+        // The task of the member's last role may still be ending.
         memory.confirming.fetch_max(asked, SeqCst);
-        let is_confirmed = tasks.block_on(async {
-            if admission.primary().is_none() {
-                return runtime.wait_latest(admission, Duration::MAX).await.is_ok();
-            }
+        let is_confirmed = if admission.primary().is_none() {
+            instance.feed.hurry_during(runtime.wait_latest(&admission, Duration::MAX)).await.is_ok()
+        } else {
             tokio::select! {
                 (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
                 () = admission.ended() => false,
             }
-        });
+        };
         if !is_confirmed {
-            break;
+            return false;
         }
         memory.confirmed.fetch_max(asked, SeqCst);
-        memory.confirmed_bell.ring(Bell::channel(asked));
+        memory.confirmed_bell.ring_in_relay(Bell::channel(asked));
     }
-    Ok(())
 }
 
 async fn take_calls(
