@@ -13,6 +13,9 @@ use std::time::{Duration, Instant};
 /// each. Slower rounds have little to gain, since their time goes to the disk or the network.
 const WINDOW: Duration = Duration::from_micros(1500);
 
+/// The same for confirmations, which wait for no disk. They never overlap, so only their pace shows that somebody waits for each.
+const CONFIRMATION_WINDOW: Duration = Duration::from_micros(750);
+
 /// The lead that back-to-back rounds must have over the others, which count double, before polling starts. Commits
 /// that arrive independently of each other seldom get this far, whatever their rate.
 const THRESHOLD: u8 = 16;
@@ -53,6 +56,11 @@ impl BusyPoll {
         };
     }
 
+    /// Takes note of a round that confirms strong reads. Use another `BusyPoll` for these than for commits.
+    pub fn note_confirmation(&mut self, now: Instant) {
+        self.note_round(now, self.last_round.is_some_and(|last| now - last > CONFIRMATION_WINDOW));
+    }
+
     /// How long to poll for, as things stand.
     pub fn window(&self) -> Polling {
         let pays_off = self.cores >= MIN_CORES && self.lead >= THRESHOLD;
@@ -61,7 +69,7 @@ impl BusyPoll {
 }
 
 /// A time until which to poll. The default is not to poll at all.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Polling {
     until: Option<Instant>,
 }

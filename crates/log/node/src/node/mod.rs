@@ -56,6 +56,7 @@ pub struct Node {
     pub clocks: Clocks,
     disk: Disk,
     busy_poll: BusyPoll,
+    confirmation_poll: BusyPoll,
     /// The core's outputs. The vector is kept between polls to save allocating it.
     outputs: Vec<Output>,
     /// When links, facts and metrics are next brought up to date.
@@ -79,6 +80,7 @@ impl Node {
             clocks: Clocks::default(),
             disk,
             busy_poll: BusyPoll::default(),
+            confirmation_poll: BusyPoll::default(),
             outputs: Vec::new(),
             refresh_at: Time::ZERO,
             refreshed_through: Slot(0),

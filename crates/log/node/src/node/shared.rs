@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use synod_net::Receiver;
 use synod_net::frame::BadFrame;
-use synod_paxos::{Envelope, Halt, Time};
+use synod_paxos::{Envelope, Halt, Message, Time};
 use synod_types::codec::Unreadable;
 use synod_types::{MemberId, Recovered};
 use tokio::sync::Notify;
@@ -75,7 +75,7 @@ impl Shared {
     pub async fn drive(self, mut synced: Synced) -> anyhow::Error {
         let mut timer = pin!(sleep_until(self.0.origin));
         loop {
-            let polling = self.0.node.borrow().busy_poll.window();
+            let polling = self.look(|node, _| node.busy_poll.window().max(node.confirmation_poll.window()));
             tokio::select! {
                 biased;
                 Some(outcome) = synced.recv() => match outcome {
@@ -104,7 +104,12 @@ impl Inbox for Shared {
             match receiver.recv_aside::<Envelope>(&self.background).await {
                 Ok((rest, envelope)) if envelope.from.node.member == from => {
                     receiver = rest;
-                    self.update(|node, now| node.core.handle_message(now, envelope));
+                    self.update(|node, now| {
+                        if let Message::Heartbeat(_) = envelope.message {
+                            node.confirmation_poll.note_confirmation(std::time::Instant::now());
+                        }
+                        node.core.handle_message(now, envelope);
+                    });
                 }
                 Ok(_) => return synod_net::Error::Refused(format!("member {from} wrote in another's name")),
                 Err(error) => {
