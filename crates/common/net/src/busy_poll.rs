@@ -76,7 +76,7 @@ pub struct Polling {
 
 impl Polling {
     /// Whether to poll once more. It first lets any other thread that wants this core have it.
-    pub fn goes_on(self) -> bool {
+    fn goes_on(self) -> bool {
         let goes_on = self.until.is_some_and(|until| Instant::now() < until);
         if goes_on {
             std::thread::yield_now();

@@ -54,14 +54,3 @@ pub use state::{Durable, Mark, OrderlyStop, Recovered, Token, Witness, Write};
 pub use symptom::Symptom;
 pub use throttle::{NotAdmitted, Throttle};
 pub use timestamp::{CommitClock, Timestamp};
-
-/// A switch of bench/trace.
-pub fn trial(index: u64) -> u64 {
-    use std::os::unix::fs::FileExt;
-    static FILE: std::sync::OnceLock<Option<std::fs::File>> = std::sync::OnceLock::new();
-    let mut bytes = [0; 8];
-    FILE.get_or_init(|| std::fs::File::open("/var/tmp/pg-trace").ok())
-        .as_ref()
-        .map(|it| it.read_at(&mut bytes, 272 + 8 * index));
-    u64::from_ne_bytes(bytes)
-}

@@ -82,9 +82,6 @@ impl Confirmation {
     }
 
     pub fn wait(self) {
-        crate::spinning::until(Duration::from_micros(synod_types::trial(11)), || {
-            memory().confirmed.load(SeqCst) >= self.0
-        });
         wait_until(&memory().confirmed_bell, Bell::channel(self.0), || {
             memory().confirmed.load(SeqCst) >= self.0
         });

@@ -21,7 +21,6 @@ pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut hidden) = (Lsn(0), None);
-    let mut polled = sent;
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
@@ -38,12 +37,7 @@ pub fn run() -> ! {
                 store::vanish_if_over();
                 std::thread::sleep(INSERTION_PAUSE);
             }
-        } else if memory.tap_polls.swap(0, SeqCst) == 0 && sent == polled || {
-            polled = sent;
-            !crate::spinning::until(Duration::from_micros(synod_types::trial(5)), || {
-                memory.wanted.get() > sent
-            })
-        } {
+        } else {
             memory.announce_tap_sleep();
             if memory.wanted.get() <= sent {
                 memory.tap_bell.wait(rings, Bell::ALL, store::CHECK_STORE_EVERY);

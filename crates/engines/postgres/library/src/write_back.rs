@@ -25,7 +25,7 @@ pub fn start() {
     std::thread::spawn(move || {
         loop {
             let (began, wal_end) = (Instant::now(), memory.chosen().max(memory.replayed.get()));
-            if synod_types::trial(2) > 0 && wal_end >= looked_at + STEP_BYTES {
+            if wal_end >= looked_at + STEP_BYTES {
                 (lengths, looked_at) = (write_growth_since(&lengths), wal_end);
             }
             std::thread::sleep((began.elapsed() * 50).clamp(LOOK_EVERY, LOOK_AT_LEAST_EVERY));

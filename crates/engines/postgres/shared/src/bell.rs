@@ -45,16 +45,7 @@ impl Bell {
 
     /// Wakes the next few. If all of those die or freeze before they relay, the rest wake when their waits run out.
     pub fn relay(&self, channels: NonZeroU32) {
-        futex::wake_bitset(
-            &self.0,
-            Flags::empty(),
-            match synod_types::trial(7) {
-                0 => i32::MAX as u32,
-                few => few as u32,
-            },
-            channels,
-        )
-        .expect("the futex is mapped");
+        futex::wake_bitset(&self.0, Flags::empty(), Self::FEW, channels).expect("the futex is mapped");
     }
 
     /// Wakes all who listen on `channels`.

@@ -30,8 +30,6 @@ pub struct Memory {
     /// Wakes the tap.
     pub tap_bell: Bell,
     tap_sleeps: AtomicU32,
-    /// Set while rounds of the log come back to back. The tap then stays awake between them.
-    pub tap_polls: AtomicU32,
     /// Counts the tap's steps, apart from those in which it finds a record or a commit stuck.
     pub heartbeat: AtomicU64,
     has_pulse: AtomicU32,

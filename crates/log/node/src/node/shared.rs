@@ -75,13 +75,7 @@ impl Shared {
     pub async fn drive(self, mut synced: Synced) -> anyhow::Error {
         let mut timer = pin!(sleep_until(self.0.origin));
         loop {
-            let polling = self.look(|node, _| {
-                node.busy_poll.window().max(if synod_types::trial(6) > 0 {
-                    node.confirmation_poll.window()
-                } else {
-                    Default::default()
-                })
-            });
+            let polling = self.look(|node, _| node.busy_poll.window().max(node.confirmation_poll.window()));
             tokio::select! {
                 biased;
                 Some(outcome) = synced.recv() => match outcome {

@@ -24,7 +24,7 @@ unsafe extern "C" fn epoll_wait(
         if !pg::MyProc.is_null()
             && server::waits_for_lock(server::process_index())
             && !is_woken()
-            && spinning::until(std::time::Duration::from_micros(synod_types::trial(0)), is_woken)
+            && spinning::until(spinning::FOR_A_LOCK, is_woken)
         {
             *libc::__errno_location() = libc::EINTR;
             return -1;
@@ -39,9 +39,7 @@ unsafe extern "C" fn sem_wait(semaphore: *mut libc::sem_t) -> c_int {
     static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: that is the function's signature, and the argument is the caller's.
     unsafe {
-        if spinning::until(std::time::Duration::from_micros(synod_types::trial(1)), || {
-            libc::sem_trywait(semaphore) == 0
-        }) {
+        if spinning::until(spinning::FOR_A_LIGHTWEIGHT_LOCK, || libc::sem_trywait(semaphore) == 0) {
             return 0;
         }
         transmute::<usize, SemWait>(next(c"sem_wait", &FOUND))(semaphore)

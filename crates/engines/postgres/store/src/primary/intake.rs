@@ -22,12 +22,7 @@ pub fn run(term: &Shared) -> Result<(), Fault> {
     let ended = || Fault::Restart("the server's tap has ended".into());
     let (mut tap, _) = instance.sockets.tap.accept().map_err(|_| ended())?;
     let (mut cutter, mut buffer) = (Cutter::new(term.timeline.start), vec![0; READ_BYTES]);
-    let mut busy_poll = synod_net::BusyPoll::default();
     loop {
-        let polling = busy_poll.window();
-        let is_idle = || rustix::io::ioctl_fionread(&tap) == Ok(0);
-        memory.tap_polls.store(polling.goes_on().into(), std::sync::atomic::Ordering::SeqCst);
-        while polling.goes_on() && is_idle() {}
         let length = match tap.read(&mut buffer) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
             Ok(0) | Err(_) => return Err(ended()),
@@ -36,10 +31,6 @@ pub fn run(term: &Shared) -> Result<(), Fault> {
         if cutter.fed() == term.timeline.start {
             check_fork(term)?;
         }
-        busy_poll.note_round(
-            std::time::Instant::now(),
-            synod_types::trial(4) == 0 || memory.chosen() < cutter.whole(),
-        );
         cutter.feed(&buffer[..length]).map_err(|malformed| Fault::Restart(malformed.to_string()))?;
         let mut sequencer = term.sequencer.lock();
         while let Some(piece) = cutter.pop() {

@@ -61,11 +61,7 @@ impl Feed {
 
     /// Lets WAL gather for the next message.
     fn pause(&self) {
-        self.has_waiter.wait_while_for(
-            &mut self.waiters.lock(),
-            |waiters| *waiters == 0,
-            Duration::from_millis(synod_types::trial(3)),
-        );
+        self.has_waiter.wait_while_for(&mut self.waiters.lock(), |waiters| *waiters == 0, MESSAGE_EVERY);
     }
 }
 
