@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use crate::ffi::server;
+use crate::ffi::{memory, server};
 use crate::{session, store};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -17,6 +17,10 @@ const LOOK_WHILE_IDLE_EVERY: Duration = Duration::from_millis(50);
 /// A turn that waits for a lock is kept for so many looks, provided that others end meanwhile. Taking it away sooner would add
 /// to the very crowd that the turns are there to prevent.
 const MOST_LOOKS: u32 = 100;
+/// After so many turns of others, little of a session's own memory is left in the processor's caches.
+const TURNS_UNTIL_COLD: u64 = 256;
+/// A request would use too little of a larger heap to pay for loading all of it.
+const MOST_PREFETCHED_BYTES: usize = 3 << 20;
 
 thread_local! {
     static WANTS_TURN: Cell<bool> = const { Cell::new(false) };
@@ -38,9 +42,13 @@ pub fn take() {
     let ticket = turns.drawn.fetch_add(1, SeqCst);
     let (bell, channel) = turns.bell_of(ticket);
     store::wait_until(bell, channel, || ticket < turns.ended.load(SeqCst) + count);
-    slot.ticket.store(ticket, SeqCst);
+    let is_cold = ticket >= slot.ticket.swap(ticket, SeqCst) + TURNS_UNTIL_COLD;
     turns.holders.insert(server::process_index());
     HAS_TURN.set(true);
+    // The request would otherwise wait for one miss after another, while it holds its rows.
+    if is_cold && memory::heap().len() <= MOST_PREFETCHED_BYTES {
+        memory::prefetch(memory::heap());
+    }
 }
 
 /// Gives back any turn that the session has.

@@ -1,7 +1,8 @@
-//! Calls about the server's shared memory. All of them may be made from any thread.
+//! Calls about the server's memory. All of them may be made from any thread.
 
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use synod_postgres_shared::{HUGE_PAGE_BYTES, place_for_huge_pages};
 
@@ -17,13 +18,39 @@ pub fn allows_huge_pages() -> bool {
 
 /// The addresses of the server's main piece of shared memory.
 pub fn of_server() -> Range<usize> {
+    mapping_around(buffer_pool().start).unwrap_or_else(buffer_pool)
+}
+
+/// The addresses of this process's heap, which holds its caches of catalogs and plans.
+pub fn heap() -> Range<usize> {
+    // SAFETY: with 0, the call only reads a variable.
+    const END: fn() -> usize = || unsafe { libc::sbrk(0) }.addr();
+    static START: LazyLock<Option<usize>> = LazyLock::new(|| {
+        let status = std::fs::read_to_string("/proc/self/stat").ok()?;
+        // It is field 47. The second is the name, which is in brackets.
+        status.rsplit_once(") ")?.1.split(' ').nth(47 - 3)?.parse().ok()
+    });
+    START.map_or(0..0, |start| start..END())
+}
+
+/// Has the processor load these addresses into its cache. This has been tried only on x86-64, and does nothing elsewhere.
+pub fn prefetch(addresses: Range<usize>) {
+    for _line in addresses.step_by(64) {
+        // SAFETY: it is only a hint, which is harmless for any address.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_line as _, std::arch::x86_64::_MM_HINT_T1)
+        };
+    }
+}
+
+fn mapping_around(address: usize) -> Option<Range<usize>> {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let range_of = |line: &str| {
         let mut ends = line.split(['-', ' ']).map(|digits| usize::from_str_radix(digits, 16).ok());
         Some(ends.next()??..ends.next()??)
     };
-    let pool = buffer_pool();
-    maps.lines().filter_map(range_of).find(|range| range.contains(&pool.start)).unwrap_or(pool)
+    maps.lines().filter_map(range_of).find(|range| range.contains(&address))
 }
 
 /// The addresses of the shared buffers, which lie inside that piece.
