@@ -5,8 +5,8 @@
 //! - `barrier` lets only chosen WAL reach `pg_wal`. The server's own write-ahead rule then holds back all other files.
 //! - `gate` holds a session's messages until all that they could reveal is chosen.
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
+//! - `turns` lets only a few writers run at once. `spinning` and `huge_pages` are also there only for speed.
 //! - `blanks` stops a server whose disk has blanked a page.
-//! - `turns` lets only a few writers run at once. `spinning`, `huge_pages` and `write_back` are also there only for speed.
 //! - `pulse` shows the store that the server is not frozen.
 //! - `store` is the link to the store process, with the waits that all of these use.
 //! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
@@ -32,4 +32,3 @@ mod spinning;
 mod store;
 mod tap;
 mod turns;
-mod write_back;

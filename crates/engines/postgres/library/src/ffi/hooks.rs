@@ -12,7 +12,7 @@ use super::{interposed, keyed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns, write_back};
+use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -97,7 +97,6 @@ extern "C" fn synod_tap(_: pg::Datum) {
     pulse::start();
     turns::start_keeper();
     huge_pages::start();
-    write_back::start();
     // SAFETY: every background worker begins so.
     unsafe { pg::BackgroundWorkerUnblockSignals() };
     tap::run()

@@ -1,8 +1,6 @@
 //! Calls to the C library.
 
-use std::fs::File;
-use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{BorrowedFd, RawFd};
 
 /// Exits at once, and tells the client nothing. The postmaster takes that for a crash, and stops the server.
 pub fn vanish() -> ! {
@@ -16,13 +14,6 @@ pub fn terminate(pid: u32) {
         // SAFETY: `kill` touches no memory.
         unsafe { libc::kill(pid, libc::SIGTERM) };
     }
-}
-
-/// Has the kernel begin to write these `bytes` of a file. The next sync of the file reports any failure.
-pub fn begin_writing(file: &File, bytes: Range<u64>) {
-    let (start, length) = (bytes.start as i64, (bytes.end - bytes.start) as i64);
-    // SAFETY: the call touches no memory of this process.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Closes an inherited descriptor in every program that the server runs, as for `COPY TO PROGRAM`.
