@@ -112,7 +112,7 @@ async fn run_rounds(runtime: Runtime<Postgres>, admission: Admission<Postgres>) 
         // The task of the member's last role may still be ending.
         memory.confirming.fetch_max(asked, SeqCst);
         let is_confirmed = if admission.primary().is_none() {
-            instance.feed.hurry_during(runtime.wait_latest(&admission, Duration::MAX)).await.is_ok()
+            runtime.wait_latest(&admission, Duration::MAX).await.is_ok()
         } else {
             tokio::select! {
                 (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
@@ -163,7 +163,7 @@ async fn take_call(
         Call::PositionOf(lsn) => Answer::Position(instance.progress.position_of(lsn)),
         Call::PositionBy(lsn) => Answer::Position(instance.progress.position_by(lsn)),
         Call::Reach(position, limit) => {
-            let _ = instance.feed.hurry_during(runtime.wait_position(&admission, position, limit)).await;
+            let _ = runtime.wait_position(&admission, position, limit).await;
             Answer::Position(instance.progress.applied().position)
         }
     };

@@ -6,7 +6,6 @@ mod wire;
 
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use synod_runtime::Fault;
@@ -19,49 +18,17 @@ use crate::instance::Instance;
 /// Applying waits while the standby has this much to replay.
 const MOST_QUEUED_BYTES: u64 = 64 << 20;
 
-/// The standby syncs after every message, on the disk that the log needs for the next commits. So it gets one this often, unless
-/// it is far behind or a client waits for it.
-const MESSAGE_EVERY: Duration = Duration::from_millis(5);
-
 /// The way from the log to the standby.
 pub struct Feed {
     pub backlog: Mutex<Backlog>,
     /// Wakes the sender.
     has_grown: Condvar,
     has_shrunk: Notify,
-    /// How many clients wait for the standby to get further.
-    waiters: Mutex<usize>,
-    has_waiter: Condvar,
 }
 
 impl Feed {
     pub fn new(backlog: Backlog) -> Self {
-        Self {
-            backlog: Mutex::new(backlog),
-            has_grown: Condvar::new(),
-            has_shrunk: Notify::new(),
-            waiters: Mutex::new(0),
-            has_waiter: Condvar::new(),
-        }
-    }
-
-    /// Feeds the standby without any pause for as long as `wait` runs.
-    pub async fn hurry_during<T>(&self, wait: impl Future<Output = T>) -> T {
-        struct Waiter<'a>(&'a Feed);
-        impl Drop for Waiter<'_> {
-            fn drop(&mut self) {
-                *self.0.waiters.lock() -= 1;
-            }
-        }
-        *self.waiters.lock() += 1;
-        let _waiter = Waiter(self);
-        self.has_waiter.notify_all();
-        wait.await
-    }
-
-    /// Lets WAL gather for the next message.
-    fn pause(&self) {
-        self.has_waiter.wait_while_for(&mut self.waiters.lock(), |waiters| *waiters == 0, MESSAGE_EVERY);
+        Self { backlog: Mutex::new(backlog), has_grown: Condvar::new(), has_shrunk: Notify::new() }
     }
 }
 
