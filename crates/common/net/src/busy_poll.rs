@@ -140,6 +140,16 @@ mod tests {
     }
 
     #[test]
+    fn confirmations_are_polled_for_only_at_a_quicker_pace_than_commits() {
+        let is_polled = |gap: Duration| {
+            let (mut busy, start) = (BusyPoll::on_cores(MIN_CORES), Instant::now());
+            (0..100).for_each(|round| busy.note_confirmation(start + round * gap));
+            busy.window().until.is_some()
+        };
+        assert!(is_polled(ROUND) && !is_polled(WINDOW));
+    }
+
+    #[test]
     fn a_process_with_few_cores_never_polls() {
         let (mut busy, now) = (BusyPoll::on_cores(MIN_CORES - 1), Instant::now());
         (0..100).for_each(|_| busy.note_round(now, false));

@@ -54,3 +54,32 @@ impl Bell {
         futex::wake_bitset(&self.0, Flags::empty(), i32::MAX as u32, channels).expect("the futex is mapped");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_reaches_every_listener() {
+        const NEVER: Duration = Duration::from_secs(60);
+        let (bell, listeners, began) = (Bell(AtomicU32::new(0)), AtomicU32::new(0), Instant::now());
+        std::thread::scope(|scope| {
+            for _ in 0..50 {
+                scope.spawn(|| {
+                    listeners.fetch_add(1, SeqCst);
+                    while bell.count() == 0 {
+                        bell.wait(0, Bell::channel(7), NEVER);
+                    }
+                    bell.relay(Bell::channel(7));
+                });
+            }
+            while listeners.load(SeqCst) < 50 {
+                std::thread::yield_now();
+            }
+            bell.ring_in_relay(Bell::channel(7));
+        });
+        assert!(began.elapsed() < NEVER, "a wait has run out");
+    }
+}
