@@ -145,4 +145,4 @@ We expected about 6,000, since an earlier build had held that for 12 s on 32 con
 | 5,550, in probes | 6.7, 139 | 71, 286 |
 
 In the same searches, closed loops of 2 s on 32 connections made 9,160 and 7,701 a second, at a p99 of 9.3 and 12.6 ms. So the number of connections is the first suspect, but the cause was not traced.
-The next step is to offer one rate over 32 and over 1,000 connections, with and without turns.
+[A later entry](postgres-tail.md) traces it.
