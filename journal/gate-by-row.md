@@ -29,7 +29,7 @@ At first a table that was locked in advance covered everything too. The test sho
 
 ## Checks
 
-`mariadb::commit::footprints` cuts a primary off during a commit. Six reads of other rows must be answered, and 28 that rest on the commit must not.
+`mariadb::commit::footprints` cuts a primary off during a commit. Six reads of other rows must be answered, and 29 that rest on the commit must not.
 Without the rule for checked keys, three of those were answered. Two more tests failed without the rules for cascades and for large commits.
 
 ## Gain

@@ -18,6 +18,7 @@ const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT, n INT DEFAULT 
     CREATE TABLE other (id INT PRIMARY KEY, v TEXT); INSERT INTO other SELECT seq, 'old' FROM seq_1_to_200; \
     CREATE TABLE copies (id INT PRIMARY KEY, v TEXT); INSERT INTO copies VALUES (2, 'old'); \
     CREATE TRIGGER copier BEFORE UPDATE ON copies FOR EACH ROW SET NEW.v = (SELECT v FROM t WHERE id = NEW.id); \
+    CREATE TABLE keyless (k INT NOT NULL, v TEXT, KEY (k)); INSERT INTO keyless VALUES (1, 'first'), (1, 'second'); \
     CREATE FUNCTION v_of(wanted INT) RETURNS TEXT RETURN (SELECT v FROM t WHERE id = wanted)";
 
 async fn session_after(cluster: &Cluster, member: u8, sql: &str) -> Connection {
@@ -65,7 +66,8 @@ async fn an_answer_waits_only_for_the_writers_of_what_it_has_read() {
     let doomed = "UPDATE t SET v = 'UNCHOSEN' WHERE id IN (2, 3, 4, 5); DELETE FROM t WHERE id IN (10, 14, 16, 18); \
         INSERT INTO t (id, v) VALUES (70, 'UNCHOSEN'), (71, 'UNCHOSEN'); DELETE FROM pairs WHERE a = 1 AND b = 1; \
         UPDATE names SET v = 'UNCHOSEN' WHERE id = 'ANN'; DELETE FROM names WHERE id = 'cy'; INSERT INTO names VALUES ('CY', 'UNCHOSEN'); \
-        UPDATE parts SET v = 'UNCHOSEN' WHERE id = 1; UPDATE t SET v = 'UNCHOSEN' WHERE u = 6";
+        UPDATE parts SET v = 'UNCHOSEN' WHERE id = 1; UPDATE t SET v = 'UNCHOSEN' WHERE u = 6; \
+        DELETE FROM keyless WHERE v = 'first'";
     let spared = [
         "SELECT v FROM t WHERE id = 30",
         "SELECT v FROM t WHERE id = 31 FOR UPDATE | UPDATE t SET n = 1 WHERE id = 31 | SELECT v FROM t WHERE id = 32 FOR UPDATE",
@@ -91,6 +93,7 @@ async fn an_answer_waits_only_for_the_writers_of_what_it_has_read() {
         "SELECT v FROM names WHERE id = 'cy'",
         "SELECT v FROM names WHERE id = 'CY'",
         "SELECT v FROM parts WHERE id = 1",
+        "SELECT v FROM keyless FORCE INDEX (k) WHERE k = 1 LIMIT 1",
         "SELECT v_of(2)",
         "SELECT t.v FROM other JOIN t USING (id) WHERE other.id = 2",
         "SELECT v, synod_position() FROM t WHERE id = 30",
