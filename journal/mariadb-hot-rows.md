@@ -108,7 +108,7 @@ So a deadlock that runs through a gap or a foreign key can be found up to 0.4 s 
 | The server's options matter | `innodb_sync_spin_loops = 200` made 10,310. No table statistics and no table locks made 10,771. One purge thread, no recalculation and huge pages for `malloc` made 11,210. The two gains are small, and change more than speed, so the defaults stay |
 
 **Moving the inserts ahead inside the provider was not built.** It can gain no more than `--inserts-first` does, which is a half in a closed loop. No client may be able to tell, so after any error or warning it would have to
-roll back and run the request again as it came, under the same ID. The manual recommends that order instead.
+roll back and run the request again as it came, under the same ID. The manual recommends that order instead. [It was built later](mariadb-reordering.md), and runners were tried.
 
 ## The tail
 
