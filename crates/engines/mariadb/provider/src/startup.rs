@@ -200,7 +200,6 @@ pub async fn run(provider: &'static ProviderState) {
     tokio::spawn(inspect::scrub_on_suspicion(provider));
     tokio::spawn(inspect::follow_unreadable_tables(provider));
     tokio::spawn(inspect::follow_catalog(provider));
-    crate::tune::start();
     tokio::spawn(inspect::follow_definitions(provider));
     tokio::spawn(follow_roles(provider, runtime));
     if provider.runs_events {

@@ -8,7 +8,6 @@
 
 mod lanes;
 mod permits;
-pub mod runners;
 pub mod reordering;
 
 use std::cell::RefCell;
@@ -21,7 +20,8 @@ use self::lanes::{Lanes, Runner};
 use self::permits::{Permit, Permits};
 
 static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS, permits::LIFETIME));
-static REORDERED_PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS, permits::REORDERED_LIFETIME));
+static REORDERED_PERMITS: LazyLock<Permits> =
+    LazyLock::new(|| Permits::new(permits::PERMITS, permits::REORDERED_LIFETIME));
 static LANES: LazyLock<Lanes> =
     LazyLock::new(|| Lanes::new(std::thread::available_parallelism().map_or(1, usize::from)));
 
@@ -47,8 +47,10 @@ pub async fn expire_permits() {
 pub fn admit(thread: &Thread, step: Locking) {
     OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
         Locking::Begins if std::mem::replace(is_admitted, true) => {}
-        Locking::Begins => { if !crate::tune::RUNNERS.is_on() || crate::tune::OPP.is_on() { *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take()) } if crate::tune::RUNNERS.is_on() { runners::board() } }
-        // It keeps its permit, since it is about to commit.
+        Locking::Begins => {
+            *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take())
+        }
+        // It keeps its permit, which limits how many wait here with their cooler rows.
         Locking::Wants { index, key } if thread.is_reordered() => {
             LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
         }
@@ -61,15 +63,9 @@ pub fn admit(thread: &Thread, step: Locking) {
     });
 }
 
-/// Waits until a reordered request may begin.
-fn pass_door(thread: &Thread, door: u64) {
-    OWN.with_borrow_mut(|own| LANES.pass_door(&mut own.runner, door, || !thread.is_interrupted()));
-}
-
 /// The session is about to wait for the log or for its client.
 pub fn give_up_permit() {
     OWN.with_borrow_mut(|own| own.permit = None);
-    runners::alight();
 }
 
 /// InnoDB has released the transaction's rows. This wakes nobody, so [`end_transaction`] must follow.
@@ -83,7 +79,6 @@ pub fn end_transaction() {
         LANES.leave(&mut own.runner);
         (own.is_admitted, own.permit) = (false, None);
     });
-    runners::alight();
 }
 
 /// Stays awake until `is_over`, for up to `limit`, if others wait for the session's rows and a core is spare.
@@ -100,8 +95,4 @@ pub fn observe(thread: &Thread, event: Event) {
         Event::Connected => reordering::forget(),
         _ => {}
     }
-}
-
-pub fn is_urgent() -> bool {
-    OWN.with_borrow(|own| own.runner.is_urgent())
 }

@@ -51,7 +51,7 @@ impl Permits {
     /// Waits for a permit, behind all who asked earlier.
     pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
-        if state.taken.len() < crate::tune::PERMITS.get() as usize {
+        if state.taken.len() < self.limit {
             return Permit { permits: self, number: state.give_out(self.lifetime) };
         }
         let ticket = Ticket::new();
@@ -70,7 +70,9 @@ impl Permits {
             while !self.state.lock().waiting.is_empty() {
                 let now = Instant::now();
                 // If holder after holder is stuck, as behind a locked table, the queue soon moves at the usual pace.
-                self.free(|_, since, lifetime| (now > since + lifetime).then_some(LIFETIME.max(lifetime / 2)));
+                self.free(|_, since, lifetime| {
+                    (now > since + lifetime).then_some(LIFETIME.max(lifetime / 2))
+                });
                 tokio::time::sleep(LIFETIME / 2).await;
             }
         }
@@ -80,8 +82,10 @@ impl Permits {
     fn free(&self, successor: impl Fn(u64, Instant, Duration) -> Option<Duration>) {
         let (mut state, mut admitted) = (self.state.lock(), Vec::new());
         let mut next = self.lifetime;
-        state.taken.retain(|&(number, since, lifetime)| successor(number, since, lifetime).map(|it| next = next.min(it)).is_none());
-        while state.taken.len() < crate::tune::PERMITS.get() as usize
+        state.taken.retain(|&(number, since, lifetime)| {
+            successor(number, since, lifetime).map(|it| next = next.min(it)).is_none()
+        });
+        while state.taken.len() < self.limit
             && let Some(ticket) = state.waiting.pop_front()
         {
             admitted.push(ticket.answer(state.give_out(next)));

@@ -44,7 +44,7 @@ pub struct Turn {
 impl Turn {
     /// Takes it, unless the session should first look whether it has been killed.
     pub fn try_take(recheck: &mut Recheck) -> Option<Self> {
-        let spun = if recheck.has_slept() { None } else { spin_for_turn() };
+        let spun = if recheck.has_slept() { None } else { spin_for(&TURN) };
         let lock = spun.or_else(|| TURN.try_lock_for(recheck.next_sleep()))?;
         Some(Self { lock: Some(lock), begins_batch: false })
     }
@@ -113,24 +113,5 @@ impl Turns<'_> {
     /// Ends the turn of a session or an applier, which has committed all from after `previous` up to `tip`.
     pub fn after_commit(self, previous: Position, tip: Tip) {
         self.snapshots.after_commit(|| self.order.advance(previous, tip));
-    }
-}
-
-fn spin_for_turn() -> Option<MutexGuard<'static, ()>> {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-    static URGENT: AtomicU32 = AtomicU32::new(0);
-    if crate::tune::PRIO.is_on() && crate::admission::is_urgent() {
-        URGENT.fetch_add(1, Relaxed);
-        let turn = spin_for(&TURN);
-        URGENT.fetch_sub(1, Relaxed);
-        return turn;
-    }
-    let began = std::time::Instant::now();
-    loop {
-        let guard = (!TURN.is_locked() && URGENT.load(Relaxed) == 0).then(|| TURN.try_lock()).flatten();
-        if guard.is_some() || began.elapsed().as_micros() as u64 > crate::tune::TURN.get() {
-            return guard;
-        }
-        crate::tune::pause();
     }
 }

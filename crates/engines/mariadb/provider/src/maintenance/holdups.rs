@@ -75,7 +75,7 @@ fn find_cause(provider: &ProviderState, sql: &mut Sql) -> Result<Option<HoldupCa
     let mut has_waiter = || sql.query(WAITING).is_ok_and(|rows| !rows.is_empty());
     Ok(if settings[0] == "1" {
         Some(HoldupCause::Setting)
-    } else if !provider.sessions.matching(|it| it.is_busy()).is_empty() && (crate::tune::LOOK.is_on() || stands_still()) && has_waiter() {
+    } else if !provider.sessions.matching(|it| it.is_busy()).is_empty() && stands_still() && has_waiter() {
         Some(HoldupCause::Lock)
     } else {
         // The last hundredth may be kept for administrators.

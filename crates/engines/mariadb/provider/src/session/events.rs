@@ -76,7 +76,7 @@ fn connect(provider: &ProviderState, thread: &Thread) {
     provider.sessions.add(session.clone());
     if session.is_remote {
         // The thread that it would displace may hold a latch, or be the one that commits for all.
-        if crate::tune::BATCH.is_on() { wsrep::never_preempt() } else { wsrep::huge::preempt() }
+        wsrep::never_preempt();
         provider.wait_until_proven();
         session.wants_role.store(true, SeqCst);
         // While the member recovers this fails, and `Sessions::admit` gives the session its role.

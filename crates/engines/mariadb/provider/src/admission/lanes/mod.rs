@@ -78,7 +78,6 @@ struct Lane {
     /// How often an owner has released the row, and for how long the last few have had it.
     releases: u64,
     usual_hold: Duration,
-    released: Option<Instant>,
     queue: VecDeque<Arc<Handle>>,
 }
 
@@ -108,7 +107,8 @@ impl Default for Runner {
         let handle = Handle {
             thread: thread::current(),
             is_urgent: false.into(),
-            is_asleep: false.into(), is_favoured: false.into(),
+            is_asleep: false.into(),
+            is_favoured: false.into(),
             wanted: 0.into(),
         };
         Self { handle: handle.into(), rows: Vec::new(), is_searching: false, to_wake: Vec::new() }
@@ -258,7 +258,7 @@ impl Lanes {
             return false;
         }
         while !has_changed() && Instant::now() < until {
-            crate::tune::pause();
+            std::hint::spin_loop();
         }
         self.spare_cores.fetch_add(1, Relaxed);
         Instant::now() < until
@@ -281,7 +281,6 @@ impl Lanes {
         if has_row {
             let bucket = self.bucket(row);
             let mut lanes = bucket.lock();
-            find(&mut lanes, row).released.take().inspect(|it| crate::tune::count(4, it.elapsed()));
             find(&mut lanes, row).owner = Some((runner.handle.clone(), Instant::now()));
             bucket.changes.fetch_add(1, Relaxed);
         } else {
@@ -316,8 +315,6 @@ impl Lanes {
         lane.baton.take_if(|it| it.is(me));
         if let Some((_, since)) = lane.owner.take_if(|it| it.0.is(me)) {
             lane.releases += 1;
-            if lane.queue.len() > 1 && since.elapsed() < SPIN * 2 { crate::tune::count(3, since.elapsed()) }
-            lane.released = Some(Instant::now());
             // One hiccup must not keep the next waiters from spinning.
             lane.usual_hold = (lane.usual_hold * 3 + since.elapsed().min(SPIN * 2)) / 4;
         }
@@ -361,11 +358,5 @@ impl Patience {
         self.stall_limit = (self.stall_limit * 2).min(self.longest_stall);
         self.next_check = (now + self.stall_limit).min(self.end);
         std::mem::replace(&mut self.releases, releases) == releases || now >= self.end
-    }
-}
-
-impl Runner {
-    pub fn is_urgent(&self) -> bool {
-        self.handle.is_urgent()
     }
 }

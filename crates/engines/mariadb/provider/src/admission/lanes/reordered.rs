@@ -6,9 +6,6 @@
 //!
 //! It holds its cooler rows meanwhile, so it queues ahead of the others. Behind a long queue it would meet many circles, and each
 //! would make that queue longer, by a request that runs as it came.
-//!
-//! Each such waiter holds its cooler rows, so a long queue would be full of circles. A request therefore first waits at a *door*,
-//! where it holds nothing. That is a lane without a row, and each hot row has a few.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -43,46 +40,22 @@ impl Lane {
 }
 
 impl Lanes {
-    /// Waits until the transactions that came to `door` earlier are over, or take too long.
-    pub fn pass_door(&self, runner: &mut Runner, door: u64, mut may_sleep: impl FnMut() -> bool) {
-        if let Some(mut lanes) = self.join(runner, door) {
-            let me = &runner.handle;
-            let mut patience = Patience::new(self.limits, Instant::now(), find(&mut lanes, door).releases);
-            let mut gives_up = false;
-            me.is_asleep.store(true, SeqCst);
-            loop {
-                let lane = find(&mut lanes, door);
-                let place = lane.place_of(me, false);
-                if (place == 0 && lane.baton.is_none()) || gives_up || patience.is_over(lane.releases) {
-                    lane.baton = lane.queue.remove(place);
-                    break;
-                }
-                drop(lanes);
-                gives_up = !may_sleep();
-                if !gives_up {
-                    thread::park_timeout(patience.next_check.saturating_duration_since(Instant::now()));
-                }
-                lanes = self.bucket(door).lock();
-            }
-            me.is_asleep.store(false, SeqCst);
-        }
-        self.note_search(runner, true);
-    }
-
     /// Waits until `row` is free, or the runner should give up. `may_sleep` is asked before each sleep.
     pub fn enter_without_innodb(&self, runner: &mut Runner, row: u64, mut may_sleep: impl FnMut() -> bool) {
         let Some(mut lanes) = self.join(runner, row) else { return };
         let (me, bucket, arrived) = (&runner.handle, self.bucket(row), Instant::now());
         let mut patience = Patience::new(self.limits, arrived, find(&mut lanes, row).releases);
         let (mut is_tired, mut gives_up) = (false, false);
-        if crate::tune::FAV.is_on() { find(&mut lanes, row).favour_last(); }
+        find(&mut lanes, row).favour_last();
         loop {
             let (lane, is_urgent) = (find(&mut lanes, row), me.is_urgent());
             let place = lane.place_of(me, is_urgent);
             // The baton does not show all who have gone on to wait in InnoDB.
             let is_free = lane.users == lane.queue.len();
             if is_free && (is_tired || gives_up || lane.is_next(place)) {
-                if lane.releases.is_multiple_of(SHARE_OF_OTHERS) && let Some(other) = lane.queue.get(lane.first_unfavoured()) {
+                if lane.releases.is_multiple_of(SHARE_OF_OTHERS)
+                    && let Some(other) = lane.queue.get(lane.first_unfavoured())
+                {
                     other.is_favoured.store(true, Relaxed);
                 }
                 return lane.give_baton(place);
@@ -90,7 +63,7 @@ impl Lanes {
             if gives_up || patience.is_over(lane.releases) {
                 return drop(lane.queue.remove(place));
             }
-            let spins = !is_tired && (is_free || place < crate::tune::AWAKE.get() as usize && lane.usual_hold < SPIN);
+            let spins = !is_tired && (is_free || place < AWAKE && lane.usual_hold < SPIN);
             let (urged, changes) = (lane.urge(), bucket.changes.load(Relaxed));
             me.is_asleep.store(!spins, SeqCst);
             drop(lanes);

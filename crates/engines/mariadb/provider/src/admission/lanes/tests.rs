@@ -132,21 +132,6 @@ fn a_reordered_request_gives_way_in_a_circle() {
 }
 
 #[test]
-fn one_transaction_at_a_time_is_behind_a_door() {
-    let (lanes, inside) = (lanes_without_timeouts(1), AtomicUsize::new(0));
-    let pay = |_| {
-        let mut runner = Runner::default();
-        lanes.pass_door(&mut runner, 7, || true);
-        assert_eq!(inside.fetch_add(1, SeqCst), 0);
-        thread::yield_now();
-        inside.fetch_sub(1, SeqCst);
-        lanes.leave(&mut runner);
-    };
-    thread::scope(|threads| (0..12).for_each(|_| drop(threads.spawn(|| (0..100).for_each(pay)))));
-    assert!(lanes.is_empty());
-}
-
-#[test]
 fn a_reordered_request_goes_ahead_of_the_sleepers() {
     let (lanes, (tell, order)) = (&lanes_without_timeouts(1), &channel());
     let mut holder = lanes.lock(&[7]);

@@ -12,9 +12,6 @@ const HOT: u16 = 32;
 /// Requests run as they come once so many have gone by in which nobody has waited for a row.
 const CALM_AFTER: u32 = 1024;
 
-/// So many reordered requests run at once that have the same hottest row. Each holds that for about a fifth of its time.
-const DOORS: u16 = 8;
-
 static COUNTS: [AtomicU16; COUNTERS] = [const { AtomicU16::new(0) }; COUNTERS];
 static UPDATES: AtomicUsize = AtomicUsize::new(0);
 static SINCE_WAIT: AtomicU32 = AtomicU32::new(CALM_AFTER);
@@ -33,14 +30,8 @@ pub fn is_contended() -> bool {
 ///
 /// The steps are coarse, so that requests agree on the order of rows that are about as hot as each other.
 pub fn count(row: u64) -> u32 {
-    if crate::tune::RE.get() == 2 { return 1; }
     let oldest = &COUNTS[UPDATES.fetch_add(1, Relaxed) % COUNTERS];
     oldest.store(oldest.load(Relaxed) / 2, Relaxed);
     let count = COUNTS[row as usize % COUNTERS].fetch_add(1, Relaxed);
     (count / HOT).checked_ilog2().map_or(0, |steps| steps + 1)
-}
-
-/// The door for the request that has just been counted. They take a row's doors in turn.
-pub fn door(row: u64) -> u64 {
-    row.wrapping_add((COUNTS[row as usize % COUNTERS].load(Relaxed) % crate::tune::DOORS.get().max(1) as u16).into())
 }

@@ -40,7 +40,7 @@ pub fn forget() {
 pub fn begin_request(provider: &'static ProviderState, thread: &Thread) {
     let is_candidate =
         thread.is_in_text_request() && thread.is_before_first_statement() && thread.with_query(has_commit);
-    if !crate::tune::RE.is_on() || !is_candidate || !heat::is_contended() || !provider.standing.is_primary() {
+    if !is_candidate || !heat::is_contended() || !provider.standing.is_primary() {
         return;
     }
     let version @ (_, is_settled) = provider.catalog().version();
@@ -65,7 +65,6 @@ pub fn begin_request(provider: &'static ProviderState, thread: &Thread) {
         && (steps[0].is_begin() || !thread.is_autocommitting())
         && let Some(running) = pauses::Running::begin()
     {
-        plan::hottest_row(&steps).filter(|_| crate::tune::DOORS.is_on()).into_iter().for_each(|row| super::pass_door(thread, heat::door(row)));
         session::with(thread, |local| local.id.put_aside());
         statements.truncate(order.len());
         provider.counters.reordered.inc();
@@ -90,7 +89,6 @@ fn observe(thread: &Thread, event: TrialEvent) {
         TrialEvent::Succeeded => session::with(thread, |local| local.id.take_back()),
         TrialEvent::Withdrawn => {
             ProviderState::get().counters.withdrawn.inc();
-    crate::tune::count(5, Default::default());
             DEBT.set(DEBT.get() + COST_OF_WITHDRAWAL);
             // Otherwise its rows would stay locked for a round of the log.
             confirmation::waive(thread);

@@ -39,6 +39,5 @@ impl Drop for Running {
 /// Has requests run as they come for a while, and waits for those that do not.
 pub fn pause() {
     *PAUSED_AT.write() = Some(Instant::now());
-    if std::env::var("NO_DRAIN").is_ok() { return }
     wait_up_to(LONGEST_WAIT, || RUNNING.load(SeqCst) == 0);
 }

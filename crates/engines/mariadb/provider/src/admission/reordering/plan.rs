@@ -23,8 +23,6 @@ enum Kind {
     /// Two different strings may name the same row.
     Update {
         table: u64,
-        /// A hash of the table and of the whole key.
-        row: u64,
         key: Vec<Option<u64>>,
     },
     Insert(Arc<Table>),
@@ -54,7 +52,7 @@ impl Step {
                     row = xxh3_64_with_seed(value, row);
                     key.push(integer(value).filter(|_| column.traits.is_integer));
                 }
-                Some(Self { kind: Kind::Update { table: table.id, row, key }, heat: heat_of(row), reads_clock })
+                Some(Self { kind: Kind::Update { table: table.id, key }, heat: heat_of(row), reads_clock })
             }
             Statement::Insert { table, columns, rows, reads_clock } => {
                 let table =
@@ -78,7 +76,7 @@ impl Step {
     fn may_pass(&self, earlier: &Self) -> bool {
         !self.reads_clock
             && match (&self.kind, &earlier.kind) {
-                (Kind::Update { table, key, .. }, Kind::Update { table: other, key: other_key, .. }) => {
+                (Kind::Update { table, key }, Kind::Update { table: other, key: other_key }) => {
                     table != other
                         || key.iter().zip(other_key).any(|(a, b)| a.zip(*b).is_some_and(|(a, b)| a != b))
                 }
@@ -105,12 +103,6 @@ pub fn order(steps: &[Step]) -> Vec<usize> {
         order.pop();
     }
     order
-}
-
-/// The hash of the hottest row that they update.
-pub fn hottest_row(steps: &[Step]) -> Option<u64> {
-    let hottest = steps.iter().filter(|it| it.heat > 0).max_by_key(|it| it.heat)?;
-    if let Kind::Update { row, .. } = hottest.kind { Some(row) } else { None }
 }
 
 /// The server may compare a longer number as a `DOUBLE`, if it is in quotes.

@@ -385,7 +385,7 @@ impl Sequencer {
             "position {} is sequenced, and {committed} is committed",
             tip.position
         );
-        state.pending.push_back(Pending { tip, waker: is_awaited.then(|| crate::admission::runners::waker(park::waker())), to_apply });
+        state.pending.push_back(Pending { tip, waker: is_awaited.then(park::waker), to_apply });
         tip
     }
 
