@@ -8,7 +8,7 @@ That nearly doubled the closed loop. **The aims of 20,000 and 30,000 at a p99 of
 [Runners](#runners) would add almost half again, but exist only as a trial.
 
 Unless it says otherwise, a figure is one run of 2 s in a closed loop of 256 connections, with every payment checked. Three members and the client shared 32 virtual cores of an AMD EPYC of family 25.
-Two equal runs made 17,942 and 18,857. A star marks a run in which the host took up to 1.2 cores, and in which the same closed loop made only 14,294. TRIAL has the switches.
+Two equal runs made 17,942 and 18,857. A star marks a run in which the host took up to 1.2 cores, and in which the same closed loop made only 14,294. 2a318e4c has the switches, on a later base than was measured.
 
 ## Each step by itself
 
