@@ -77,8 +77,10 @@ A round took 0.85 ms with 64 readers. The store woke each of a round's sessions 
 | It wakes three, and each of them three more | 49,208 | **63,625** |
 
 Neither gains much without the other, perhaps because rounds become quick enough to be polled for only with the relay. The host's share was not recorded. In all four, the rounds already ran as one task, which was not measured by itself.
-A log node polls while confirmations come at most 750 µs apart, on any engine. That takes a core on each member. On five crowded cores the relay *lost*, with 25,286 against 34,955 in one pair of runs.
-If all three sessions of a step die or freeze, the rest wake after 100 ms.
+A log node polls while confirmations come at most 750 µs apart, on any engine. That takes a core on each member. If all three sessions of a step die or freeze, the rest wake after 100 ms.
+
+**On five crowded cores the relay lost.** With polling it was 26 to 35% slower in each of four alternating pairs. Polling alone was ahead in two pairs of four, and behind in the others by 20 and 42%.
+So a store relays only if it has 16 cores. That limit is a guess between the two sizes that we tried.
 
 ## What did not help, or could not be shown to
 

@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -27,6 +27,10 @@ const MOST_CALL_BYTES: u64 = 256;
 /// The pause after a call could not be accepted, as for lack of descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const IDLE_WAKE_EVERY: Duration = Duration::from_secs(1);
+
+/// Sessions that wake each other gain only if they find idle cores. See journal/postgres-tail.md.
+static HAS_CORES_FOR_RELAYS: LazyLock<bool> =
+    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 16));
 
 /// Runs a member's store until `stop` completes, or until it cannot go on.
 pub async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<(), synod_runtime::Error> {
@@ -123,7 +127,11 @@ async fn run_rounds(runtime: Runtime<Postgres>, admission: Admission<Postgres>) 
             return false;
         }
         memory.confirmed.fetch_max(asked, SeqCst);
-        memory.confirmed_bell.ring_in_relay(Bell::channel(asked));
+        if *HAS_CORES_FOR_RELAYS {
+            memory.confirmed_bell.ring_in_relay(Bell::channel(asked));
+        } else {
+            memory.confirmed_bell.ring(Bell::channel(asked));
+        }
     }
 }
 
