@@ -73,3 +73,6 @@ It takes root or `LimitNICE`. Without those, the grouping must do.
 **The failovers had been hiding a livelock.** With the lease safe, one primary acknowledged nothing for two minutes, and another had 1,700 runnable threads. We first guessed at a storm of logins. A profile showed four fifths of the time in `Turn::try_take`.
 A session that waited for its turn woke every 20 ms to see whether it had been killed, and then spun for 100 µs again. So 200 waiters took a whole core, the holder got almost none, and more sessions joined them.
 A wait now spins once. After its first sleep, all waiters together wake at most 2,000 times a second. The price is that a `KILL` can take a second when 2,000 sessions wait.
+
+**A second reading** found a further price. A wait also looks at its time limit only when it wakes, so `synod_wait(…, 100)` took 1.03 s beside 2,000 waiting sessions, and 0.11 s alone. A strong read's limit rested on the same wake-ups.
+A wait with a limit now also wakes when that runs out, which costs one wake-up.

@@ -82,9 +82,18 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 /// Waits for `future`, unless `give_up` has a reason not to. That is asked before each sleep.
 pub fn block_on_unless<T, E>(
     future: impl Future<Output = T>,
+    give_up: impl FnMut() -> Option<E>,
+) -> Result<T, E> {
+    block_on_paced(future, Recheck::default(), give_up)
+}
+
+/// As [`block_on_unless`], with the sleeps that `recheck` allows. Use it if `give_up` watches a time limit.
+pub fn block_on_paced<T, E>(
+    future: impl Future<Output = T>,
+    mut recheck: Recheck,
     mut give_up: impl FnMut() -> Option<E>,
 ) -> Result<T, E> {
-    let (mut future, mut recheck) = (pin!(future), Recheck::default());
+    let mut future = pin!(future);
     WAKER.with(|waker| {
         loop {
             if let Poll::Ready(done) = future.as_mut().poll(&mut Context::from_waker(waker)) {

@@ -16,6 +16,7 @@ use crate::client_error::{self, ClientError};
 use crate::engine::MariaDb;
 use crate::park::WAIT;
 use crate::reads::rounds::Round;
+use crate::recheck::Recheck;
 use crate::session;
 use crate::state::ProviderState;
 
@@ -61,7 +62,7 @@ pub fn wait_for_round(
 ) -> Result<Position, ClientError> {
     let began = Instant::now();
     let role_changed = || admission.is_over().then(|| provider.standing.role_changed(admission));
-    let position = round.wait(&provider.order, || {
+    let position = round.wait(&provider.order, Recheck::with_limit(limit), || {
         let why = "this member cannot confirm that it has every commit; `SET wsrep_sync_wait = 0` reads what it has";
         role_changed()
             .or_else(&give_up)

@@ -8,7 +8,8 @@ use synod_types::Position;
 use tokio::sync::Notify;
 
 use crate::commit::order::Order;
-use crate::park::{self, block_on_unless};
+use crate::park::{self, block_on_paced};
+use crate::recheck::Recheck;
 
 #[derive(Default)]
 pub struct Rounds {
@@ -56,7 +57,12 @@ impl Round {
     }
 
     /// Waits until this member has all that the round confirms, unless `give_up` has a reason not to.
-    pub fn wait<E>(&self, order: &Order, give_up: impl FnMut() -> Option<E>) -> Result<Position, E> {
+    pub fn wait<E>(
+        &self,
+        order: &Order,
+        recheck: Recheck,
+        give_up: impl FnMut() -> Option<E>,
+    ) -> Result<Position, E> {
         let waker = park::waker();
         if self.position.get().is_none() {
             self.sleepers.lock().push(waker.clone());
@@ -69,7 +75,7 @@ impl Round {
             position
         };
         // A round lasts as long as there is no majority, and sessions give up and come back meanwhile.
-        block_on_unless(confirmed, give_up)
+        block_on_paced(confirmed, recheck, give_up)
             .inspect_err(|_| self.sleepers.lock().retain(|it| !it.will_wake(&waker)))
     }
 }

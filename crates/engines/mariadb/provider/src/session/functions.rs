@@ -9,7 +9,8 @@ use synod_types::{Position, TxnId};
 use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
 use crate::client_error::{self, ClientError};
-use crate::park::{WAIT, block_on_unless};
+use crate::park::{WAIT, block_on_paced, block_on_unless};
+use crate::recheck::Recheck;
 use crate::session;
 use crate::session::answers::refuse;
 use crate::state::ProviderState;
@@ -136,7 +137,7 @@ fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
                 "a schema change or a large commit is under way; try again",
             )
         };
-        block_on_unless(provider.order.shown(hold.position), || {
+        block_on_paced(provider.order.shown(hold.position), Recheck::with_limit(WAIT), || {
             ClientError::of_interruption(thread).or_else(|| (began.elapsed() > WAIT).then(late))
         })?;
         let earlier = thread.snapshot_position();
@@ -200,7 +201,8 @@ fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
                 format!("this member has not reached position {position}"),
             )
         };
-        block_on_unless(provider.order.reached(Position(position as u64)), || {
+        let reached = provider.order.reached(Position(position as u64));
+        block_on_paced(reached, Recheck::with_limit(limit), || {
             (admission.is_over().then(|| provider.standing.role_changed(&admission)))
                 .or_else(|| ClientError::of_interruption(thread))
                 .or_else(|| (began.elapsed() >= limit).then(late))
