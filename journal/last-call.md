@@ -22,3 +22,12 @@ and a log node that asks for a handover ends the lease after 0.65 of a period. A
 ## What is left
 
 An application still sees one failed `BEGIN` or ping for each pooled connection, which is safe to send again. If that request was a whole payment and met a closed connection, it was not run, but only a lookup can tell its client so.
+
+## A second reading
+
+Without the last call, its test fails on all three engines. We then made eight switchovers on each real engine, under SQLAlchemy with pre-ping, prepared statements with autocommit on and off, and whole payments in one request.
+No transaction failed after its first statement, and none that got an error had committed. Pre-ping does not hide all: 7 of about 1,500 checkouts passed the ping, and then lost their first statement.
+No idle session held a switchover up, whether after a reset, a change of user, a prepared statement's close, an error or a kill.
+
+**One case was missed.** On PostgreSQL, work began only when bytes arrived. If two transactions arrived together, the first one's answer ended the work, and the switchover cut the second short. The start of a statement now counts too.
+Asking the server whether its input buffer is empty would also close the moment between the two, but a full pipeline would then never end its work.

@@ -192,3 +192,20 @@ async fn writers_that_fill_the_wal_buffers_do_not_wait_for_each_other_for_ever()
         .expect("they are stuck");
     assert_eq!(read_everywhere(&cluster, "SELECT count(*) FROM t").await, ["48000"]);
 }
+
+/// Both requests arrive together, so the server reads nothing between its first answer and the second transaction.
+#[tokio::test]
+async fn a_switchover_waits_for_the_second_transaction_of_a_pipeline() {
+    let cluster = start_with(setup().set("lease=15s"), "").await;
+    cluster.wait_until_settled().await;
+    let (session, watcher) = (Session::on_primary(&cluster).await, Session::on_primary(&cluster).await);
+    session.run("CREATE TABLE t (id int)").await;
+    let switch = async {
+        let locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 4711";
+        wait_until("the insert to begin", async || watcher.run(locks).await == "1").await;
+        cluster.synod("switchover").await.ok();
+    };
+    let insert = "INSERT INTO t SELECT 1 FROM pg_advisory_lock(4711), pg_sleep(1)";
+    tokio::join!(session.run("SELECT 1"), session.run(insert), switch);
+    assert_eq!(Session::on_primary(&cluster).await.run("TABLE t").await, "1");
+}

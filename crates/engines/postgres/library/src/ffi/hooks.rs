@@ -206,6 +206,7 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
 }
 
 unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
+    session::before_executing();
     // SAFETY: the arguments are passed on as they came, and the query is then set up.
     unsafe {
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);

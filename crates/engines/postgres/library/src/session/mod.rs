@@ -81,6 +81,11 @@ fn begin_work() {
     }
 }
 
+/// A statement is about to run. In a pipeline it may have been received before the last answer left.
+pub fn before_executing() {
+    SLOT.get().inspect(|slot| slot.is_at_work.store(1, SeqCst));
+}
+
 /// All that the session had to say has left.
 pub fn after_answering() {
     spinning::note_answer(server::is_in_transaction() && server::has_xid());
