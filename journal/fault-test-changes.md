@@ -2563,8 +2563,8 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
   so those tests now check the engine and not the bridge. *Check: pending*
 - **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*
 - **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: pending*
-- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: pending*
-- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: pending*
+- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: as strict for every earlier seed,* since only `stop_and_start_twice` stops a core. The exception is a promise withdrawn, which the changelog gives. A script checks that a stop with a voter to spare keeps no token.
+- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: as strict.* Every model in `scripts/` and the tests has at most one rollback, and with more the steps are a superset.
 - **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: pending*
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: pending*

@@ -43,3 +43,14 @@ The simulator's seeds from 2.7 x 10^11 stop a member, start it, and start its co
 `TokenSpentTwice` is the hardest, because the issuer's witness exposes most second starts. It takes a first start whose votes the issuer never sees.
 The model with a stop has three voters that do not change. With one rollback and one election it passes, in 448,646 states. The planted bugs take a second election or an append, and **without a bug those larger models did not finish** in the minutes that they were given on three busy cores.
 Four and five are left to the simulator, and a change of voters to a script.
+
+## A second reading
+
+On real processes, a member stopped and rebooted, and then committed while its issuers were frozen. Its disk then went back to before the stop or after it, with a reboot or without.
+We did that with three members, with five, and with two and a log-only one. In none of the twelve runs did the old disk help to take a write, and no commit was lost. A token did not survive the removal of a voter.
+Restarts of a bare majority at random moments never left it stuck, in 90 rounds. The simulator passed 6,000 new seeds, from 274718000000.
+
+The price is real. Stop members 1, 2 and 3 in turn, and start 1 and 2: 0f3f3aec takes writes, and this release waits for `member vouch --fenced 3`. The other two pairs go on, and so does any pair after `synod down`.
+We found no safe cure. When member 2 stops, it cannot know whether it will reboot or member 3 will stop next. A refused connection does not prove that the issuer has ended, and a token that expires would make safety depend on clocks.
+
+We also guessed that two overlapping restarts could give each member the other's token, and that both would wait for ever. They cannot, since a node issues no token while it surveys. A script now checks that.

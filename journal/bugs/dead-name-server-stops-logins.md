@@ -13,3 +13,5 @@ Commands now wait for their first lookups before a poll's time limit begins. Sta
 If no name is found by then, it says `unknown`. A file of last known addresses would work with all name servers dead, but not at the first call or in a folder that is read-only, so we did not build it.
 
 **Cost.** With two silent name servers, or one that takes over a second, status is `unknown`.
+
+**A second reading** took out each of the three changes to the commands in turn, and the test in `operations::name_servers` failed each time.

@@ -178,3 +178,17 @@ fn a_receipt_or_an_operator_needs_every_token_spent() {
         assert!(votes(&mut cluster, B, &[B, C]));
     }
 }
+
+/// A stops before it has answered B's survey. If B gave it a token, each would wait for the other to vote first.
+#[test]
+fn two_restarts_that_overlap_do_not_wait_for_each_other() {
+    let mut cluster = at_the_newest_level(3);
+    stop(&mut cluster, B, &[A, B]);
+    cluster.restart(B);
+    cluster.run_for(LEASE / 5, &[B]);
+    cluster.step(A, Core::stop);
+    cluster.run_for(2 * LEASE, &[A, B]);
+    assert!(cluster.core(A).has_stopped());
+    cluster.restart(A);
+    assert!(votes(&mut cluster, A, &[A, B]) && votes(&mut cluster, B, &[A, B]));
+}
