@@ -34,7 +34,7 @@ An approval is only in memory, and decides nothing by itself: the result in the 
 - **Accounts, events, plugins, `ALTER SEQUENCE`, partitions, and routines with a `DEFINER`.** The server checks rights late for some of these, and we have no step between that check and the effect. Accounts would also need the primary's configured users.
 - **A change of over 4 s or 50 tables.** The failover would wait for it. The promise of 10 s comes first.
 - **A change that a crash could split, while only two stores have the rows** and the log is trimmed. The primary may have lost its rows in it, and the successor has the last.
-- **A second failover.** A store forgets the approval once another member has had its turn.
+- **A second failover.** A new primary drops the approval if the epoch table shows another primary in between.
 
 ## What went wrong
 
@@ -53,3 +53,20 @@ With that mended, a shorter run of the same seed played 15 faults, and every pro
 A script also killed the primary's log node again and again in a stream of builds. Seven changes were taken over and 14 voided, no member was rebuilt, and `synod verify` passed.
 
 The tests are in `mariadb::schema::takeover`.
+
+## A second reading
+
+Someone who had not written this found two bugs, and a test that proved nothing.
+
+- **A statement that crashes the server took all three stores.** A store forgot its approval when it saw another primary in a view. One that was frozen for two seconds saw only the latest view, and ran the statement too.
+  It now asks the epoch table as it takes over, which costs one round and only in this case. The epochs' numbers would not do, since two members can win in turn with the same round.
+- **A reader's lock had the successor restarted, and the former primary rebuilt.** The change waited for a session under `LOCK TABLES`. That was closed, but its last answer waited for the change, for longer than a session gets to end.
+  During a takeover, an interrupted session now waits for nothing.
+- **The test of the rights that are checked at the start** used a configured read-only user, whom Synod stops before the server's order of checks can matter. It now uses an account made in SQL, and still passes.
+
+These held:
+
+- Three accounts with few rights sent 110 statements that were refused. Eight were logged first, and none was approved.
+- A successor was cut off in a takeover, so two members held the change and the third voided it. Both were rebuilt unaided, all three called the ID void, and no read showed the change.
+- At level 3, beside a member of 0f3f3aec, changes went through, and one that lost its primary was void on all.
+- A switchover or an orderly stop let a change finish that was waiting for the answers to its approval.

@@ -1,6 +1,5 @@
 //! A primary that is lost during a schema change keeps its rows.
 
-use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options};
 use synod_types::Position;
 
@@ -108,16 +107,62 @@ async fn only_one_successor_tries_a_change() {
     assert_eq!(ask(&mut cluster.connect(third).await, "SELECT COUNT(*) FROM t").await, "2");
 }
 
+/// The third store is frozen during the second's term, and so never sees that.
+#[tokio::test]
+async fn a_store_that_has_missed_a_failover_does_not_try_the_change_again() {
+    let cluster = mariadb(3).options(&["--lease", "5s"]).start().await;
+    cluster.write(OBJECTS).await;
+    let first = cluster.wait_until_settled().await.primary.unwrap().get();
+    let [second, third] = cluster.others(first)[..] else { unreachable!() };
+    for member in [second, third] {
+        cluster.connect(member).await.query("SELECT f() FROM t").await.unwrap();
+    }
+    run("mkfifo", &[pipe(&cluster, second).to_str().unwrap()]).await.ok();
+    let before = approvals(&cluster, first).await;
+    let _held = hold(&cluster, first, cluster.connect(first).await, "TRUNCATE t").await;
+    wait_until("the change to begin", async || approvals(&cluster, first).await > before).await;
+    cluster.freeze(store(third));
+    cluster.kill(store(first));
+    let log = cluster.client(third);
+    let view = async || log.status().await.ok().map(|it| it.view.primary.map(|id| id.get()));
+    wait_until("the second term to begin", async || view().await == Some(Some(second))).await;
+    cluster.kill(store(second));
+    wait_until("the second term to end", async || view().await == Some(None)).await;
+    cluster.wake(store(third));
+    cluster.write("REPLACE gate VALUES (1)").await;
+    assert_eq!(ask(&mut cluster.connect(third).await, "SELECT COUNT(*) FROM t").await, "2");
+}
+
+/// The readers' answers wait for the change, and the change waits for their locks.
+#[tokio::test]
+async fn readers_give_way_to_a_change_that_is_taken_over() {
+    let cluster = mariadb(3).options(&["--lease", "5s"]).start().await;
+    cluster.write(OBJECTS).await;
+    let first = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut readers = Vec::new();
+    for member in cluster.others(first) {
+        for sql in ["SELECT f(); LOCK TABLES t READ", "BEGIN; SELECT f() FROM t"] {
+            let mut reader = cluster.connect(member).await;
+            reader.query(sql).await.unwrap();
+            readers.push(reader);
+        }
+    }
+    let before = approvals(&cluster, first).await;
+    let _held = hold(&cluster, first, cluster.connect(first).await, "TRUNCATE t").await;
+    wait_until("the change to begin", async || approvals(&cluster, first).await > before).await;
+    cluster.kill(store(first));
+    cluster.write("REPLACE gate VALUES (1)").await;
+    assert_eq!(ask(&mut cluster.connect_primary().await, "SELECT COUNT(*) FROM t").await, "0");
+}
+
 /// A successor may run these as soon as they are chosen, and has every right.
 #[tokio::test]
 async fn a_statement_that_is_approved_at_its_start_is_denied_before_it_is_logged() {
-    let cluster = mariadb(1).create();
-    cluster.edit(1, |config| {
-        config.users.push(User { access: Access::ReadOnly, ..User::new("reader", PASSWORD) })
-    });
-    cluster.synod("up").await.ok();
-    cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+    let cluster = mariadb(1).start().await;
     cluster.write(OBJECTS).await;
+    // Synod itself would stop a configured read-only user, whatever the server does.
+    let account = format!("CREATE USER reader IDENTIFIED BY '{PASSWORD}'; GRANT SELECT ON *.* TO reader");
+    as_owner(&cluster, 1, &account).await.ok();
     let mut session =
         Connection::open(&Options { user: "reader".into(), ..cluster.options(1) }).await.unwrap();
     let statements = "DROP TABLE t; DROP TABLE IF EXISTS none, t; DROP SEQUENCE s; RENAME TABLE t TO x; TRUNCATE t;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use synod_client::View;
+use synod_client::{Client, Lease};
 use synod_config::Config;
-use synod_net::{Identity, dial};
+use synod_net::dial;
 use synod_types::Tip;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -43,10 +43,20 @@ impl LastApproval {
         }
     }
 
-    /// Forgets it once another member has had its turn. A statement that crashes the server must not reach every member.
-    pub fn observe(&self, view: &View, me: Identity) {
-        let is_anothers_turn = view.primary.is_some_and(|primary| Identity::Member(primary) != me);
-        self.0.lock().take_if(|(it, _)| is_anothers_turn && view.epoch > it.change.id.epoch);
+    /// Forgets the approval of the record that `lease` begins after, unless no other primary has come in between. A statement that
+    /// crashes the server must not reach every member.
+    pub async fn keep_if_first(&self, log: &Client, lease: &Lease) {
+        let change = lease.tip();
+        if self.0.lock().is_none_or(|(it, _)| it.change != change) {
+            return;
+        }
+        let outline = timeout(ANSWER_WAIT, log.outline()).await.ok().and_then(Result::ok);
+        let predecessor = outline.and_then(|outline| {
+            outline.epochs.into_iter().rfind(|it| it.primary.is_some() && it.epoch < lease.epoch())
+        });
+        if predecessor.is_none_or(|it| it.epoch != change.id.epoch) {
+            *self.0.lock() = None;
+        }
     }
 }
 

@@ -83,9 +83,6 @@ pub(crate) async fn serve<E: Engine>(
                 }
             }
             Ok(()) = views.changed() => {
-                if let Some(view) = &*views.borrow() {
-                    state.approval.observe(view, credentials.identity());
-                }
                 // A log node with an empty disk has no membership yet, and knows nothing of revocations.
                 let membership = views.borrow_and_update().as_ref().map(|view| view.membership.clone());
                 if let Some(membership) = membership.filter(|membership| !membership.members().is_empty()) {

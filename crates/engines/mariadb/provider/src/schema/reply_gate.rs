@@ -89,7 +89,7 @@ impl ReplyGate {
         let Some(seen) = self.change.lock().as_ref().map(|it| it.position) else { return true };
         // A later change begins only once this one is settled, and must not keep the answer waiting in its turn.
         let is_clear = || has_ended() != Some(true) || provider.order.position() > seen;
-        wait_up_to(WAIT, is_clear);
+        wait_up_to(WAIT, || is_clear() || provider.schema.takeover.may_wait_for(thread));
         is_clear()
     }
 

@@ -160,12 +160,17 @@ impl Takeover {
         self.is_running.load(SeqCst)
     }
 
+    /// Whether the thread may have been interrupted because the change needs its locks. It must then not wait for the change.
+    pub fn may_wait_for(&self, thread: &Thread) -> bool {
+        self.is_running() && thread.is_interrupted()
+    }
+
     /// Keeps the new term's requests from taking any lock before the change has ended.
     pub fn before_request(&self, thread: &Thread) -> Result<(), ClientError> {
         if !self.is_running() || !thread.is_remote() {
             return Ok(());
         }
-        wait_up_to(WAIT, || !self.is_running());
+        wait_up_to(WAIT, || !self.is_running() || self.may_wait_for(thread));
         let why = "the new primary is finishing a schema change; try again";
         if self.is_running() { Err(ClientError::new(client_error::TIMED_OUT, why)) } else { Ok(()) }
     }
