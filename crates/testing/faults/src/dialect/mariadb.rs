@@ -141,15 +141,16 @@ impl Dialect for MariaDb {
 
     fn grammar(&self, seed: u64) -> Option<String> {
         // The seed's remainder by three adds none, one or both of the wider grammars.
-        [
+        let rules = [
             include_str!("../fuzz/grammars/sessions.txt"),
             include_str!("../fuzz/grammars/rows.txt"),
             include_str!("../fuzz/grammars/schema.txt"),
             include_str!("../fuzz/grammars/wider.txt"),
             include_str!("../fuzz/grammars/denser.txt"),
         ][..3 + (seed % 3) as usize]
-            .concat()
-            .into()
+            .concat();
+        let is_keyless = (1_000_000..2_000_000).contains(&seed);
+        Some(rules + if is_keyless { include_str!("../fuzz/grammars/keyless.txt") } else { "" })
     }
 
     fn draw_options(&self, setup: Setup, dir: &Path, grammar: &Grammar, rng: &mut StdRng) -> Result<Setup> {
