@@ -2547,14 +2547,16 @@ These come from comparing the tests with this file, as far as d62ee45d. The revi
 - **Four tests of `schema::provisional`, and `a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void`,** need a void change that has taken effect. They now cut the links from the primary to the other stores first, so that no approval arrives. Their assertions are the same.
 - **`a_denied_statement_takes_effect_nowhere_...`** also demands that none of its statements is approved.
 
-*Check: pending*
+*Check: stricter.* The outside check only loses an excuse. The five tests still reach a void change that has taken effect, and assert that. A configured read-only user shows nothing about approvals, since Synod stops it first, so `takeover` now tries an account made in SQL.
 
 ## A change that is not built gets at most 8 s
 
 - **The scenario `held-up`** needs a change that holds up writes for 8 s. That change is now undone at that moment, so the scenario accepts error 1969, but only after the full 8 s. What it demands of status is the same.
 - **`failover-waits-for-a-schema-change.py`** needed a change of 14 s. `no_session_can_let_a_change_that_is_not_built_outlast_a_failover` takes its place.
 
-*Check: pending*
+*Check: the scenario is as strict,* and asked status six times in its outages. *The new test was weaker:* its session's own limit of 60 s would have given the same error. That is now an hour, which no test run outlasts.
+The test has no failover, so the old script was run once with a change of 7.3 s. Writes stopped for 5.7 s.
+
 ## Blank pages and strong reads on PostgreSQL
 
 - **`postgres::damage::the_comparison_passes_over_payments_...`** puts an earlier version of page 3 back, where it used to blank that page. A blank page now stops its server before the comparison can name it,

@@ -243,7 +243,7 @@ async fn a_small_tables_change_is_undone_by_the_clock_too() {
 async fn no_session_can_let_a_change_that_is_not_built_outlast_a_failover() {
     let cluster = mariadb(2).options(&["--lease", "5s"]).start().await;
     let mut session = cluster.connect_primary().await;
-    session.query(format!("{SLOW_TABLE}; SET max_statement_time = 60")).await.unwrap();
+    session.query(format!("{SLOW_TABLE}; SET max_statement_time = 3600")).await.unwrap();
     let error = session.query(format!("{ENDLESS_COPY}, LOCK = EXCLUSIVE")).await.unwrap_err();
     assert!(error.code() == Some(1969) && error.to_string().contains("plain ALTER TABLE"), "{error}");
     cluster.synod("verify").await.ok();
