@@ -46,3 +46,18 @@ Each ran once, unchanged, through the router of three members. `synod verify` pa
 
 In an old copy of the server's source, the applier skips the comparison if the table's *first* key is unique and has no `NULL`. We feared that it would then take a wrong row when it searches by another index, and refused a unique key beside a second index.
 With statistics that made the replicas choose that index, 10.11.19 read all 900 candidates and took the right one. The rule went, and the case stays in the test.
+
+## A second reading
+
+Someone who had not written this found three bugs.
+
+- **An update in such a table with a `SPATIAL` index stopped both replicas, and so all writes.** The applier got 1032, and found the same rows without the index. That index now needs a primary key, also in `synod check`.
+- **So did a cascade through such a table.** InnoDB takes the children in the order of their insertion, which on a replica is that of the commits. Where one child referred to another, the primary deleted both and the replicas were stopped by that key.
+  A change is now refused if it can cascade into a table without a primary key to which any key refers. This is judged at each row, so it also covers adopted and renamed tables.
+- **The limit on searching fell away with the statistics.** InnoDB's estimate goes back to the one that it last saved when a table is renamed or the server restarts. It then gave 0 for 50,000 rows, and one `UPDATE` changed them all.
+  An estimate below 100,000 is now checked by counting, at most once a second. The count stops at 200,000, since other writers may wait for it. Beyond that, or under `LOCK TABLES`, the size of the files stands in, which errs high.
+  An estimate of 100,000 or more is still trusted.
+
+Equal rows stayed the same on all members with `FLOAT` and its two zeros, `BIT`, long and compressed values, `GEOMETRY`, collations that equate different bytes, `NULL` in a unique key, prefixes, periods, and stored columns that depend on the session.
+
+The first test passed without the guard that keeps these writes in order, because the server itself marks an update or a deletion without a primary key as unsafe to run beside others. The guard adds only the inserts. A new test reads the order of both from the log.

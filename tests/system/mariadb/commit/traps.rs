@@ -71,7 +71,7 @@ async fn what_cannot_be_replicated_is_refused() {
         "CREATE TABLE u (id INT PRIMARY KEY) ENGINE = Aria",
         "CREATE TABLE u (id INT PRIMARY KEY) ENGINE = MEMORY",
         "ALTER TABLE t ENGINE = MyISAM",
-        "CREATE TABLE u (id INT)",
+        "CREATE TABLE u (id INT) WITH SYSTEM VERSIONING",
         "CREATE SEQUENCE u CACHE 10",
         "XA START 'x'",
         "SET wsrep_trx_fragment_size = 1",

@@ -1,6 +1,8 @@
 //! Tables without a primary key.
 
 use futures_util::future::join_all;
+use synod_mariadb_record::Record;
+use synod_types::Position;
 
 use crate::mariadb::schema::assert_no_rows_were_replaced;
 use crate::mariadb::{ask, error_of, mariadb};
@@ -73,6 +75,26 @@ async fn members_and_a_restore_have_the_same_rows_without_a_key() {
     assert_eq!(sums(&place.restore(1, "").await, 1).await, expected);
 }
 
+/// A replica's search locks each row that it passes, so even writes to different rows must not be applied side by side.
+#[tokio::test]
+async fn writes_to_a_table_without_a_key_wait_for_each_other() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let tables =
+        "CREATE TABLE keyed (id INT AUTO_INCREMENT PRIMARY KEY); CREATE TABLE nullable (id INT UNIQUE)";
+    session.query(tables).await.unwrap();
+    let are_ordered = async |write: &str| {
+        let both = format!("{write}; {write}; SELECT synod_last_commit()");
+        let last = Position(ask(&mut cluster.connect(1).await, &both).await.parse().unwrap());
+        let batch = cluster.admin(1).subscribe(last.previous()).await.unwrap().next().await.unwrap();
+        let payload = batch.txns().find(|it| it.position == last).unwrap().payload;
+        matches!(Record::decode(payload), Ok(Record::WriteSet { depends_on, .. }) if depends_on == last.previous())
+    };
+    wait_until("the catalog to be read", async || !are_ordered("INSERT keyed VALUES ()").await).await;
+    assert!(are_ordered("INSERT nullable VALUES (@id := IFNULL(@id, 0) + 1)").await);
+    assert!(are_ordered("UPDATE nullable SET id = -id ORDER BY id DESC LIMIT 1").await);
+}
+
 #[tokio::test]
 async fn what_would_need_a_key_is_refused() {
     let cluster = mariadb(1).start().await;
@@ -86,6 +108,7 @@ async fn what_would_need_a_key_is_refused() {
         ("ALTER TABLE t ADD SYSTEM VERSIONING", 1173),
         ("CREATE TABLE u (a TEXT NOT NULL UNIQUE)", 1173),
         ("CREATE TABLE u (a TEXT, FULLTEXT (a))", 1173),
+        ("CREATE TABLE u (a POINT NOT NULL, SPATIAL KEY (a))", 1173),
         ("UPDATE t SET b = 1", 1041),
         ("DELETE FROM t", 1041),
         ("BEGIN NOT ATOMIC START TRANSACTION; FOR i IN 1..99 DO DELETE FROM t LIMIT 100; END FOR; END", 1041),
@@ -101,4 +124,33 @@ async fn what_would_need_a_key_is_refused() {
     let growing = "BEGIN; UPDATE u SET b = 1; INSERT u SELECT * FROM t; UPDATE u SET b = 2";
     assert_eq!(error_of(&mut session, growing).await, Some(1041));
     session.query("ROLLBACK; ALTER TABLE t MODIFY a INT NOT NULL UNIQUE; UPDATE t SET b = 1").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_limit_on_searching_holds_when_the_statistics_are_lost() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    for (rows, lock) in [(20_000, "DO 0"), (20_000, "LOCK TABLES t WRITE"), (210_000, "DO 0")] {
+        session.query("CREATE TABLE u (a INT) STATS_AUTO_RECALC = 0").await.unwrap();
+        session.query("INSERT u SELECT seq FROM seq_1_to_10000;".repeat(rows / 10_000)).await.unwrap();
+        session.query(format!("RENAME TABLE u TO t; {lock}")).await.unwrap();
+        assert_eq!(error_of(&mut session, "DELETE FROM t LIMIT 1000").await, Some(1041), "{rows}, {lock}");
+        session.query("DELETE FROM t LIMIT 5; UNLOCK TABLES; DROP TABLE t").await.unwrap();
+    }
+}
+
+/// The primary has the referring row first, and the replicas have it last, where it would stop the cascade.
+#[tokio::test]
+async fn no_cascade_passes_through_a_table_without_a_key() {
+    let cluster = mariadb(2).options(&["--lease", "5s"]).start().await;
+    let (mut session, mut other) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let start = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent VALUES (1);
+        CREATE TABLE t (p INT REFERENCES parent (id) ON DELETE CASCADE, u INT UNIQUE, r INT REFERENCES t (u));
+        BEGIN; INSERT t VALUES (1, 1, NULL)";
+    session.query(start).await.unwrap();
+    other.query("INSERT t VALUES (1, 2, NULL)").await.unwrap();
+    session.query("COMMIT; UPDATE t SET r = 2 WHERE u = 1").await.unwrap();
+    assert_eq!(error_of(&mut session, "DELETE FROM parent").await, Some(1451));
+    session.query("ALTER TABLE t ADD PRIMARY KEY (u); DELETE FROM parent").await.unwrap();
+    cluster.synod("verify").await.ok();
 }

@@ -41,11 +41,11 @@ const TABLE_PROBLEMS: [(&str, &str); 7] = [
 /// Each query gives tables that cannot do without a primary key.
 const NEED_A_KEY: [&str; 3] = [
     "FROM information_schema.columns WHERE extra LIKE '%VIRTUAL%'",
-    "FROM information_schema.statistics WHERE index_type IN ('FULLTEXT', 'HASH')",
+    "FROM information_schema.statistics WHERE index_type IN ('FULLTEXT', 'HASH', 'SPATIAL')",
     "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'",
 ];
-const NEEDS_KEY: &str = "it has no primary key, which it needs for a virtual column, system versioning, a FULLTEXT index, \
-    or a UNIQUE key that is hashed or WITHOUT OVERLAPS; add one, which may be an INVISIBLE column";
+const NEEDS_KEY: &str = "it has no primary key, which it needs for a virtual column, system versioning, \
+    a FULLTEXT or SPATIAL index, or a UNIQUE key that is hashed or WITHOUT OVERLAPS; add one, which may be an INVISIBLE column";
 
 /// A range over more parts of an index than this crashes the server.
 pub const MOST_KEY_PARTS: usize = 31;

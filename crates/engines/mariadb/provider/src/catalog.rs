@@ -67,3 +67,8 @@ impl<'a> Catalog<'a> {
         inspect::plain_columns(self.server, table)
     }
 }
+
+/// Spells the names of a database and of its table for a query.
+pub fn quoted(names: &[String; 2]) -> String {
+    names.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".")
+}

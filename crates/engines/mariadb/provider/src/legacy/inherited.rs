@@ -3,7 +3,7 @@
 //! All else goes on: reads, dumps, the other changes of the same table, and the `ALTER TABLE` that mends it.
 //!
 //! Two kinds of cascade would take a row out of a `FULLTEXT` index. They are found in the same way, and refused in any table.
-//! So are the changes that give such an index a new document, which [take turns](crate::commit::fulltext_turns).
+//! So is a cascade through a table without a primary key. The changes that give such an index a new document [take turns](crate::commit::fulltext_turns).
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -290,6 +290,10 @@ impl Known {
                 format!(
                     "two foreign keys that change the indexed text of {child} can crash the server; drop {name} first"
                 )
+            } else if key.cascades_out_of_order(&self.keys) {
+                format!(
+                    "each member would follow {name} through {child} in another order; give that table a primary key"
+                )
             } else if key.cascades_into_history() {
                 format!(
                     "a cascade would give {child} another history on each member; drop {name} and its other cascading keys in one ALTER TABLE"
@@ -346,14 +350,15 @@ fn dangers(keys: &[Key]) -> Vec<Danger> {
         let use_ = Use::Updating(overflowing.columns[1].clone());
         found.push(Danger { table: overflowing.tables[1].clone(), use_, key, when: When::Always });
     }
-    for (key, dating) in keys.iter().enumerate().filter(|(_, it)| it.cascades_into_history()) {
+    let varies = |key: &Key| key.cascades_into_history() || key.cascades_out_of_order(keys);
+    for (key, varying) in keys.iter().enumerate().filter(|(_, it)| varies(it)) {
         let uses = [
             (DELETES | CLEARS_ON_DELETE, Use::Deleting),
-            (FOLLOWS_UPDATE, Use::Updating(dating.columns[1].clone())),
+            (FOLLOWS_UPDATE, Use::Updating(varying.columns[1].clone())),
         ];
-        let uses = uses.into_iter().filter(|(actions, _)| dating.actions & actions != 0);
+        let uses = uses.into_iter().filter(|(actions, _)| varying.actions & actions != 0);
         found.extend(uses.map(|(_, use_)| Danger {
-            table: dating.tables[1].clone(),
+            table: varying.tables[1].clone(),
             use_,
             key,
             when: When::Always,

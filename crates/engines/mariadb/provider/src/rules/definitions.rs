@@ -43,3 +43,16 @@ pub fn if_all_are_read<T>(judge: impl FnOnce() -> T) -> Result<T, ClientError> {
         "this member cannot read a definition that the statement needs; try again, or use another member";
     if FAILURES.get() == before { Ok(verdict) } else { Err(ClientError::new(client_error::UNAVAILABLE, why)) }
 }
+
+/// The size of the files of the table at `path`, which has no extension, and of its partitions.
+pub fn bytes_of(path: &Path) -> u64 {
+    let table = path.file_name().unwrap_or_default().as_encoded_bytes();
+    let Some(Ok(files)) = path.parent().map(std::fs::read_dir) else { return 0 };
+    let mut bytes = 0;
+    for file in files.flatten() {
+        if let Some([b'.' | b'#', ..]) = file.file_name().as_encoded_bytes().strip_prefix(table) {
+            bytes += file.metadata().map_or(0, |it| it.len());
+        }
+    }
+    bytes
+}

@@ -83,6 +83,14 @@ impl Key {
         self.actions & CASCADES != 0 && files_of(&self.tables[0]).any(is_versioned)
     }
 
+    /// Whether it changes a child without a primary key, to which one of `all` keys refers in turn. Each member takes that child's rows
+    /// in another order, and the order can decide whether a further key stops the cascade.
+    pub fn cascades_out_of_order(&self, all: &[Key]) -> bool {
+        self.actions & CASCADES != 0
+            && all.iter().any(|next| next.tables[1] == self.tables[0])
+            && all_stored(&self.tables[0]).iter().any(|child| !child.has_row_key())
+    }
+
     /// Whether it can set a column of a `FULLTEXT` index to `NULL`. InnoDB then removes the row's document, and adds none.
     pub fn clears_text(&self) -> bool {
         self.actions & SETS_NULL != 0 && self.cascades_into_text()

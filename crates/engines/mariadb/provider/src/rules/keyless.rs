@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use synod_mariadb_server::{Definition, Indexes, tokens};
 use synod_types::Level;
-use wsrep::{ChangingRow, NewTable, Thread};
+use wsrep::{ChangingRow, NewTable, Sql, Thread};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, quoted};
 use crate::client_error::{self, ClientError};
 use crate::rules::definitions;
 
@@ -22,6 +22,11 @@ const LEVEL: Level = Level(4);
 const MAX_COMPARED: u64 = 10_000_000;
 /// A longer row counts as several.
 const ROW_BYTES: u64 = 512;
+/// No stored row is shorter.
+const LEAST_ROW_BYTES: u64 = 24;
+/// InnoDB's estimate goes back to the one that it last saved, perhaps 0, when a table is renamed or the server restarts. So an estimate
+/// below this is checked by counting up to twice as many rows. If there are more, the size of the files stands in.
+const TRUSTED_ROWS: u64 = 100_000;
 /// A table's size is read again after this long.
 const SIZE_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -31,7 +36,8 @@ pub fn is_keyless(definition: &Definition, indexes: &Indexes) -> bool {
 
 /// A schema change is about to make `table`, which has this `definition`.
 pub fn check_table(catalog: Catalog, table: &NewTable, definition: &Definition) -> Result<(), ClientError> {
-    if Indexes::parse(&table.definition).is_some_and(|it| !is_keyless(definition, &it)) {
+    let indexes = Indexes::parse(&table.definition);
+    if indexes.as_ref().is_some_and(|it| !is_keyless(definition, it)) {
         return Ok(());
     }
     let obstacles = [
@@ -40,6 +46,8 @@ pub fn check_table(catalog: Catalog, table: &NewTable, definition: &Definition) 
         (!definition.virtual_columns.is_empty(), "if it has a virtual column"),
         (definition.has_hashed_key, "if it has a hashed UNIQUE key"),
         (definition.has_fulltext_key, "if it has a FULLTEXT index"),
+        // A replica would search by that as if it were in order, and find nothing.
+        (indexes.is_none_or(|it| !it.are_all_ordered()), "if it has a SPATIAL index"),
         (definition.has_period_key, "if it has a key WITHOUT OVERLAPS"),
         (definition.versioning.is_some(), "if it is system-versioned"),
     ];
@@ -59,7 +67,7 @@ pub fn may_drop_by_order(table: &NewTable) -> bool {
 ///
 /// An index that is not unique does not count. Each replica chooses its own, and all rows may have one value in that.
 pub struct SearchLimit {
-    size_query: String,
+    names: [String; 2],
     /// When the table was measured, and its rows with those inserted since.
     size: Mutex<Option<(Instant, u64)>>,
 }
@@ -73,12 +81,7 @@ thread_local! {
 impl SearchLimit {
     /// For the table with these names of its database and of itself.
     pub fn new(names: [&[u8]; 2]) -> Self {
-        let [database, table] = names.map(String::from_utf8_lossy);
-        let size_query = format!(
-            "SELECT GREATEST(table_rows, data_length DIV {ROW_BYTES}) FROM information_schema.tables WHERE {}",
-            synod_mariadb_audit::is_table(&database, &table)
-        );
-        Self { size_query, size: Mutex::default() }
+        Self { names: names.map(|it| String::from_utf8_lossy(it).into()), size: Mutex::default() }
     }
 
     /// The current thread is about to change `row`.
@@ -104,11 +107,31 @@ impl SearchLimit {
     fn rows(&self, catalog: Catalog) -> Result<u64, ClientError> {
         let mut size = self.size.lock();
         if size.is_none_or(|(measured, _)| measured.elapsed() > SIZE_LIFETIME) {
-            let query = self.size_query.clone();
-            let rows = catalog.look(move |sql| sql.cells(&query)).and_then(|it| it.concat().parse().ok());
-            *size = rows.map(|rows| (Instant::now(), rows));
+            *size = self.measure(catalog).map(|rows| (Instant::now(), rows));
         }
         let why = "this member cannot read the size of a table without a primary key; try again";
         size.map(|(_, rows)| rows).ok_or_else(|| ClientError::new(client_error::UNAVAILABLE, why))
+    }
+
+    fn measure(&self, catalog: Catalog) -> Option<u64> {
+        let ask = |query: String| -> Option<u64> {
+            let read = move |sql: &mut Sql| {
+                sql.query("SET tx_isolation = 'READ-UNCOMMITTED', lock_wait_timeout = 0")?;
+                sql.cells(&query)
+            };
+            catalog.look(read)?.concat().parse().ok()
+        };
+        let estimate = ask(format!(
+            "SELECT GREATEST(table_rows, data_length DIV {ROW_BYTES}) FROM information_schema.tables WHERE {}",
+            synod_mariadb_audit::is_table(&self.names[0], &self.names[1])
+        ))?;
+        if estimate >= TRUSTED_ROWS {
+            return Some(estimate);
+        }
+        let (name, most) = (quoted(&self.names), 2 * TRUSTED_ROWS);
+        let counted = ask(format!("SELECT COUNT(*) FROM (SELECT 1 FROM {name} LIMIT {most}) AS some_rows"));
+        let path = wsrep::file_name(self.names.each_ref().map(|it| it.as_bytes()));
+        let by_files = || definitions::bytes_of(path.as_ref()) / LEAST_ROW_BYTES;
+        Some(counted.filter(|&rows| rows < most).unwrap_or_else(by_files).max(estimate))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use synod_mariadb_server::{Definition, Indexes, Versioning, tokens};
 use wsrep::{HarmOfDefaults, NewTable, Thread};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, quoted};
 use crate::client_error::{self, ClientError};
 use crate::rules::expressions::{is_listed, is_repeatable};
 use crate::rules::{definitions, keyless};
@@ -234,7 +234,7 @@ fn original_definition(table: &NewTable) -> Option<Definition> {
 
 /// Is also true if it cannot tell within `wait`. InnoDB passes every deleted row that it has yet to purge.
 pub fn has_rows(catalog: Catalog, table: &NewTable, wait: Duration) -> bool {
-    let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
+    let name = quoted(&table.name);
     let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
     let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
     let limit = format!("SET STATEMENT max_statement_time = {} FOR", wait.as_secs_f64());

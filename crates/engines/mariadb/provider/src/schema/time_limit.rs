@@ -11,6 +11,7 @@ use std::time::Duration;
 use wsrep::{Allowance, Pass, Subject, Thread};
 
 use crate::client_error::{self, ClientError};
+use crate::rules::definitions::bytes_of;
 use crate::rules::table_rules;
 use crate::schema::builds;
 use crate::state::ProviderState;
@@ -92,7 +93,8 @@ pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
     }
     if is_capped(ProviderState::get(), thread) {
         let advice = "this change cannot be built beside the log, and was undone since a failover would wait too long for it. \
-                      Use a plain ALTER TABLE, or pt-online-schema-change for a partitioned table";
+                      Send a plain ALTER TABLE, without LOCK=EXCLUSIVE, LOCK TABLES or synod_txn_id(). \
+                      For a partitioned table, use pt-online-schema-change";
         return Some(ClientError::new(client_error::STATEMENT_TIMEOUT, advice));
     }
     thread.time_limit().is_none().then(overrun)
@@ -102,17 +104,4 @@ pub fn overrun() -> ClientError {
     let advice = "this held up writes for too long, and was undone. Use pt-online-schema-change, \
                   or allow it longer with SET max_statement_time = SECONDS";
     ClientError::new(client_error::STATEMENT_TIMEOUT, advice)
-}
-
-/// The size of the files of the table at `path`, which has no extension, and of its partitions.
-fn bytes_of(path: &Path) -> u64 {
-    let table = path.file_name().unwrap_or_default().as_encoded_bytes();
-    let Some(Ok(files)) = path.parent().map(std::fs::read_dir) else { return 0 };
-    let mut bytes = 0;
-    for file in files.flatten() {
-        if let Some([b'.' | b'#', ..]) = file.file_name().as_encoded_bytes().strip_prefix(table) {
-            bytes += file.metadata().map_or(0, |it| it.len());
-        }
-    }
-    bytes
 }
