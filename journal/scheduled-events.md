@@ -24,3 +24,8 @@ It cannot tell those from one that was due during the failover, and disables bot
 It also waits 2 s, so that a quick switchover does not run a recurring event twice in one second. A clock that is further behind the former primary's can still repeat a turn.
 
 A replay stores `SLAVESIDE_DISABLED` as before, so a restored cluster runs nothing unasked. The test is in `mariadb::maintenance::events`.
+
+## A second reading
+
+Someone else ran an event of every second through a rolling upgrade from 0f3f3aec, four switchovers and a crash. It ran on each primary in turn, and never twice in a second.
+The member that was still old when the event was made had it disabled, as the changelog says.
