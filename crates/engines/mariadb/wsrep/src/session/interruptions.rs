@@ -19,6 +19,8 @@ use crate::sys::symbols::symbols;
 
 const INTERRUPTED: u32 = 1317;
 const MESSAGE: &str = "the statement was interrupted";
+/// The command that the sessions of InnoDB's background work always show.
+const COM_DAEMON: c_int = 29;
 
 /// For each connection that has been interrupted, the last statement that was, and the server's error for that.
 static STATEMENTS: Mutex<BTreeMap<u64, (u64, u32)>> = Mutex::new(BTreeMap::new());
@@ -49,7 +51,12 @@ unsafe extern "C" fn abort(engine: *mut StorageEngine, by: Opaque, victim: Opaqu
         // The server has also put this `KILL` aside, and delivers no other until a statement of the victim's takes it back.
         // An idle session runs none, so after a `KILL QUERY` nobody could close it.
         let is_of_query = || (symbols().killed_errno)(victim) as u32 == INTERRUPTED;
-        if Thread::new(by).is_killing() && Thread::new(victim).is_idle() && is_of_query() {
+        let is_put_aside = Thread::new(by).is_killing() && Thread::new(victim).is_idle() && is_of_query();
+        // A schema change also interrupts InnoDB's purge, whose session never forgets that. It would try for ever to open a table
+        // with a virtual key, and take memory each time. It has no `KILL` put aside, so taking that back clears the interruption.
+        let is_background =
+            Thread::new(victim).connection() == 0 && (symbols().thd_current_command)(victim) == COM_DAEMON;
+        if is_put_aside || is_background {
             (symbols().take_kill_back)(victim);
         }
         innodb().abort.expect("it was checked")(engine, by, victim, signals);
