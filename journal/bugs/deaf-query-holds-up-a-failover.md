@@ -23,3 +23,14 @@ With such a query on both replicas of three, and hardly any data, writes stopped
 **Cost.** A failover that meets a session's lock closes that replica's other sessions too, even if another member wins the lease. A replica that is cut off does the same.
 
 **Still open.** The failover still waits for the restart, and so for InnoDB's recovery, which grows with the redo log. A change that has altered a definition before its wait is failed still costs the rows.
+
+## A second reading
+
+**A replica could keep half a change.** An applier that had the primary's result did not sum the system tables, so it took any failure that had changed no file for one without effect.
+`DROP PROCEDURE IF EXISTS` drops the procedure, and then waits for `mysql.procs_priv`. With that table locked by a session that did not end, the replica restarted, found no procedure to drop, and kept the grant.
+An applier now sums those tables for every change that is not about tables alone, as the primary does. After a failed wait it goes on, or runs the change anew, only if they are known to be unchanged. Otherwise it is rebuilt.
+That includes the case that a lock kept it from summing them, which takes rights on `mysql` that no configured user has. A restart is also due only if a wait was really found.
+The test is `a_restart_for_a_query_that_no_kill_ends_keeps_no_half_of_a_change_to_the_system_tables`.
+
+**Still open.** A plain read of `mysql.proc` holds Aria's own lock, whose holder the server does not name, and whose wait we cannot fail. The replica closes all sessions, and stalls until the query ends.
+A restart there would cost the rows, and let the default user have every replica rebuilt, so it was not added. It is in the known issues.

@@ -1,7 +1,9 @@
 //! Whatever a session holds, and whatever it does, the log waits for it only for seconds.
 
+use std::time::Duration;
+
 use synod_mysql_protocol::client::Connection;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::mariadb::commit::write_sets::play;
 use crate::mariadb::schema::assert_no_rows_were_replaced;
@@ -143,6 +145,54 @@ async fn a_failover_behind_a_query_that_no_kill_ends_keeps_the_successors_rows()
     assert!(cluster.members().into_iter().any(has_hurried));
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     cluster.synod("verify").await.ok();
+}
+
+/// The server drops the procedure, and only then waits for the table of its grants.
+#[tokio::test]
+async fn a_restart_for_a_query_that_no_kill_ends_keeps_no_half_of_a_change_to_the_system_tables() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    cluster.write(&format!("{TABLE}; CREATE PROCEDURE p() DO 1")).await;
+    let primary = cluster.primary().await;
+    let (replica, user) = (cluster.others(primary)[0], cluster.options(primary).user);
+    let grants = format!(
+        "CREATE ROLE everything; GRANT ALL ON *.* TO everything; GRANT everything TO {user};
+        CREATE USER caller IDENTIFIED BY 'x'; GRANT EXECUTE ON PROCEDURE p TO caller; UPDATE t SET v = 1"
+    );
+    as_owner(&cluster, primary, &grants).await.ok();
+    wait_for_value(&cluster, replica, "1").await;
+    let script = "SET ROLE everything | LOCK TABLES mysql.procs_priv WRITE";
+    let request = DEAF.replace(" + id", "").replace(" FROM t", "");
+    let _deaf = holder(&cluster, replica, script, &request, "Executing").await;
+    cluster.write("DROP PROCEDURE IF EXISTS p; UPDATE t SET v = 2").await;
+    wait_for_value(&cluster, replica, "2").await;
+    let left = as_owner(&cluster, replica, "SELECT COUNT(*) FROM mysql.procs_priv").await;
+    assert_eq!(left.stdout.trim(), "0", "{left:?}");
+    cluster.synod("verify").await.ok();
+}
+
+/// The purge locks a table while it clears an update's old entries. To clear those of a hashed key it must also open the table.
+#[tokio::test]
+async fn the_purge_goes_on_after_it_was_in_the_way_of_a_schema_change() {
+    let cluster = mariadb(1).not_comparing().start().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY, v CHAR(32), KEY (v)); INSERT t SELECT seq, seq FROM seq_1_to_10000;
+        CREATE TABLE hashed (id INT PRIMARY KEY, v TEXT UNIQUE); INSERT hashed VALUES (1, 'a')";
+    cluster.write(tables).await;
+    for _ in 0..5 {
+        cluster.write(&format!("UPDATE t SET v = MD5(v){}", "; ALTER TABLE t COMMENT ''".repeat(10))).await;
+    }
+    // The purge uses its 33 sessions in turn, and each `SET` waits for a round of it.
+    let rounds = "UPDATE hashed SET v = MD5(v); SET GLOBAL innodb_max_purge_lag_wait = 0;".repeat(70);
+    let memory = async || cluster.metric(store(1), "process_resident_memory_bytes").await;
+    let watch_memory = async {
+        while memory().await < 1e9 {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        purged = as_owner(&cluster, 1, &rounds) => drop(purged.ok()),
+        () = watch_memory => panic!("the purge is stuck, and fills the memory"),
+    }
+    assert!(cluster.stop(store(1)).await.success());
 }
 
 /// The server goes on to the next table after a wait has ended in vain.

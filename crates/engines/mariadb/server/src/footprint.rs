@@ -171,7 +171,7 @@ fn start_of(statement: &[u8]) -> Vec<u8> {
 }
 
 /// Whether `statement` changes tables and nothing else, be it atomic or not.
-pub(crate) fn is_about_tables(statement: &[u8]) -> bool {
+pub fn is_about_tables(statement: &[u8]) -> bool {
     let (start, others) =
         (start_of(statement), ["alter ignore table ", "alter online table ", "drop tables ", "optimize "]);
     ALTERATIONS.iter().chain(&OTHER_ATOMIC).chain(&others).any(|it| start.starts_with(it.as_bytes()))

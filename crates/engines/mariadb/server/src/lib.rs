@@ -50,7 +50,7 @@ pub use before::Before;
 pub use changes::changes_of_behaviour;
 pub use definitions::find_damaged_definition;
 pub use error::Error;
-pub use footprint::{Footprint, SUM_FOREIGN_KEYS};
+pub use footprint::{Footprint, SUM_FOREIGN_KEYS, is_about_tables};
 pub use founding::{Founding, replace_file};
 pub use frm::{Definition, Versioning};
 pub use half_drop::HalfDrop;

@@ -167,6 +167,10 @@ impl Observer {
         }
     }
 
+    pub fn has_kept_system_tables(&self, provider: &ProviderState) -> bool {
+        self.before.lock().system_tables.are_kept(provider)
+    }
+
     pub fn has_touched_triggers(&self) -> bool {
         self.has_touched_triggers.load(SeqCst)
     }

@@ -100,9 +100,11 @@ impl Schema {
     pub fn restart_after_change(&self, why: &str) -> bool {
         // This keeps the change from ending meanwhile, so that no write set's wait is failed.
         let running = self.uncached.lock();
-        if running.is_some() {
-            *self.restart.lock() = Some(why.into());
-            wsrep::waits().into_iter().for_each(|(waiter, _)| wsrep::time_out_wait(waiter));
+        for (waiter, holders) in wsrep::waits() {
+            if running.is_some() && !holders.is_empty() {
+                *self.restart.lock() = Some(why.into());
+                wsrep::time_out_wait(waiter);
+            }
         }
         running.is_some()
     }
@@ -111,7 +113,11 @@ impl Schema {
 /// Restarts the server if the change has gone wrong since its wait was failed. If that has left everything as it was, the next start runs it anew.
 pub fn restart_if_due(provider: &ProviderState, events: &[u8], outcome: &Outcome, ending: Option<Ending>) {
     let Some(why) = provider.schema.restart.lock().clone() else { return };
-    if outcome.errors.is_empty() && ending.is_some_and(|it| outcome.difference_from(it).is_none()) {
+    // The result's digest leaves out the system tables, and the server passes over some failures to write those.
+    if outcome.errors.is_empty()
+        && ending.is_some_and(|it| outcome.difference_from(it).is_none())
+        && provider.schema.observer.has_kept_system_tables(provider)
+    {
         return;
     }
     // `OPTIMIZE` and its like report a success whatever has become of their tables.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use synod_mariadb_record::Record;
-use synod_mariadb_server::Footprint;
+use synod_mariadb_server::{Footprint, is_about_tables};
 use synod_runtime::Fault;
 use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags};
@@ -80,8 +80,8 @@ fn apply_change(
     builds::replica::prepare_for(provider, tip, events);
     let is_old = is_old(provider, tip);
     let overlay = UserOverlay::begin(provider, users, Some(statement_of(events)), is_old);
-    // Only a member that may have to log the result needs to know whether it is void.
-    recovery::start(provider, tip, events, ending.is_none());
+    // All effects must be known, both to log a result and to run the change again after a restart.
+    recovery::start(provider, tip, events, ending.is_none() || !is_about_tables(&statement_of(events)));
     provider.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
     let attempt = |events: &[u8]| {
         // A build can fail for reasons of its own, such as a duplicate that has come and gone meanwhile.
