@@ -59,3 +59,18 @@ The recipient could have taken that WAL from the log instead. That was not built
 
 With 10,000 empty tables and about 1.5 GB in all, a stream took PostgreSQL 18 s. MariaDB took 19 s in one run, and its donor paused for about 1 s.
 In another, beside other clusters on the same cores, the donor paused for 7 s, and we stopped the run after 85 s. The aim of 400 MB/s has not been shown on either engine.
+
+## A second reading
+
+These were tried by hand under writes, with little data and a file that made it look large. Each ended with three members that had the same rows, and on PostgreSQL with every acknowledged payment.
+
+| Trial | Result |
+|---|---|
+| PostgreSQL: the slot's session is ended, and the WAL is recycled | The stream failed, and the primary's succeeded. |
+| PostgreSQL: the primary is killed, and the donor takes over | The same, with the other replica's. |
+| PostgreSQL: `VACUUM FULL`, and a database made and dropped | The stream succeeded. |
+| PostgreSQL: the disk of the logs and of the primary fills, and the donor takes over | The stream failed, and a copy succeeded. The stream's own check for room was not reached. |
+| MariaDB: schema changes, with the primary killed or on a link of 80 Mbit/s | The stream succeeded. |
+| MariaDB: a recipient of 0f3f3aec | It does not know the offer, and got a copy at its second round, 3 s later. A donor of 0f3f3aec sent a copy at once. |
+
+By the code, donors without room still fail every stream whose last step waits 2 s. That was not brought about, and is in the known issues.

@@ -27,3 +27,8 @@ At a fixed rate, latency counts from when a batch's first transaction was due.
 
 The bytes are within the aim. **The p99 is not,** at least with 680 MB/s on one disk. We had expected a third more speed, from a prototype that reused files without zeroing them.
 That one kept its blocks, where this allocates new ones, which probably costs what the zeros did. Members with a disk each were not measured.
+
+## A second reading
+
+Nothing was wrong. A record still goes only into a hole or into durable zeros, and a spare that is partly zeroed is not used.
+`across_changes_of_mode_a_torn_tail_and_damage_are_told_apart` changes the mode between any two records of a simulated disk, and then damages the tail or cuts the power. This build's log nodes also opened a cluster that 0f3f3aec had written.

@@ -138,6 +138,41 @@ fn a_crash_at_any_step_of_reuse_loses_nothing_and_looks_like_no_damage() {
     }
 }
 
+/// The mode changes at any record, also while a spare is partly zeroed. Damage then comes with a watermark that is one sync old.
+#[test]
+fn across_changes_of_mode_a_torn_tail_and_damage_are_told_apart() {
+    for modes in 0..256 {
+        let (disk, last) = (SimDisk::new(modes), 32 + modes % 5);
+        let mut log = start(Arc::new(disk.clone()));
+        let (watermark, mut stale) = (disk.open("watermark").unwrap().unwrap(), Vec::new());
+        for index in 16..=last {
+            log.segments().save_bandwidth(modes >> (index % 8) & 1 == 1);
+            log.segments().trim(index - 10).unwrap();
+            if log.segments().has_spares_to_zero() {
+                log.segments().zero_spares().unwrap();
+            }
+            stale = watermark.read_all().unwrap().to_vec();
+            append_to(&mut log, index).unwrap();
+        }
+        watermark.write_at(&stale, 0).unwrap();
+        let (tail, size) = &named(&disk, ".tail")[0];
+        for byte in (modes % 97..*size).step_by(97) {
+            let damaged = disk.copy();
+            damaged.flip_bit(tail, 8 * byte);
+            let log = open(Arc::new(damaged));
+            assert!(log.end().index == last || !log.is_end_certain(), "modes {modes}, byte {byte}");
+        }
+
+        log.append(last + 1, &payload(last + 1)).and_then(|()| log.flush()).unwrap();
+        drop(log);
+        disk.crash();
+        let log = open(Arc::new(disk));
+        assert!(log.is_end_certain() && log.end().index >= last, "modes {modes}");
+        assert!(missing(&log).iter().all(|&index| index <= last - 10), "modes {modes}");
+        assert_eq!(log.segments().take_damage(), [], "modes {modes}");
+    }
+}
+
 /// The power is cut before the watermark reaches the disk, and then the tail is damaged.
 #[test]
 fn damage_to_the_last_sync_in_a_reused_file_does_not_pass_for_a_torn_write() {
