@@ -19,7 +19,7 @@ Each batch also updates one row, the *mark*. That update fails unless the mark i
 The mark can stand inside a transaction, so one over the cluster's limits is applied in parts. Only a reader of the new cluster, before the cut-over, can notice.
 
 A schema change cannot commit together with a row. Its ID from `synod_txn_id()` is stored in the mark first, and a later follower looks that up.
-A change that fails is logged too, and reads `committed`, so its sender takes the ID out again. If it dies just then, the change is passed over, and the comparison reports that.
+One that fails without effect reads `void` while the cluster follows. One that fails halfway reads `committed`, so its sender takes the ID out again. If it dies just then, the change is passed over, and the comparison reports that.
 
 The mark is a file and an offset, since a backup and a snapshot both give those exactly. It also has the last GTID, which the binlog must have at that place. So another server, or a binlog that was reset, is refused.
 
@@ -58,3 +58,14 @@ The comparison uses one thread on each side. At its rate ten billion such rows w
 - **An update of a system-versioned row got 1205 for ever,** since an event's time has whole seconds, and so lay before the row's start. Rows from `BINLOG` are now taken as logged, as are their stored generated columns.
 - `tx_read_only` also stops a replica's applier, so the way back begins by turning it off.
 - **An old server that was killed just after the cut-over had lost its `gtid_slave_pos`,** in one run of five, since it did not sync its commits. My first fix, `FLUSH ENGINE LOGS`, does nothing on such a server. The cut-over now turns the syncs on.
+
+## Second reading
+
+The manual's commands worked as written. [Five faults](bugs/cut-over-with-different-rows.md) were found and mended, and `synod up` no longer says that a following cluster takes writes. These trials found nothing:
+
+- 32,000 random statements on 16 tables with cascades, triggers, partitions, hashed keys, no keys, generated columns, versions and a sequence. Three quarters were a backlog from three sessions, so that they were joined. The rows were the same on the old server and all three members.
+- Bulk inserts without checks, a session with minimal row images, invalid dates, and an old server in a named zone.
+- Killing the primary during the final `DROP TABLE` (four times), all members (once), and the primary during the closing (once), under one writer. The cluster had as many rows as were acknowledged, or one more. The last reopened the old server, and a second run finished.
+- A member without rows answers the follower's login with 1040, so that is not taken for a finished cut-over.
+
+A configured user lacks `BINLOG REPLAY`, and so cannot reach the checks that `BINLOG` rows skip.

@@ -16,3 +16,5 @@ The time zone is the one option that I found `--bootstrap` to pass over.
 A zone is lent only to a store that had that option when it first started or got new rows. Otherwise one member could take a zone in which the others cannot run a schema change.
 
 **Test.** `settings::a_member_with_a_named_time_zone_is_rebuilt_from_the_log`. Without the loan, that member ended with "Illegal or unknown default time zone".
+
+**Second reading.** With `Europe/Oslo` and empty zone tables, a backup, `backup verify`, a restore past a schema change, a restart and an adoption were tried by hand. All kept the zone, and a virtual index on the hour.

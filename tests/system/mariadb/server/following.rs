@@ -173,7 +173,8 @@ async fn all_kinds_of_changes_are_followed_and_nobody_else_may_make_any() {
         SET foreign_key_checks = 1, sql_mode = DEFAULT, NAMES utf8mb4;
         CREATE DATABASE other; CREATE VIEW other.sums AS SELECT SUM(balance) FROM accounts; CREATE PROCEDURE p() DO 1;
         CREATE USER clerk IDENTIFIED BY 'secret'; GRANT SELECT ON synod.* TO clerk; ANALYZE TABLE kept; FLUSH PRIVILEGES;
-        CREATE EVENT sweep ON SCHEDULE EVERY 1 DAY DO DELETE FROM trail; TRUNCATE trail; FLUSH ENGINE LOGS";
+        CREATE EVENT sweep ON SCHEDULE EVERY 1 DAY DO DELETE FROM trail; TRUNCATE trail; FLUSH ENGINE LOGS;
+        ALTER EVENT sweep COMMENT 'daily'; CREATE ROLE auditor; CREATE ROLE teller WITH ADMIN clerk";
     session.query(changes).await.unwrap();
     old.restart().await;
     session_on(&old)
@@ -260,6 +261,96 @@ async fn what_cannot_be_followed_stops_the_move_and_the_old_server_stays_open() 
     drop(holder);
     synod(&cut_over).await.ok();
     cluster.write("REPLACE accounts VALUES (77, 1)").await;
+}
+
+#[tokio::test]
+async fn a_schema_change_that_failed_as_its_follower_died_is_sent_again() {
+    let old = old_server().await;
+    let (cluster, mut session) = (adopt(&old, 3).await, session_on(&old).await);
+    let password = std::fs::read_to_string(cluster.folder.follower_password_file()).unwrap();
+    for (table, is_primary_lost) in [("first", false), ("second", true)] {
+        session
+            .query(format!("CREATE TABLE {table} (id INT KEY); UPDATE accounts SET balance = balance + 1"))
+            .await
+            .unwrap();
+        // This is what such a follower leaves behind.
+        let primary = cluster.primary().await;
+        let address = cluster.folder.address(store(primary)).unwrap().to_string();
+        let mut follower =
+            Connection::open(&Options::new(address, "synod_follower", password.trim())).await.unwrap();
+        let id = ask(&mut follower, "SELECT synod_txn_id()").await;
+        assert_eq!(
+            error_of(&mut follower, "ALTER TABLE synod.accounts ADD UNIQUE (balance)").await,
+            Some(1062)
+        );
+        follower.query(format!("UPDATE mysql.synod_following SET sent = '{id}'")).await.unwrap();
+        if is_primary_lost {
+            cluster.kill_member(primary);
+        }
+        let _follower = spawn(line("follow", &cluster, &old));
+        wait_until_same(&cluster, &mut session, "SELECT SUM(balance) FROM accounts").await;
+        assert_eq!(cluster.write(&format!("SHOW TABLES LIKE '{table}'")).await.text(), [[table]]);
+    }
+}
+
+#[tokio::test]
+async fn a_comparison_outlasts_a_frozen_primary_and_misses_no_schema_change() {
+    let old = old_server().await;
+    let app = Options::new(old.options().address, "app", "").database(DATABASE);
+    let (mut holder, mut other) =
+        (Connection::open(&app).await.unwrap(), Connection::open(&app).await.unwrap());
+    other.query("CREATE TABLE a (id INT KEY); CREATE TABLE z LIKE a").await.unwrap();
+    let cluster = adopt(&old, 3).await;
+    let wait_for_waiters = async |count: &str| {
+        let query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+        wait_until("a wait for a table", async || ask(&mut old.connect().await, query).await == count).await;
+    };
+    let cut_over = line("cut-over", &cluster, &old);
+
+    // The comparison has passed `a` when it waits for `accounts`. The table that differs then gets that name.
+    other.query("SET sql_log_bin = 0; INSERT z VALUES (1); SET sql_log_bin = 1").await.unwrap();
+    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
+    let swap = async {
+        wait_for_waiters("1").await;
+        other.query("RENAME TABLE a TO b, z TO a, b TO z").await.unwrap();
+    };
+    let release = async {
+        wait_for_waiters("2").await;
+        holder.query("UNLOCK TABLES").await.unwrap();
+    };
+    tokio::join!(synod(&cut_over), swap, release).0.fails(1, "differ in the rows");
+
+    // A schema change slips in while this lock holds up the closing. The command gives up too if it waits for 2 s.
+    holder.query("SET sql_log_bin = 0; DELETE FROM a; LOCK TABLES mysql.global_priv READ").await.unwrap();
+    let change_late = async {
+        let (mut other, holder) = (other, holder);
+        let script = cluster.folder.path().join("reopen-old-server.sql");
+        wait_until("the closing", async || script.exists()).await;
+        other.query("ALTER TABLE accounts ADD since DATETIME DEFAULT NOW()").await.unwrap();
+        drop(holder);
+        std::future::pending().await
+    };
+    tokio::select! {
+        run = synod(&cut_over) => run.fails(1, "takes writes again"),
+        never = change_late => never,
+    };
+
+    let mut holder = Connection::open(&app).await.unwrap();
+    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
+    let freeze = async {
+        wait_for_waiters("1").await;
+        cluster.freeze(store(cluster.primary().await));
+        holder.query("UNLOCK TABLES").await.unwrap();
+    };
+    tokio::join!(synod(&cut_over), freeze).0.ok();
+}
+
+#[tokio::test]
+async fn a_server_that_leaves_a_database_out_of_its_binlog_is_not_cut_over() {
+    let options = ["--log-bin=old", "--binlog-format=ROW", "--binlog-ignore-db=synod"];
+    let old = OrdinaryServer::start_with(None, &options, LEDGER).await;
+    let cluster = adopt(&old, 1).await;
+    synod(&line("cut-over", &cluster, &old)).await.fails(1, "keeps writes out of the binlog");
 }
 
 #[tokio::test]

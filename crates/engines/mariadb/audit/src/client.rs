@@ -10,10 +10,16 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{QueryError, Row, Session};
 
+/// How often a patient client looks whether its server is still there.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+
 /// A [`Session`] with any server. It blocks, so it must not be used on an asynchronous task.
 pub struct Client {
     connection: Connection,
     runtime: Runtime,
+    options: Options,
+    /// Whether a request may outlast the timeout, for as long as the server still answers logins.
+    pub is_patient: bool,
     /// How long it waits for each answer. Drop it once it has waited in vain.
     pub timeout: Duration,
 }
@@ -30,7 +36,13 @@ impl Client {
             let runtime =
                 Builder::new_current_thread().enable_all().build().map_err(|it| failed(it.into()))?;
             let connection = wait(&runtime, timeout, Connection::open(options))?;
-            Ok(Self { connection, runtime, timeout: Duration::MAX })
+            Ok(Self {
+                connection,
+                runtime,
+                options: options.clone(),
+                is_patient: false,
+                timeout: Duration::MAX,
+            })
         };
         open().map_err(|QueryError { code, message }| QueryError {
             code,
@@ -40,7 +52,12 @@ impl Client {
 
     /// The same as [`Session::query`], for a statement in any character set.
     pub fn query_bytes(&mut self, statement: &[u8]) -> Result<Vec<Row>, QueryError> {
-        let reply = wait(&self.runtime, self.timeout, self.connection.query(statement))?;
+        let reply = wait(&self.runtime, if self.is_patient { Duration::MAX } else { self.timeout }, async {
+            tokio::select! {
+                reply = self.connection.query(statement) => reply,
+                error = silence(&self.options, self.timeout), if self.is_patient => Err(error),
+            }
+        })?;
         let bytes = |value| match value {
             Value::Null => None,
             Value::Bytes(bytes) | Value::Decimal(bytes) => Some(bytes),
@@ -63,6 +80,18 @@ impl Client {
 impl Session for Client {
     fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
         self.query_bytes(statement.as_bytes())
+    }
+}
+
+/// Ends once the server has failed to answer a login within `timeout`. A refusal is an answer.
+async fn silence(options: &Options, timeout: Duration) -> Error {
+    loop {
+        tokio::time::sleep(PROBE_EVERY).await;
+        match tokio::time::timeout(timeout, Connection::open(options)).await {
+            Ok(Err(error)) if error.code().is_none() => return error,
+            Ok(_) => {}
+            Err(_) => return io::Error::from(io::ErrorKind::TimedOut).into(),
+        }
     }
 }
 

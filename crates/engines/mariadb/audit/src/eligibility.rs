@@ -70,13 +70,25 @@ const NEEDED_TO_FOLLOW: [(&str, &str); 7] = [
     ),
 ];
 
+const FILTERED: &str =
+    "binlog_do_db or binlog_ignore_db keeps writes out of the binlog; remove it, which takes a restart";
+const LACKS_PRIVILEGE: u32 = 1227;
+
 /// Says what keeps a cluster from following this server.
 pub fn obstacles_to_following(sql: &mut dyn Session) -> io::Result<Vec<&'static str>> {
     let answers = one_row::<7>(
         sql,
         &format!("SELECT {}", NEEDED_TO_FOLLOW.map(|it| format!("({}) + 0", it.0)).join(", ")),
     )?;
-    Ok(NEEDED_TO_FOLLOW.iter().zip(answers).filter(|(_, holds)| holds != "1").map(|(it, _)| it.1).collect())
+    let is_filtered = match sql.query("SHOW MASTER STATUS") {
+        // An account that only checks may lack the privilege. One that cuts over has it.
+        Err(error) if error.code == LACKS_PRIVILEGE => false,
+        rows => {
+            rows?.iter().flat_map(|row| row.iter().skip(2)).flatten().any(|databases| !databases.is_empty())
+        }
+    };
+    let unmet = NEEDED_TO_FOLLOW.iter().zip(answers).filter(|(_, holds)| holds != "1").map(|(it, _)| it.1);
+    Ok(unmet.chain(is_filtered.then_some(FILTERED)).collect())
 }
 
 /// What a check found.

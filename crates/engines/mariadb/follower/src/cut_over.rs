@@ -13,8 +13,9 @@ use synod_mariadb_server::replace_file;
 use synod_types::{ClusterId, Position, TxnId};
 
 use crate::closing::{Closing, check_account, end_of_binlog};
+use crate::error::{NO_SUCH_COLUMN, NO_SUCH_TABLE};
 use crate::follower::{Follower, find_primary};
-use crate::mark::Mark;
+use crate::mark::{Mark, count_changes};
 use crate::sequences::Sequences;
 use crate::{Ends, Error, Place, REPORT_EVERY, connect};
 
@@ -50,18 +51,21 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         (ends.report)("An earlier cut-over was interrupted. The old server takes writes again.");
     }
     is_alone?;
-    compare(ends, &mut follower)?;
+    let changes = compare_and_catch_up(ends, &mut follower)?;
 
     follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?))?;
     let mut old = connect(&ends.old)?;
     let (closing, sequences) = (Closing::plan(&mut old)?, Sequences::read(&mut old)?);
-    while follower.persist(OUTAGE, |it| time_to_catch_up(it, &mut old))? > CLOSE_BEHIND {}
+    come_close(ends, &mut follower)?;
     replace_file(dir, REOPENING_SCRIPT, &closing.reopening)?;
     let closed = Instant::now();
     let deadline = closed + CLOSED_AT_MOST;
     let prepared = closing.close(&mut old, deadline).and_then(|()| {
         let last = last_transactions(&mut old)?;
         follower.catch_up(&end_of_binlog(&mut old)?, Some(deadline))?;
+        if count_changes(follower.primary()?)? != changes {
+            return Err(Error::Refused("a schema change came after the comparison".into()));
+        }
         sequences.compare(&mut old, follower.primary()?)?;
         let start = prepare_way_back(&mut old, follower.primary()?, cluster)?;
         Ok((last, start))
@@ -88,21 +92,38 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
     drop_account(ends, &mut follower)
 }
 
+/// Repeats the comparison until no schema change has come since it began, because one may end otherwise on each side. Only the
+/// tables that have changed are read again. Returns the cluster's count of schema changes.
+fn compare_and_catch_up(ends: &Ends, follower: &mut Follower) -> Result<String, Error> {
+    let count = |follower: &mut Follower| follower.persist(OUTAGE, |it| count_changes(it.primary()?));
+    let mut rows = Comparison::default();
+    loop {
+        let changes = count(follower)?;
+        compare(ends, follower, &mut rows)?;
+        come_close(ends, follower)?;
+        if count(follower)? == changes {
+            (ends.report)(&format!("Both have the same definitions, accounts and {} rows.", rows.rows()));
+            return Ok(changes);
+        }
+        (ends.report)("comparing again, since the old server's schema has changed");
+    }
+}
+
 /// Compares definitions, accounts and rows, and goes on following meanwhile.
-fn compare(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
-    let (mut rows, mut reported) = (Comparison::default(), Instant::now());
+fn compare(ends: &Ends, follower: &mut Follower, rows: &mut Comparison) -> Result<(), Error> {
+    let mut reported = Instant::now();
     // The first look spares the operator a long wait for bad news.
     confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT))?;
-    while !rows.is_finished() {
+    loop {
         confirm(ends, follower, |sides| rows.advance(sides, Instant::now() + SNAPSHOT_TIME))?;
+        if rows.is_finished() {
+            return confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT));
+        }
         if reported.elapsed() >= REPORT_EVERY {
             (ends.report)(&format!("{} rows are the same so far", rows.rows()));
             reported = Instant::now();
         }
     }
-    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT))?;
-    (ends.report)(&format!("Both have the same definitions, accounts and {} rows.", rows.rows()));
-    Ok(())
 }
 
 /// Has `look` read both sides at one place in the binlog, and fails if it keeps finding a difference.
@@ -120,7 +141,12 @@ fn confirm(
                 while !looking.is_finished() {
                     follower.step(None)?;
                 }
-                Ok(looking.join().expect("a panic ends the process")?)
+                match looking.join().expect("a panic ends the process").map_err(Error::from) {
+                    Err(error) if matches!(error.code(), Some(NO_SUCH_COLUMN | NO_SUCH_TABLE)) => {
+                        Ok(Some(format!("their tables: {error}")))
+                    }
+                    found => found,
+                }
             })
         })?;
         let Some(difference) = found else { return Ok(()) };
@@ -161,10 +187,15 @@ fn snapshots(ends: &Ends, follower: &mut Follower) -> Result<[Client; 2], Error>
     Ok(sides)
 }
 
-fn time_to_catch_up(follower: &mut Follower, old: &mut Client) -> Result<Duration, Error> {
-    let began = Instant::now();
-    follower.catch_up(&end_of_binlog(old)?, None)?;
-    Ok(began.elapsed())
+/// Follows until the cluster is [`CLOSE_BEHIND`].
+fn come_close(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
+    // Each try has its own session. One that has timed out would take the late answer for that of its next request.
+    let time_to_catch_up = |follower: &mut Follower| {
+        let (end, began) = (end_of_binlog(&mut connect(&ends.old)?)?, Instant::now());
+        follower.catch_up(&end, None).map(|_| began.elapsed())
+    };
+    while follower.persist(OUTAGE, time_to_catch_up)? > CLOSE_BEHIND {}
+    Ok(())
 }
 
 /// Tells the old server where in the cluster's binlog its own rows stand, and returns that GTID.

@@ -8,6 +8,7 @@ use crate::Place;
 
 pub(crate) const NO_ANSWER: u32 = 0;
 pub(crate) const ACCESS_DENIED: u32 = 1045;
+pub(crate) const NO_SUCH_COLUMN: u32 = 1054;
 pub(crate) const NO_SUCH_TABLE: u32 = 1146;
 pub(crate) const UNKNOWN_OUTCOME: u32 = 1180;
 pub(crate) const ROLLED_BACK: u32 = 1213;

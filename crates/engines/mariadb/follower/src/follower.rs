@@ -219,11 +219,11 @@ impl<'a> Follower<'a> {
         session.query(&statement.preparation)?;
         [link.batch.mark.sent] = one_row(&mut session, "SELECT synod_txn_id()")?;
         self.commit(link)?;
-        session.timeout = Duration::MAX;
+        session.is_patient = true;
         match session.query_bytes(&statement.text) {
             Err(error) if [NO_ANSWER, UNKNOWN_OUTCOME].contains(&error.code) => Err(error.into()),
             Err(error) if error.code != statement.error => {
-                // A change that has failed is logged too, so its ID would read `committed`.
+                // The ID of a change that has failed halfway reads `committed`.
                 link.batch.mark.sent.clear();
                 self.commit(link)?;
                 Err(error.into())

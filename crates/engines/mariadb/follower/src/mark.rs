@@ -51,6 +51,11 @@ impl FromStr for Place {
     }
 }
 
+/// How many schema changes all followers have sent so far.
+pub fn count_changes(sql: &mut dyn Session) -> Result<String, Error> {
+    Ok(one_row::<1>(sql, &format!("SELECT changes FROM {TABLE}"))?.concat())
+}
+
 /// The one row of [`TABLE`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mark {
@@ -99,7 +104,7 @@ impl Mark {
         let [file, gtid, sent] = [file, gtid, sent].map(|it| text(it));
         format!(
             "UPDATE {TABLE} SET applied = IF({is_unmoved}, {applied}, NULL), \
-             file = {file}, resume = {offset}, gtid = {gtid}, sent = {sent}"
+             file = {file}, resume = {offset}, gtid = {gtid}, sent = {sent}, changes = changes + (sent <> '')"
         )
     }
 }

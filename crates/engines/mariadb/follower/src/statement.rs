@@ -30,19 +30,38 @@ impl Statement {
         let mut body = event.body().get(8..)?;
         let (database_bytes, error) = (body.try_get_u8().ok()?, body.try_get_u16_le().ok()?);
         let settings_bytes = body.try_get_u16_le().ok()?;
-        let settings = assignments(body.split_off(..usize::from(settings_bytes))?, event.time())?;
+        let (settings, sender) = assignments(body.split_off(..usize::from(settings_bytes))?, event.time())?;
         let database = String::from_utf8_lossy(body.split_off(..usize::from(database_bytes))?);
         // The old server has finished it, so no limit on its time may undo it here.
         let mut preparation = format!("SET max_statement_time = 31536000, {}", settings.join(", "));
         if !database.is_empty() && event.flags() & NEEDS_NO_DATABASE == 0 {
             preparation = format!("USE {}; {preparation}", quote(&database));
         }
-        Some(Self { preparation, text: body.get(1..)?.into(), error: error.into() })
+        Some(Self { preparation, text: naming(&sender, body.get(1..)?), error: error.into() })
     }
 }
 
-/// Each setting is a code and a value, whose size depends on the code. Newer ones come last.
-fn assignments(mut rest: &[u8], time: u32) -> Option<Vec<String>> {
+/// Spells out the `sender` where a statement means it without saying so. The follower would otherwise take its place, as an
+/// event's definer or a role's administrator.
+fn naming(sender: &str, text: &[u8]) -> Vec<u8> {
+    let lower = text.to_ascii_lowercase();
+    let words = Vec::from_iter(lower.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty()));
+    match words[..] {
+        _ if sender.is_empty() => text.into(),
+        [b"alter", b"event", ..] => {
+            [b"ALTER DEFINER = ", sender.as_bytes(), &text.trim_ascii_start()["alter".len()..]].concat()
+        }
+        [b"create", b"role", ..] if !words.windows(2).any(|it| matches!(it, [b"with", b"admin"])) => {
+            [text, b"\nWITH ADMIN ", sender.as_bytes()].concat()
+        }
+        _ => text.into(),
+    }
+}
+
+/// Each setting is a code and a value, whose size depends on the code. Newer ones come last. Also gives the sender's account,
+/// which is logged only if the statement has used it.
+fn assignments(mut rest: &[u8], time: u32) -> Option<(Vec<String>, String)> {
+    let mut sender = String::new();
     let mut all = vec![format!("timestamp = {time}")];
     let number = |rest: &mut &[u8], bytes| rest.try_get_uint_le(bytes).ok();
     let name = |rest: &mut &[u8]| {
@@ -74,15 +93,18 @@ fn assignments(mut rest: &[u8], time: u32) -> Option<Vec<String>> {
                     .filter(|zone| zone != b"SYSTEM")
                     .map(|zone| format!("time_zone = {}", literal("ascii", &zone))),
             ),
+            11 => {
+                let parts = [name(&mut rest)?, name(&mut rest)?];
+                sender = parts.map(|it| quote(&String::from_utf8_lossy(&it))).join("@");
+            }
             128 => all.push(format!("timestamp = {time}.{:06}", number(&mut rest, 3)?)),
-            // The catalog, the database's collation, the tables of an update, and the sender's account.
+            // The catalog, the database's collation, and the tables of an update.
             6 => drop(name(&mut rest)?),
             8 => drop(number(&mut rest, 2)?),
             9 => drop(number(&mut rest, 8)?),
-            11 => drop((name(&mut rest)?, name(&mut rest)?)),
             _ if variables.is_empty() => break,
             _ => {}
         }
     }
-    Some(all)
+    Some((all, sender))
 }

@@ -36,8 +36,9 @@ impl Start {
             [file, fields.next().unwrap_or_default()].map(|it| literal("binary", it.as_bytes()));
         Ok(Self(format!(
             "CREATE OR REPLACE TABLE {TABLE} (id INT PRIMARY KEY, file BLOB NOT NULL, resume BIGINT NOT NULL,
-                applied BIGINT NOT NULL, gtid BLOB NOT NULL, sent BLOB NOT NULL) ENGINE = InnoDB STATS_PERSISTENT = 0;
-            INSERT INTO {TABLE} VALUES (1, {file}, {offset}, {offset}, {gtids}, '');
+                applied BIGINT NOT NULL, gtid BLOB NOT NULL, sent BLOB NOT NULL, changes BIGINT NOT NULL)
+                ENGINE = InnoDB STATS_PERSISTENT = 0;
+            INSERT INTO {TABLE} VALUES (1, {file}, {offset}, {offset}, {gtids}, '', 0);
             REPLACE INTO mysql.global_priv VALUES ('%', '{ACCOUNT}',
                 JSON_OBJECT('access', ~0, 'plugin', 'mysql_native_password', 'authentication_string', '{}'))",
             String::from(password)

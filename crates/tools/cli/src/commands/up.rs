@@ -286,8 +286,10 @@ fn describe(folder: &Folder, started: usize, options: &ClusterOptions) -> Result
     let stores = folder.processes().into_iter().filter(|process| matches!(process, Process::Store(_)));
     let sql_ports = stores.map(|store| Ok(folder.address(store)?.port().to_string()));
 
+    let is_following = folder.follower_password_file().exists();
+    let state = if is_following { "serves only reads until `synod cut-over`" } else { "takes writes" };
     say!(
-        "Synod takes writes: {} members in {folder}, {started} process{} started. Connect with:\n",
+        "Synod {state}: {} members in {folder}, {started} process{} started. Connect with:\n",
         members.len(),
         if started == 1 { "" } else { "es" }
     );

@@ -1,18 +1,18 @@
 //! Compares a cluster with the ordinary server that it is adopting. Each pair of sessions has the old server's first.
 //!
 //! The caller gives both snapshots of the same transactions. It may renew them between calls: rows that were the same stay so,
-//! since both sides then apply the same changes.
+//! since both sides then apply the same changes. A schema change can put other rows under a name, so that table is read again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use synod_runtime::RowRange;
 
 use super::catalog::Catalog;
 use super::table::Table;
-use super::{has_rows, list_tables, prepare_session};
-use crate::{Client, Session};
+use super::{TABLE_IDS, has_rows, hashes_of_definitions, list_tables, prepare_session};
+use crate::{Client, Session, texts};
 
 /// The most rows that one statement reads.
 const RANGE_ROWS: usize = 20_000;
@@ -20,12 +20,21 @@ const RANGE_ROWS: usize = 20_000;
 /// Its database, and its own name.
 type TableName = (String, String);
 
+/// The IDs that InnoDB has for a table, and a sum of its definition.
+type Version = (Option<String>, Vec<u64>);
+
 /// How far a comparison of all rows has got.
 #[derive(Default)]
 pub struct Comparison {
-    finished_tables: BTreeSet<TableName>,
-    /// The table under way, with a sum of its definition, and the last key that was the same in it.
-    current: Option<(TableName, Vec<u64>, Vec<u8>)>,
+    tables: BTreeMap<TableName, Progress>,
+    is_finished: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    version: Version,
+    /// The last key that was the same, and the number of rows up to there.
+    last: Option<Vec<u8>>,
     rows: u64,
     is_finished: bool,
 }
@@ -36,51 +45,63 @@ impl Comparison {
         prepare_session(sql)?;
         // A table without a key is read in one statement, however large it is.
         sql.query("SET max_statement_time = 0, idle_transaction_timeout = 0")?;
-        sql.timeout = Duration::MAX;
+        sql.is_patient = true;
         Ok(())
     }
 
     /// How many rows have been found to be the same.
     pub fn rows(&self) -> u64 {
-        self.rows
+        self.tables.values().map(|it| it.rows).sum()
     }
 
-    /// Whether that is all of them.
+    /// Whether that was all of them, at the end of the last call.
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }
 
     /// Goes on for about as long as `until`. It stops before a row that differs, and describes that.
     pub fn advance(&mut self, sides: &mut [Client; 2], until: Instant) -> io::Result<Option<String>> {
-        for listed in BTreeSet::from_iter(list_tables(&mut sides[0])?).iter().filter(|it| has_rows(it)) {
-            let name = (listed[0].clone(), listed[1].clone());
-            if self.finished_tables.contains(&name) {
+        self.is_finished = false;
+        let listing = BTreeSet::from_iter(list_tables(&mut sides[0])?.into_iter().filter(has_rows));
+        let name_of = |[database, name, _]: &[String; 3]| (database.clone(), name.clone());
+        let ids = BTreeMap::from_iter(
+            texts(&mut sides[0], TABLE_IDS)?.iter().map(|it| (name_of(it), it[2].clone())),
+        );
+        let version_of = |old: &mut Client, listed| -> io::Result<Version> {
+            Ok((ids.get(&name_of(listed)).cloned(), hashes_of_definitions(old, &[listed])?))
+        };
+        for listed in &listing {
+            let name = name_of(listed);
+            let progress = self.tables.entry(name.clone()).or_default();
+            if progress.is_finished {
                 continue;
             }
+            let version = version_of(&mut sides[0], listed)?;
+            if progress.version != version {
+                *progress = Progress { version, ..Progress::default() };
+            }
             let table = Table::read(&mut sides[0], &name)?;
-            let definition = super::hashes_of_definitions(&mut sides[0], &[listed])?;
             while table.exists() {
-                let current = self.current.as_ref().filter(|it| it.0 == name && it.1 == definition);
-                let range = RowRange {
-                    table: name.clone(),
-                    after: current.map(|it| it.2.clone()),
-                    rows: RANGE_ROWS,
-                    is_as_stored: true,
-                };
+                let after = progress.last.clone();
+                let range = RowRange { table: name.clone(), after, rows: RANGE_ROWS, is_as_stored: true };
                 let [old, new] = on_both(sides, |sql| table.digest(sql, &range))?;
                 if old.hash != new.hash {
                     return describe_first_difference(sides, &table, range).map(Some);
                 }
                 let Some(last) = old.last else { break };
-                (self.current, self.rows) =
-                    (Some((name.clone(), definition.clone(), last)), self.rows + old.rows);
+                (progress.last, progress.rows) = (Some(last), progress.rows + old.rows);
                 if Instant::now() >= until {
                     return Ok(None);
                 }
             }
-            self.finished_tables.insert(name);
+            progress.is_finished = true;
         }
-        self.is_finished = true;
+        let mut versions = BTreeMap::new();
+        for listed in &listing {
+            versions.insert(name_of(listed), version_of(&mut sides[0], listed)?);
+        }
+        self.tables.retain(|name, it| versions.get(name) == Some(&it.version));
+        self.is_finished = self.tables.len() == versions.len();
         Ok(None)
     }
 }

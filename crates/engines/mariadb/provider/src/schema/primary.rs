@@ -222,6 +222,7 @@ fn call_off(
     tip: Tip,
     why: ClientError,
 ) -> ClientError {
+    session::lookup::note_failure(provider, tip.id);
     provider.queue.end_own_change(tip.position, false);
     let ending = Ending { error: why.code, is_void: true, digest: None };
     let result = sequencer.finish_schema_change(tip.position, ending, true);
@@ -280,6 +281,9 @@ fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> 
         provider
             .process
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
+    }
+    if ending.is_void {
+        session::lookup::note_failure(provider, tip.id);
     }
     if has_left_no_trace {
         provider.schema.reply_gate.forget();

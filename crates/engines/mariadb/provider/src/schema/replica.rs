@@ -180,6 +180,8 @@ fn leave_out(provider: &ProviderState, applier: &Applier, tip: Tip, is_overruled
     takeover::end(provider, tip);
     if ends_epoch {
         crate::session::lookup::note_void(provider, tip.id);
+    } else {
+        crate::session::lookup::note_failure(provider, tip.id);
     }
     apply::skip(&provider.apply_parts(), applier, tip);
 }

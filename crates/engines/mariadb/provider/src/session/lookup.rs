@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use synod_mariadb_record::Record;
-use synod_mariadb_server::VoidChanges;
+use synod_mariadb_server::{VoidChanges, following};
 use synod_runtime::{Fault, Runtime};
 use synod_types::{Outcome, TxnId};
 use tokio::time::{sleep, timeout};
@@ -55,6 +55,14 @@ async fn may_lack_result(provider: &ProviderState, runtime: &Runtime<MariaDb>, i
     let batch = runtime.read_from(end).await?;
     let last = batch.txns().next().filter(|last| last.id.epoch == id.epoch)?;
     Some(last.id == id && matches!(Record::decode(last.payload), Ok(Record::SchemaChange { .. })))
+}
+
+/// The change with this ID has failed, and has changed nothing. It usually reads `committed`, since it is in the log. A follower
+/// that has lost the answer would then pass over it. So it reads `void` while the cluster follows another server.
+pub fn note_failure(provider: &ProviderState, id: TxnId) {
+    if following::may_be_following(".".as_ref()) {
+        note_void(provider, id);
+    }
 }
 
 /// The member is about to pass over the change with this ID, whose epoch has ended without its result.
