@@ -69,3 +69,5 @@ The manual's commands worked as written. [Five faults](bugs/cut-over-with-differ
 - A member without rows answers the follower's login with 1040, so that is not taken for a finished cut-over.
 
 A configured user lacks `BINLOG REPLAY`, and so cannot reach the checks that `BINLOG` rows skip.
+
+With the check of the mark removed, the test of payments still passed, probably because a duplicate key stopped each repeated batch. `two_followers_apply_a_row_once_...` uses a table without keys, and fails then.

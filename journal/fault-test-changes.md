@@ -2570,3 +2570,4 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
 - **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: pending*
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: pending*
+- **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: pending*

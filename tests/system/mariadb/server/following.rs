@@ -37,6 +37,12 @@ async fn adopt(old: &OrdinaryServer, members: u8) -> Cluster {
     cluster
 }
 
+async fn as_follower(cluster: &Cluster) -> Connection {
+    let password = std::fs::read_to_string(cluster.folder.follower_password_file()).unwrap();
+    let address = cluster.folder.address(store(cluster.primary().await)).unwrap().to_string();
+    Connection::open(&Options::new(address, "synod_follower", password.trim())).await.unwrap()
+}
+
 fn line(command: &str, cluster: &Cluster, old: &OrdinaryServer) -> String {
     format!("{command} --dir {} --server {} --user mover", cluster.folder, old.options().address)
 }
@@ -264,10 +270,29 @@ async fn what_cannot_be_followed_stops_the_move_and_the_old_server_stays_open() 
 }
 
 #[tokio::test]
+async fn two_followers_apply_a_row_once_though_no_key_would_stop_the_second() {
+    let old = old_server().await;
+    let mut session = session_on(&old).await;
+    session.query("CREATE TABLE keyless (n INT)").await.unwrap();
+    let cluster = adopt(&old, 1).await;
+    session.query("INSERT keyless VALUES (1)").await.unwrap();
+    let mut holder = as_follower(&cluster).await;
+    holder.query("BEGIN; SELECT id FROM mysql.synod_following FOR UPDATE").await.unwrap();
+    let _followers = [(); 2].map(|()| spawn(line("follow", &cluster, &old)));
+    let waiting = "SELECT COUNT(*) >= 2 FROM information_schema.processlist WHERE info LIKE 'UPDATE mysql.%'";
+    wait_until("both to wait for the mark", async || ask(&mut holder, waiting).await == "1").await;
+    holder.query("ROLLBACK").await.unwrap();
+    for n in 2..=5 {
+        session.query(format!("INSERT keyless VALUES ({n})")).await.unwrap();
+        wait_until_same(&cluster, &mut session, "SELECT IFNULL(MAX(n), 0) FROM keyless").await;
+    }
+    assert_eq!(cluster.write("SELECT COUNT(*) FROM keyless").await.text(), [["5"]]);
+}
+
+#[tokio::test]
 async fn a_schema_change_that_failed_as_its_follower_died_is_sent_again() {
     let old = old_server().await;
     let (cluster, mut session) = (adopt(&old, 3).await, session_on(&old).await);
-    let password = std::fs::read_to_string(cluster.folder.follower_password_file()).unwrap();
     for (table, is_primary_lost) in [("first", false), ("second", true)] {
         session
             .query(format!("CREATE TABLE {table} (id INT KEY); UPDATE accounts SET balance = balance + 1"))
@@ -275,9 +300,7 @@ async fn a_schema_change_that_failed_as_its_follower_died_is_sent_again() {
             .unwrap();
         // This is what such a follower leaves behind.
         let primary = cluster.primary().await;
-        let address = cluster.folder.address(store(primary)).unwrap().to_string();
-        let mut follower =
-            Connection::open(&Options::new(address, "synod_follower", password.trim())).await.unwrap();
+        let mut follower = as_follower(&cluster).await;
         let id = ask(&mut follower, "SELECT synod_txn_id()").await;
         assert_eq!(
             error_of(&mut follower, "ALTER TABLE synod.accounts ADD UNIQUE (balance)").await,
