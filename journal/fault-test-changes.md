@@ -2571,3 +2571,7 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: pending*
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: pending*
 - **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: pending*
+
+## Reordering and `ROW_COUNT()`
+
+- **`a_reordered_request_is_answered_as_it_came`** has one more update in its request with a trigger. The statement before the trigger's [may no longer move](bugs/mariadb-reordering-could-be-told.md), so without it nothing would be reordered. The assertions are the same. *Check: pending*

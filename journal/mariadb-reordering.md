@@ -96,6 +96,22 @@ The bad second after about 200,000 payments was not caught. The one long run wit
 - Two things happen at about that *time*. Each log node first scrubs its files 30 s after its start, and the members compare their rows for about 5 s, soon after. Neither was shown to hurt.
 - Once a second the primary copied its process list and InnoDB's list of transactions, to see whether writes were held up. It now does so only while nothing commits. That gain was not measured.
 
+## A second reading
+
+Someone who wrote none of this read it, and sent the same random requests to a stock server and to Synod, comparing the bytes of every OK and error, and the rows. Only the optimizer's flag for "no index used" was left out.
+That found [seven faults](bugs/mariadb-reordering-could-be-told.md). One let any writer end the primary's process, and one gave a wrong result. None lost a payment or made one twice.
+
+- **The parser held.** The requests had twelve kinds of table, 17 forms of a key, seven modes, and two-byte character sets. Before the fixes, 1,261 of 4,335 were reordered in the longest run. After them, 657 of 3,108 were, and none of those differed.
+- **IDs held.** About 49,000 payments on three members met `KILL QUERY`, time limits, lookups, switchovers and schema changes. Each answer and each ID agreed with the rows.
+- **The fault harness reaches reordering as it is.** Two seeds of six episodes reordered at least 2,050 requests, and ran 158 again. Every promise held, as in two more seeds after the fixes. Nothing asserts that it goes on reaching it.
+
+These remain. The first was measured, and the others are only reasoned:
+
+- A time limit starts again with the second run. Behind a locked table, a limit of 1 s ended the request after 2 s.
+- The binlog and `synod tail` have a transaction's changes in the order in which they ran.
+- Our rollback of an insert can deadlock two others who wait to insert the same key, as any rollback can. They would otherwise have heard of a duplicate.
+- A trigger that is made just after the last reordered statement could read its `ROW_COUNT()`.
+
 ## What went wrong
 
 A whole sitting measured nothing but runners, because a check of the session's settings was wrong and no request was reordered. The tests now count the reordered requests.

@@ -2,7 +2,7 @@
 
 use std::ops::Sub;
 
-use synod_mysql_protocol::client::{Connection, Tls};
+use synod_mysql_protocol::client::{Connection, Options, Tls};
 use synod_types::MemberId;
 use tokio::task::JoinSet;
 
@@ -110,7 +110,7 @@ async fn a_reordered_request_is_answered_as_it_came() {
     for (statements, expected) in [
         (&[HOT, COLD, ENTRIES][..], REORDERED),
         (&[ENTRIES, HOT, COLD], REORDERED),
-        (&[HOT, ENTRIES, "INSERT INTO watched VALUES (1)", duplicate], REORDERED),
+        (&[HOT, COLD, ENTRIES, "INSERT INTO watched VALUES (1)", duplicate], REORDERED),
         (&[HOT, COLD, "INSERT INTO children VALUES (1, 7)"], REORDERED),
         (&[HOT, COLD, duplicate], REPEATED),
         (&[&overdraft, COLD, ENTRIES], REPEATED),
@@ -142,6 +142,7 @@ async fn a_reordered_request_is_answered_as_it_came() {
         ("SET TRANSACTION READ ONLY", "BEGIN;", UNTOUCHED),
         ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN;", UNTOUCHED),
         ("SET completion_type = CHAIN", "BEGIN;", UNTOUCHED),
+        ("SET session_track_transaction_info = CHARACTERISTICS", "BEGIN;", UNTOUCHED),
         ("SET autocommit = 0; SAVEPOINT kept", "", UNTOUCHED),
         (&format!("SET autocommit = 0; {COLD}"), "", UNTOUCHED),
         (&format!("BEGIN; {COLD}"), "BEGIN;", UNTOUCHED),
@@ -149,6 +150,71 @@ async fn a_reordered_request_is_answered_as_it_came() {
     ] {
         assert_alike(&cluster, setting, &format!("{begin} {failing}"), expected).await;
     }
+}
+
+#[tokio::test]
+async fn a_request_that_commits_on_its_way_is_reordered_only_before_that() {
+    let cluster = with_hot_account().await;
+    for (setting, start, expected) in [
+        ("DO 0", format!("BEGIN; {COLD}; BEGIN"), UNTOUCHED),
+        ("SET autocommit = 0; COMMIT", format!("{COLD}; START TRANSACTION"), UNTOUCHED),
+        ("DO 0", format!("BEGIN; {HOT}; {COLD}; {COLD}; BEGIN"), REORDERED),
+        ("DO 0", format!("BEGIN; {HOT}; {COLD}; COMMIT; BEGIN"), REORDERED),
+    ] {
+        let request = format!("{start}; {HOT}; INSERT INTO entries VALUES (9, 1, 5); COMMIT");
+        assert_alike(&cluster, setting, &request, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn row_count_tells_of_the_statement_that_the_client_has_put_before_it() {
+    let cluster = with_hot_account().await;
+    for reader in [
+        "SET @seen = ROW_COUNT()",
+        "GET DIAGNOSTICS @seen = ROW_COUNT",
+        "INSERT INTO entries VALUES (3, ROW_COUNT(), 0)",
+    ] {
+        let request = format!("BEGIN; {HOT}; {COLD}; {ENTRIES}; {reader}; COMMIT");
+        assert_alike(&cluster, "DO 0", &request, REORDERED).await;
+    }
+}
+
+/// An update's OK is longest in Georgian.
+#[tokio::test]
+async fn the_longest_answers_are_put_in_order_too() {
+    let request = format!("BEGIN; {HOT}; {} COMMIT", format!("{COLD};").repeat(30));
+    assert_alike(&with_hot_account().await, "SET lc_messages = ka_GE", &request, REORDERED).await;
+}
+
+async fn add_clerk(cluster: &Cluster, limits: &str) -> Options {
+    as_owner(cluster, 1, &format!("CREATE USER clerk {limits}; GRANT ALL ON synod.* TO clerk")).await.ok();
+    Options::new(cluster.options(1).address, "clerk", "").database("synod")
+}
+
+#[tokio::test]
+async fn the_statements_of_init_connect_run_as_they_are() {
+    let cluster = with_hot_account().await;
+    let (clerk, before) = (add_clerk(&cluster, "").await, counts(&cluster).await);
+    let is_served_after = async |statements: &str| {
+        as_owner(&cluster, 1, &format!("SET GLOBAL init_connect = '{statements}'")).await.ok();
+        async { Connection::open(&clerk).await?.query("DO 0").await }.await.is_ok()
+    };
+    assert!(is_served_after("SET @a = 1; SET @b = 2").await);
+    assert!(!cluster.output(Process::Store(MemberId::new(1))).contains("cut its request short"));
+    // The server does not replicate a session's changes yet, so they are refused.
+    assert!(!is_served_after(&format!("BEGIN; {HOT}; {ENTRIES}; COMMIT")).await);
+    assert_eq!(counts(&cluster).await, before);
+    assert_eq!(as_owner(&cluster, 1, "SELECT id FROM entries").await.ok(), "9\n");
+}
+
+#[tokio::test]
+async fn an_hourly_limit_counts_each_statement_once() {
+    let cluster = with_hot_account().await;
+    let mut clerk =
+        Connection::open(&add_clerk(&cluster, "WITH MAX_QUERIES_PER_HOUR 4").await).await.unwrap();
+    clerk.send(format!("BEGIN; {HOT}; INSERT INTO entries VALUES (9, 1, 5); COMMIT"));
+    assert_eq!(outcome(&mut clerk).await, Some(1062));
+    clerk.query("ROLLBACK").await.unwrap();
 }
 
 #[tokio::test]
@@ -181,6 +247,12 @@ async fn a_reordered_request_keeps_its_id_and_hears_of_kills_and_schema_changes(
     other.query(format!("KILL QUERY {connection}; UNLOCK TABLES")).await.unwrap();
     assert_eq!((outcome(&mut payer).await, counts(&cluster).await - before), (Some(1317), REPEATED));
     payer.query("ROLLBACK").await.unwrap();
+
+    // An abort by a schema change is no kill.
+    let before = wait_for_table(&mut payer, &mut other).await;
+    as_owner(&cluster, 1, "ALTER TABLE accounts COMMENT 'new'").await.ok();
+    other.query("UNLOCK TABLES").await.unwrap();
+    assert_eq!((outcome(&mut payer).await, counts(&cluster).await - before), (None, REPEATED));
 
     let before = wait_for_table(&mut payer, &mut other).await;
     let trigger = "CREATE TRIGGER late BEFORE INSERT ON entries FOR EACH ROW

@@ -105,7 +105,7 @@ fn close_if_cut_short(provider: &ProviderState, thread: &Thread) {
     // The server's text for a statement is a part of that of its request.
     let statement = thread.with_query(addresses);
     with(thread, |local| {
-        if local.request.text.contains(&statement.end) {
+        if local.request.text.contains(&statement.end) && thread.has_listener() {
             tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
             local.session.evict();
             provider.sql_thread.wake();

@@ -115,7 +115,9 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // SAFETY: the caller vouches for them.
     let answer = unsafe { crate::sys::abi::slice(bytes, length) };
     let mut collected = COLLECTED.take();
-    if IS_COLLECTING.get() && !is_last && collected.len() + length <= MAX_COLLECTED_BYTES {
+    // A trial needs all of its OKs, however long they are in the session's language.
+    let has_room = collected.len() + length <= MAX_COLLECTED_BYTES || thread.is_reordered();
+    if IS_COLLECTING.get() && !is_last && has_room {
         collected.extend(answer);
         reordering::note_answer(&thread, answer, &mut collected);
         COLLECTED.set(collected);
@@ -217,6 +219,11 @@ pub(crate) fn probe(thread: &Thread, event: &Event) {
 }
 
 impl Thread {
+    /// Whether its answers go to a client. The server takes the transport away while it runs `init_connect`.
+    pub fn has_listener(&self) -> bool {
+        self.network().is_some_and(|it| !it.transport.is_null())
+    }
+
     /// Has the current request's answers leave together with its last. The server would send each statement's OK by itself,
     /// while rows are locked, and each packet costs the kernel's whole TCP path and a wake-up of the client.
     pub fn collect_answers(&self) {

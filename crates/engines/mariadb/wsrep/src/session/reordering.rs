@@ -104,12 +104,13 @@ thread_local! {
 impl Thread {
     /// Whether the request that is about to be parsed would find the session as it is now, after a trial and a `ROLLBACK`.
     pub fn can_reorder(&self) -> bool {
-        const NAMES: [&str; 3] = ["tx_isolation", "completion_type", "tx_read_only"];
+        const NAMES: [&str; 4] =
+            ["tx_isolation", "completion_type", "session_track_transaction_info", "tx_read_only"];
         const LEVELS: [&CStr; 4] =
             [c"READ-UNCOMMITTED", c"READ-COMMITTED", c"REPEATABLE-READ", c"SERIALIZABLE"];
-        static VARIABLES: OnceLock<[usize; 3]> = OnceLock::new();
+        static VARIABLES: OnceLock<[usize; 4]> = OnceLock::new();
         let (server, no_prefix) = (symbols(), Buffer { start: std::ptr::null(), length: 0 });
-        // SAFETY: built-in variables live as long as the process. The first two of these are given as C strings, and the third is a
+        // SAFETY: built-in variables live as long as the process. The first three of these are given as C strings, and the last is a
         // byte. Only the current thread changes its session's values.
         let is_ordinary = unsafe {
             let find = |name: &str| {
@@ -118,10 +119,12 @@ impl Thread {
                 variable as usize
             };
             let read = |variable| (server.variable_value)(variable as Opaque, self.0, SESSION, &no_prefix);
-            let [isolation, completion, reads_only] = VARIABLES.get_or_init(|| NAMES.map(find)).map(read);
+            let [isolation, completion, tracking, reads_only] =
+                VARIABLES.get_or_init(|| NAMES.map(find)).map(read);
             // A `ROLLBACK` ends what `SET TRANSACTION` has said.
             CStr::from_ptr(isolation.cast()) == LEVELS[self.isolation() as usize]
                 && CStr::from_ptr(completion.cast()) == c"NO_CHAIN"
+                && CStr::from_ptr(tracking.cast()) == c"OFF"
                 && (*reads_only, (server.thd_tx_is_read_only)(self.0)) == (0, 0)
         };
         is_ordinary
@@ -130,7 +133,10 @@ impl Thread {
             && !(self.transaction().is_some() || self.has_begun() || self.is_interrupted() || self.error() != 0)
             && !(self.has_locked_tables() || self.has_temporary_tables())
             && self.with_query(<[u8]>::len) <= MAX_REQUEST_BYTES
+            && self.has_listener()
             && self.network().is_some_and(|it| it.is_compressed == 0)
+            // An account with an hourly limit would be charged for both runs. The server says only whether there is one.
+            && server.mqh_used.load(Relaxed) == 0
             // The general log is to show what clients have sent.
             && server.opt_log.load(Relaxed) == 0
     }
@@ -185,7 +191,9 @@ pub(crate) fn would_wait() -> bool {
 pub(crate) fn note_kill(thread: &Thread) {
     STAGE.with_borrow_mut(|stage| {
         if let Some(Stage::Trying(trial) | Stage::RollingBack { trial, .. }) = stage {
-            trial.is_killed |= [thread.interruption(), thread.error()].contains(&INTERRUPTED);
+            // A schema change interrupts its victim in the same way.
+            trial.is_killed |=
+                [thread.interruption(), thread.error()].contains(&INTERRUPTED) && !thread.is_aborted();
         }
     });
 }

@@ -188,6 +188,7 @@ symbols! {
     my_thread_end: unsafe extern "C" fn(),
     sql_service_handler: &'static Service,
     // The server reads these without a lock, one whole variable at a time.
+    mqh_used: &'static AtomicU8,
     opt_log: &'static AtomicU8,
     opt_readonly: &'static AtomicU8,
     read_only: &'static AtomicU8,

@@ -14,11 +14,10 @@ mod tests;
 
 use std::cell::Cell;
 
-use wsrep::{MAX_REORDERED, Reordering, Thread, TrialEvent};
+use wsrep::{Reordering, Thread, TrialEvent};
 
 pub use self::heat::note_wait;
 pub use self::pauses::pause;
-use self::plan::Step;
 use crate::session::{self, confirmation};
 use crate::state::ProviderState;
 
@@ -53,13 +52,7 @@ pub fn begin_request(provider: &'static ProviderState, thread: &Thread) {
     let find = |names: [Option<&[u8]>; 2]| {
         tables::find(provider.catalog(), version, [names[0].unwrap_or(&database), names[1]?])
     };
-    let (mut statements, steps): (Vec<_>, Vec<_>) = thread.with_query(|text| {
-        let steps = statements::split(text).take(MAX_REORDERED).map_while(|place| {
-            let statement = statements::parse(&text[place.start..place.end - 1])?;
-            Some((place, Step::new(&statement, find, heat::count)?))
-        });
-        steps.unzip()
-    });
+    let (mut statements, steps) = thread.with_query(|text| plan::movable(text, find, heat::count));
     let order = plan::order(&steps);
     if !order.is_empty()
         && (steps[0].is_begin() || !thread.is_autocommitting())
@@ -79,9 +72,7 @@ pub fn begin_request(provider: &'static ProviderState, thread: &Thread) {
 
 /// Whether `request` seems to have several statements, and then their `COMMIT`. Any other has nothing to gain.
 fn has_commit(request: &[u8]) -> bool {
-    request
-        .rsplit(|&byte| byte == b';')
-        .any(|it| it.len() < request.len() && it.trim_ascii().eq_ignore_ascii_case(b"commit"))
+    request.rsplit(|&byte| byte == b';').any(|it| it.len() < request.len() && statements::is_commit(it))
 }
 
 fn observe(thread: &Thread, event: TrialEvent) {

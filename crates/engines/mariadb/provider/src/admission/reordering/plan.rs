@@ -3,11 +3,13 @@
 //! Beside its rows, an update gives the statements after it a lock. An application may count on that to have the times or the
 //! `AUTO_INCREMENT` values of one account's entries rise in the order of their commits. So a statement that takes either passes nothing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use wsrep::MAX_REORDERED;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::statements::{Statement, TableName, Value};
+use super::statements::{Statement, TableName, Value, is_commit, parse, split};
 use super::tables::Table;
 
 /// A statement that leaves no trace if it is rolled back.
@@ -30,7 +32,7 @@ enum Kind {
 
 impl Step {
     /// Gives `None` if the statement must stay where it is. `heat_of` gets a hash of the row that it updates.
-    pub fn new(
+    fn new(
         statement: &Statement,
         find: impl FnOnce(TableName) -> Option<Arc<Table>>,
         heat_of: impl FnOnce(u64) -> u32,
@@ -88,6 +90,25 @@ impl Step {
                 _ => false,
             }
     }
+}
+
+/// The first statements of `request`, as far as they may change places, and where each of them is.
+pub fn movable(
+    request: &[u8],
+    find: impl Fn(TableName) -> Option<Arc<Table>>,
+    mut heat_of: impl FnMut(u64) -> u32,
+) -> (Vec<Range<usize>>, Vec<Step>) {
+    let mut steps = Vec::from_iter(split(request).take(MAX_REORDERED).map_while(|place| {
+        let step = Step::new(&parse(&request[place.start..place.end - 1])?, &find, &mut heat_of)?;
+        // A later `BEGIN` commits what has come before it.
+        (place.start == 0 || !step.is_begin()).then_some((place, step))
+    }));
+    let rest = &request[steps.last().map_or(0, |it| it.0.end)..];
+    // Any other statement may read the `ROW_COUNT()` of the one before it, if only in a trigger.
+    if !rest.split(|&byte| byte == b';').next().is_some_and(is_commit) {
+        steps.pop();
+    }
+    steps.into_iter().unzip()
 }
 
 /// The numbers of the steps, coolest first as far as they may pass each other. Those at the end that keep their places are left out.

@@ -64,6 +64,10 @@ pub fn split(request: &[u8]) -> impl Iterator<Item = Range<usize>> {
     ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
 }
 
+pub fn is_commit(text: &[u8]) -> bool {
+    text.trim_ascii().eq_ignore_ascii_case(b"commit")
+}
+
 pub fn parse(text: &[u8]) -> Option<Statement<'_>> {
     let (mut words, mut rest) = (Vec::with_capacity(64), text);
     for word in tokens(text) {

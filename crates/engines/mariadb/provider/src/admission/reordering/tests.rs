@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use synod_mariadb_server::ColumnTraits;
 
-use super::plan::{Step, order};
-use super::statements::{TableName, parse, split};
+use super::plan::{movable, order};
+use super::statements::TableName;
 use super::tables::{Column, Table};
 
 /// Each has the key `id`, and the columns `n` and `at`. The key of `s` is a string, `c` is a child of `a`, `d` dates its
@@ -26,11 +26,7 @@ fn table([_, name]: TableName) -> Option<Arc<Table>> {
 /// `heats` has those of the first updates.
 fn planned(request: &str, heats: &[u32]) -> Vec<usize> {
     let mut heats = heats.iter().copied();
-    let steps = split(request.as_bytes()).map_while(|place| {
-        let statement = parse(&request.as_bytes()[place.start..place.end - 1])?;
-        Step::new(&statement, table, |_| heats.next().unwrap_or(0))
-    });
-    order(&Vec::from_iter(steps))
+    order(&movable(request.as_bytes(), table, |_| heats.next().unwrap_or(0)).1)
 }
 
 #[test]
