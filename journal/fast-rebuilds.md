@@ -73,4 +73,5 @@ These were tried by hand under writes, with little data and a file that made it 
 | MariaDB: schema changes, with the primary killed or on a link of 80 Mbit/s | The stream succeeded. |
 | MariaDB: a recipient of 0f3f3aec | It does not know the offer, and got a copy at its second round, 3 s later. A donor of 0f3f3aec sent a copy at once. |
 
-By the code, donors without room still fail every stream whose last step waits 2 s. That was not brought about, and is in the known issues.
+**A rebuild can fail for ever.** With 500 tables of 50 kB of definition each, at 80 Mbit/s, a primary without room gave up three streams in a row. The fourth succeeded, once the link was fast again.
+A longer limit would hold up that primary's commits for longer, so it stays, and is in the known issues. In 0f3f3aec a donor without room sent nothing at all.

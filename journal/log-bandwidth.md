@@ -31,4 +31,5 @@ That one kept its blocks, where this allocates new ones, which probably costs wh
 ## A second reading
 
 Nothing was wrong. A record still goes only into a hole or into durable zeros, and a spare that is partly zeroed is not used.
-`across_changes_of_mode_a_torn_tail_and_damage_are_told_apart` changes the mode between any two records of a simulated disk, and then damages the tail or cuts the power. This build's log nodes also opened a cluster that 0f3f3aec had written.
+`across_changes_of_mode_a_torn_tail_and_damage_are_told_apart` changes the mode between any two records of a simulated disk, and then damages the tail or cuts the power.
+It failed when a partly zeroed spare was allowed. With the switch ignored, the first test failed too, at 2.3 writes of each byte. This build's log nodes also opened a cluster that 0f3f3aec had written.

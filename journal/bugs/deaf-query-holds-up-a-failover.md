@@ -32,5 +32,5 @@ An applier now sums those tables for every change that is not about tables alone
 That includes the case that a lock kept it from summing them, which takes rights on `mysql` that no configured user has. A restart is also due only if a wait was really found.
 The test is `a_restart_for_a_query_that_no_kill_ends_keeps_no_half_of_a_change_to_the_system_tables`.
 
-**Still open.** A plain read of `mysql.proc` holds Aria's own lock, whose holder the server does not name, and whose wait we cannot fail. The replica closes all sessions, and stalls until the query ends.
+**Still open.** A plain read of `mysql.proc` holds Aria's own lock, whose holder the server does not name, and whose wait we cannot fail. The replica closes all sessions, and stalls until the query ends. On the primary, a write still failed 15 s later.
 A restart there would cost the rows, and let the default user have every replica rebuilt, so it was not added. It is in the known issues.
