@@ -55,3 +55,24 @@ It draws on the lanes' spare cores, so nobody does this below 11 cores. A client
 
 One task wakes all sessions of a round before it begins the next. We guessed that this was much of a round, so in 2d6696f6 it woke two, and those woke the rest. That is the only change that touches the `reads` lines above, and they show no clear gain.
 On four crowded cores it lost all six alternating pairs. With 64 connections a read took 108, 94 and 96 µs of the primary's CPU against 91, 82 and 77. With 512 it took 155, 121 and 133 against 112, 105 and 87. So it went.
+
+## A second reading
+
+A reviewer who wrote none of this froze both followers' log nodes under a long lease, and read what the primary then sent. The tables were small.
+
+**What broke.** [A prepared statement that opens no table was answered](bugs/prepared-statement-outran-its-refusal.md) after its confirmation had failed. That was the only kind of stale answer in about 100 trials.
+They also covered cursors, triggers, errors, `COMMIT AND CHAIN`, `autocommit` off, resets, user variables, and writes that change nothing.
+
+**What held.** Of 61 trials that rest on an unchosen commit, 60 were held back, while two reads of other rows were answered:
+
+- Eleven types of primary key, among them `DOUBLE` with -0, `BIT`, `UUID`, prefixes, and UTF-16 under a collation.
+- `COUNT(*)`, `MIN`, `MAX`, `EXPLAIN`, cursors, `HANDLER`, `SKIP LOCKED`, and queries meant for batched joins, index merge, pushed conditions and a spatial index. Their plans were not looked at.
+- System versioning, a move between partitions, keyless and renamed tables, unique keys by prefix and by hash, and a function that swallows a duplicate.
+
+The other was `AUTO_INCREMENT` in `information_schema.TABLES`, which shows uncommitted inserts too.
+By reading, a collision among the last writers only lengthens a wait, and a reordered request passes the same gate. Neither was tried.
+
+**Rough edges without a majority.** A `ROLLBACK` after a lone `BEGIN` gets 1205, and its transaction can then no longer commit. `SHOW STATUS` there gets 1205 too.
+A prepared `COMMIT WORK` is rolled back with 1317, and a trigger's `SIGNAL` can give 1969, where 1205 would be clearer. A write's "0 rows" can precede the 1205 of a `COMMIT` in the same request.
+
+**Under faults.** The stories of seed 1 and the races of seed 2 held before the fix and after it. So did soak seed 1 before, and seeds 2 and 3 after, with six episodes each.

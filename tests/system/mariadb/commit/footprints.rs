@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use synod_mysql_protocol::client::Connection;
+use synod_mysql_protocol::command;
 use tokio::task::JoinSet;
 
 use super::escapes::{Heard, hear, start};
@@ -178,6 +179,48 @@ async fn a_deposed_primary_answers_no_strong_read_however_late_its_role_ends() {
     cluster.heal();
     for (read, session) in late_readers {
         attempt(read, session, read).await;
+    }
+    let mut answers = attempts.join_all().await;
+    answers.retain(|(_, heard)| ![Err(None), Err(Some(1205))].contains(heard));
+    assert_eq!(answers, []);
+}
+
+/// An interruption does not stop a prepared statement that opens no table, so each of these runs after its wait has failed.
+#[tokio::test]
+async fn a_prepared_statement_tells_nothing_once_its_confirmation_has_failed() {
+    const READS: [&str; 6] = [
+        "SELECT @v",
+        "SELECT synod_position()",
+        "SHOW WARNINGS",
+        "SHOW GRANTS",
+        "SHOW CREATE DATABASE synod",
+        "CALL tell()",
+    ];
+    let cluster = start("", Some("lasting-role")).await;
+    let old = cluster.primary().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, v TEXT, n INT)").await;
+    cluster.write("INSERT INTO t SELECT seq, 'old', 1 FROM seq_1_to_9").await;
+    cluster.write("CREATE PROCEDURE tell() SELECT 'old'").await;
+    let (mut readers, mut attempts) = (Vec::new(), JoinSet::new());
+    for read in READS {
+        let mut session = cluster.connect(old).await;
+        let statement = session.prepare(read).await.unwrap();
+        // The session now has the procedure, and opens no table to find it.
+        session.query("CALL tell()").await.unwrap();
+        readers.push((read, statement, session));
+    }
+
+    cluster.isolate(old);
+    for (id, (read, statement, mut session)) in (1..).zip(readers) {
+        attempts.spawn(async move {
+            session.query("BEGIN").await.expect("this needs no majority");
+            let write = format!("UPDATE IGNORE t SET n = (@v := v) WHERE id = {id}");
+            session.query(write).await.expect("nor does this");
+            // Once, and without a cursor.
+            let execution = [&statement.id.to_le_bytes()[..], &[0, 1, 0, 0, 0]].concat();
+            session.send_command(command::STMT_EXECUTE, &execution);
+            (read, session.read_packet().await.map(drop).map_err(|it| it.code()))
+        });
     }
     let mut answers = attempts.join_all().await;
     answers.retain(|(_, heard)| ![Err(None), Err(Some(1205))].contains(heard));

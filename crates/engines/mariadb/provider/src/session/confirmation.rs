@@ -73,12 +73,25 @@ pub(super) fn before_statement(provider: &ProviderState, thread: &Thread) -> Res
     let may_run = open_round(thread).is_some()
         && !thread.is_in_program()
         && (with(thread, |local| local.request.is_constant) || only_writes());
-    if may_run { Ok(()) } else { confirm_late(provider, thread) }
+    let verdict = if may_run { Ok(()) } else { confirm_late(provider, thread) };
+    if verdict.is_err() && !thread.is_in_text_request() && thread.prepared_statement().is_some() {
+        with(thread, |local| local.request.unheeded = verdict.clone().err());
+    }
+    verdict
 }
 
-/// Such a request is about to tell of the rows after all, as by "0 rows". Its statement is over, so no `KILL` ends this wait.
-pub(super) fn before_answer(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
-    open_round(thread).map_or(Ok(()), |_| confirm_unless(provider, thread, || None))
+/// A part of an answer is about to leave. With `is_read` it tells of the rows after all, as by "0 rows". Its statement is then
+/// over, so no `KILL` ends this wait.
+pub(super) fn before_answer(
+    provider: &ProviderState,
+    thread: &Thread,
+    is_read: bool,
+) -> Result<(), ClientError> {
+    match with(thread, |local| local.request.unheeded.clone()) {
+        Some(failure) if thread.error() == 0 || !thread.sends_only_error() => Err(failure),
+        _ if is_read && open_round(thread).is_some() => confirm_unless(provider, thread, || None),
+        _ => Ok(()),
+    }
 }
 
 /// Waits for the round that the transaction has gone without so far, since no commit can stand in for it.

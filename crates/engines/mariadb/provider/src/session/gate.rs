@@ -64,10 +64,10 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     let is_read =
         thread.error() == 0 && (thread.is_in_prepare_request() || (sight != Sight::Nothing && !is_exempt()));
     let may_pass = || provider.order.is_chosen(rests_on) || is_exempt() || planted::is_on("no-gate");
-    let failure = match is_read.then(|| confirmation::before_answer(provider, thread)) {
-        Some(Err(failure)) if failure.code == NOT_PRIMARY => failure,
+    let failure = match confirmation::before_answer(provider, thread, is_read) {
+        Err(failure) if [NOT_PRIMARY, thread.error()].contains(&failure.code) => failure,
         // Any other error would deny a transaction that could still commit.
-        Some(Err(_)) => return false,
+        Err(_) => return false,
         _ if may_pass() || wait_until_chosen(provider, thread, rests_on) => return true,
         _ => provider.standing.not_primary(),
     };

@@ -104,6 +104,8 @@ struct Request {
     in_doubt: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
     refusal: Option<ClientError>,
+    /// Why its prepared statement could not be confirmed. One that opens no table runs all the same, and the gate drops its answer.
+    unheeded: Option<ClientError>,
 }
 
 thread_local! {
