@@ -4,8 +4,8 @@ DIR  ?= run/cluster
 PORT ?= 4400
 ENGINE ?= rowstore
 SIM_SEEDS ?= 100000
-# An end-to-end test runs up to eleven servers against real timers, so each gets four cores.
-TEST_THREADS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# An end-to-end test runs up to eleven servers against real timers, so each gets about three cores.
+TEST_THREADS ?= $(shell echo $$(( ($$(nproc) * 3 + 7) / 8 )))
 
 SYNOD := target/release/synod
 
