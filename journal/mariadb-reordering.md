@@ -115,3 +115,10 @@ These remain. The first was measured, and the others are only reasoned:
 ## What went wrong
 
 A whole sitting measured nothing but runners, because a check of the session's settings was wrong and no request was reordered. The tests now count the reordered requests.
+
+## One search
+
+At df44124e `bench/run --rows main` found **9,040** a second, at a p99 of 6.4 ms, while the host took 65 s in 166. Probes held 12,100, and the closed loop made 15,001.
+Full runs at 12,100, 11,500 and 10,500 were stopped after 7, 15 and 7 s, at p99s of 27, 78 and 29 ms.
+
+Just before, two runs of 55 s at 12,000 and 15,000 fell seconds behind, and made 10,257 and 14,137. The host took 516 and 238 s from them. In the five seconds of the first in which it took least, the backlog shrank by about 0.4 s a second.

@@ -94,3 +94,15 @@ So a store relays only if it has 16 cores. That limit is a guess between the two
 | `wal_init_zero = off`, and batches 600 µs apart | The host took too much to tell |
 
 **The round of a commit is no shorter than it was.** Under load it takes 1.9 ms, of which a sync is 0.4 and the store's pipeline sees 1.4. The rest is a chain of ten wake-ups, which is the next thing to trace.
+
+## One search
+
+At df44124e `bench/run --rows main` found only **2,540** a second, on a quiet host. Probes held 9,970, and the closed loop made 16,065 on 64 connections, at a p99 of 9.4 ms.
+
+| Full run at | 9,970 | 9,490 | 8,610 | 7,440 | 6,120 | 4,790 | 3,580 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Stopped after, s | 18 | 15 | 28 | 15 | 4 | 5 | 15 |
+| p50, ms | 3.2 | 3.3 | 3.0 | 3.2 | 6.3 | 6.0 | 4.8 |
+| p99, ms | 20 | 30 | 17 | 16 | 29 | 21 | 14 |
+
+So the high rates are lost to the tail, and the search then descends through those at which the median doubles.
