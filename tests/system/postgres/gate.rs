@@ -202,3 +202,50 @@ async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
     assert_all_held(sessions.iter().zip(held).chain([unconfirmed])).await;
     assert!(sessions.iter().all(|session| session.unasked.lock().is_empty()), "a notice has got out");
 }
+
+#[tokio::test]
+async fn no_policy_rule_partition_or_cursor_opens_the_gate() {
+    const MORE: &str = "
+        CREATE TABLE guarded (id int PRIMARY KEY, n int); INSERT INTO guarded VALUES (1, 0), (2, 0);
+        ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY opened ON guarded USING ((SELECT n FROM t WHERE id = 1) = 7);
+        CREATE TABLE ruled (id int PRIMARY KEY, n int); INSERT INTO ruled VALUES (1, 0);
+        CREATE RULE tell AS ON UPDATE TO ruled DO ALSO SELECT n FROM t WHERE id = 1;
+        CREATE TABLE parted (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1, 0), (2, 0);
+        CREATE TABLE serials (id int PRIMARY KEY, n serial, m int GENERATED ALWAYS AS IDENTITY);
+        INSERT INTO serials VALUES (1), (2)";
+    let held = [
+        "SELECT n FROM guarded WHERE id = 1",
+        "UPDATE guarded SET n = 1 WHERE id = 2 RETURNING n",
+        "UPDATE ruled SET n = 1 WHERE id = 1",
+        "SELECT n FROM parted WHERE id = 1",
+        "UPDATE parted SET n = n + 1 WHERE id = 1 RETURNING n",
+        "UPDATE part SET n = n + 1 WHERE id = 2 RETURNING n",
+        "UPDATE serials SET n = DEFAULT WHERE id = 1 RETURNING n",
+        "UPDATE serials SET m = DEFAULT WHERE id = 2 RETURNING m",
+        "DECLARE c CURSOR FOR SELECT n FROM t WHERE id = 1; FETCH c",
+        "DECLARE c CURSOR FOR SELECT FROM t WHERE id = 2 FOR UPDATE; MOVE c; UPDATE t SET n = n WHERE CURRENT OF c RETURNING n",
+        "PREPARE p AS UPDATE t SET n = n WHERE id = 3 RETURNING n; EXECUTE p",
+        "SAVEPOINT p; UPDATE t SET n = 0 WHERE id = 4; ROLLBACK TO p; UPDATE t SET n = n WHERE id = 4 RETURNING n",
+        "DELETE FROM t WHERE id = 5 RETURNING n",
+        "WITH w AS (UPDATE t SET n = n WHERE id = 6 RETURNING n) TABLE w",
+        "UPDATE t SET n = other.n FROM t other WHERE t.id = 20 AND other.id = 1 RETURNING t.n",
+    ];
+    let cluster = start_quiet().await;
+    for sql in
+        [TABLES, MORE, "ALTER SEQUENCE serials_n_seq RESTART; ALTER TABLE serials ALTER m RESTART", SKIP_XIDS]
+    {
+        Session::on_primary(&cluster).await.run(sql).await;
+    }
+    let primary = cluster.primary().await;
+    let sessions = join_all(held.map(|_| confirmed(&cluster, primary))).await;
+    let writer = confirmed(&cluster, primary).await;
+    let writer_pid = writer
+        .run("UPDATE t SET n = 7 WHERE id <= 6; UPDATE parted SET n = 7; SELECT pg_backend_pid()")
+        .await;
+
+    cluster.freeze(store(primary));
+    commit_unchosen(writer, &writer_pid).await;
+    assert_all_held(sessions.iter().zip(held)).await;
+}
