@@ -9,3 +9,5 @@ that opens the file later hears nothing. The server's next checkpoint could then
 Rebuilding the member would close that gap too, but one failing disk array could then retire every member's rows.
 
 The test, in `postgres::damage`, puts a pipe among the files, since a pipe cannot be synced. Without the fix the member ran on.
+
+**A second reading** found that a file which could not be opened counted as a failed sync. So a store that was short of descriptors for a moment would have exited. That is a warning again, and its test uses a link that the store does not follow.

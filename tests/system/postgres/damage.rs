@@ -9,7 +9,7 @@ use synod_postgres_shared::written;
 
 use super::payments::Payments;
 use super::support::{
-    Failure, Session, data_directory, read_everywhere, setup, sql_address, start, start_with,
+    Failure, LONG_LEASE, Session, data_directory, read_everywhere, setup, sql_address, start, start_with,
 };
 use crate::support::{Cluster, run, store, wait_until};
 
@@ -165,6 +165,19 @@ async fn a_sync_that_fails_for_the_census_stops_the_server() {
     })
     .await;
     cluster.wait_for_output(store(member), "could not be synced").await;
+}
+
+/// That loses no write. It happens to a store that is short of descriptors.
+#[tokio::test]
+async fn a_file_that_the_census_cannot_open_stops_nothing() {
+    let cluster = start_with(setup().set(LONG_LEASE), "").await;
+    let primary = cluster.primary().await;
+    // The store follows no link, and the server never looks at this one.
+    std::os::unix::fs::symlink("nowhere", data_directory(&cluster, primary).join("global/99999")).unwrap();
+    let admin = Session::of_admin(&cluster, sql_address(&cluster, primary)).await;
+    admin.run("CHECKPOINT").await;
+    cluster.wait_for_output(store(primary), "cannot count PostgreSQL's files").await;
+    admin.run("CHECKPOINT").await;
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use synod_postgres_shared::written::{self, Written};
@@ -89,10 +90,7 @@ impl Census {
         }
         // Recovery from an earlier checkpoint would blank pages of `pg_xact` before it filled them again.
         unsynced.extend(control.map(|_| "global/pg_control"));
-        synod_runtime::side_by_side(&Vec::from_iter(unsynced), |path| {
-            self.data.file(path, File::options().read(true))?.map_or(Ok(()), |file| file.sync_all())
-        })
-        .map_err(Error::Unsynced)?;
+        self.sync(&Vec::from_iter(unsynced))?;
         // This comes after the counting, so that damage in between is not taken over as the truth.
         let mut losses = Vec::new();
         for (path, before) in self.files.iter().filter(|(path, _)| !shrunk_before.contains(*path)) {
@@ -141,6 +139,23 @@ impl Census {
             budget = budget.saturating_sub(due.len() + 1);
         }
         Ok(())
+    }
+
+    /// Only a failed sync can have lost a write, so it is told apart from a file that could not be opened.
+    fn sync(&self, paths: &[&str]) -> Result<(), Error> {
+        let failed_sync = OnceLock::new();
+        let opened = synod_runtime::side_by_side(paths, |path| {
+            if let Some(file) = self.data.file(path, File::options().read(true))?
+                && let Err(error) = file.sync_all()
+            {
+                failed_sync.get_or_init(|| error);
+            }
+            Ok(())
+        });
+        match failed_sync.into_inner() {
+            Some(error) => Err(Error::Unsynced(error)),
+            None => Ok(opened?),
+        }
     }
 
     /// Reads what the server has shrunk so far. If it has voided the census, a new one begins.
