@@ -2560,7 +2560,7 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
 ## Blank pages and strong reads on PostgreSQL
 
 - **`postgres::damage::the_comparison_passes_over_payments_...`** puts an earlier version of page 3 back, where it used to blank that page. A blank page now stops its server before the comparison can name it,
-  and has a test of its own. The assertions are the same. *Check: pending*
+  and has a test of its own. The assertions are the same. *Check: as strict.* A page that differs in one row is harder to notice than a blank one.
 - **The general tests' bridge to PostgreSQL** logs in with `synod.strong_reads=on` when a test asks for strong reads. It used to ask the primary for its position and call `synod_wait()` before each request,
   so those tests now check the engine and not the bridge. *Check: pending*
 - **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*
@@ -2575,3 +2575,12 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
 ## Reordering and `ROW_COUNT()`
 
 - **`a_reordered_request_is_answered_as_it_came`** has one more update in its request with a trigger. The statement before the trigger's [may no longer move](bugs/mariadb-reordering-could-be-told.md), so without it nothing would be reordered. The assertions are the same. *Check: pending*
+  so those tests now check the engine and not the bridge. *Check: stricter.* `read_everywhere` still covers `synod_wait()` with a position from the primary.
+- **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: stricter.*
+- **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: stricter.*
+- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: pending*
+- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: pending*
+- **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
+  A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: as strict.* Each exception depends on a flag or a name that only PostgreSQL has, and these tests did not run there before.
+- **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: as strict.* It asserts that the folder is gone.
+- **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: pending*

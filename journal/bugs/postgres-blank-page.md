@@ -25,3 +25,6 @@ PostgreSQL 18 can read through `io_uring`, which the library cannot see, so that
 **What is left.** A page that is blanked before it has been counted, and an old version of a page, are still found only by the comparison.
 
 The test is in `postgres::damage`. It also reads the holes of a hash index, which must raise no alarm.
+
+**A second reading** looked for a false alarm, and found none. For four minutes, sessions truncated tables by vacuum and in place, filled hash indexes and unlogged tables, extended one table in parallel, and copied databases in both ways.
+Each member read all its files past the buffers meanwhile, and made a checkpoint about every second. All stores were killed at once eight times, and a single one four times. The reuse of a file's number was only reasoned about.
