@@ -146,3 +146,9 @@ We expected about 6,000, since an earlier build had held that for 12 s on 32 con
 
 In the same searches, closed loops of 2 s on 32 connections made 9,160 and 7,701 a second, at a p99 of 9.3 and 12.6 ms. So the number of connections is the first suspect, but the cause was not traced.
 [A later entry](postgres-tail.md) traces it.
+
+## A second reading of the gate
+
+It found no unchosen answer, and no stale one that the manual does not name. Fifteen more statements are held in `postgres::gate`: through policies, rules, partitions, cursors, savepoints and defaults.
+Under freezes and kills, every value that a keyed read or a keyed `UPDATE ... RETURNING` gave was in the final history. [Those runs](postgres-strong-reads.md#a-second-reading) also read from deposed primaries.
+A transaction that wrote before its primary was deposed can now get a stale row even at its first read. It cannot commit.

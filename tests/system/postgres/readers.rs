@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::support::{Frozen, LONG_LEASE, Session, setup, sql_address, start_with};
+use super::support::{Failure, Frozen, LONG_LEASE, Session, setup, sql_address, start_with};
 use crate::support::{Cluster, DATABASE, PASSWORD, PATIENCE, USER, eventually, run, wait_until};
 
 /// How long a stale answer gets to come.
@@ -21,11 +21,22 @@ async fn reader_on(cluster: &Cluster, member: u8) -> Session {
     .await
 }
 
+async fn freeze_replay(admin: &Session) -> Frozen {
+    Frozen::new(&admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await).unwrap()
+}
+
+async fn wake_soon(replay: Frozen) {
+    tokio::time::sleep(TIME_TO_ESCAPE).await;
+    drop(replay);
+}
+
 #[tokio::test]
 async fn readers_are_spread_over_the_replicas_and_never_get_a_stale_answer() {
     let cluster = start_with(setup().set(LONG_LEASE).proxied(), "").await;
     let writer = Session::on_primary(&cluster).await;
     writer.run("CREATE TABLE t AS SELECT 0 n").await;
+    let owner = Session::of_admin(&cluster, cluster.ports.router()).await;
+    owner.run("CREATE USER clerk").await;
     let mut readers = BTreeMap::new();
     for member in cluster.others(cluster.primary().await) {
         readers.insert(member, reader_on(&cluster, member).await);
@@ -35,14 +46,16 @@ async fn readers_are_spread_over_the_replicas_and_never_get_a_stale_answer() {
         // A pool does this between two of its users.
         reader.run("DISCARD ALL").await;
         let admin = Session::of_admin(&cluster, sql_address(&cluster, member)).await;
-        let replay =
-            Frozen::new(&admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await);
+        let replay = freeze_replay(&admin).await;
         writer.run(&format!("UPDATE t SET n = {member}")).await;
-        let (read, ()) = tokio::join!(reader.run("TABLE t"), async {
-            tokio::time::sleep(TIME_TO_ESCAPE).await;
-            drop(replay);
-        });
+        let password = format!("secret {member}");
+        owner.run(&format!("ALTER USER clerk PASSWORD '{password}'")).await;
+        // One of the two logins goes to this member.
+        let log_in = async || Session::open_as(cluster.ports.reader(), "clerk", &password).await.err();
+        let (read, first, second, ()) =
+            tokio::join!(reader.run("TABLE t"), log_in(), log_in(), wake_soon(replay));
         assert_eq!(read, member.to_string());
+        assert_eq!([first, second], [None, None]);
 
         // Each time, the port's next member is another.
         for _ in 0..2 {
@@ -76,4 +89,48 @@ async fn readers_are_spread_over_the_replicas_and_never_get_a_stale_answer() {
         .await
         .unwrap()
         .expect_err("no majority has confirmed this read");
+}
+
+#[tokio::test]
+async fn a_strong_reader_and_replay_do_not_wait_for_each_other() {
+    let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
+    let writer = Session::of_admin(&cluster, cluster.ports.router()).await;
+    writer.run("CREATE TABLE t AS SELECT 0 n; GRANT SELECT ON t TO PUBLIC").await;
+    writer.run("CREATE DATABASE other").await;
+    let address = sql_address(&cluster, cluster.others(cluster.primary().await)[0]);
+    let admin = Session::of_admin(&cluster, address).await;
+    let mut login = tokio_postgres::Config::new();
+    login.user(USER).password(PASSWORD).dbname(DATABASE).options("-c synod.strong_reads=on");
+
+    // Replay needs a word from every session for this, even from one that is logging in.
+    let replay = freeze_replay(&admin).await;
+    writer.run("DROP DATABASE other").await;
+    let reader = tokio::join!(Session::open_with(address, &login), wake_soon(replay)).0.unwrap();
+
+    // In the extended protocol, a stock server keeps the first query's snapshot until the second arrives.
+    reader.run("BEGIN").await;
+    reader.client.query_one("TABLE t LIMIT 1", &[]).await.unwrap();
+    writer.run("UPDATE t SET n = 1").await;
+    writer.run("VACUUM (TRUNCATE false) t").await;
+    assert_eq!(reader.run("TABLE t; COMMIT").await, "1");
+
+    // Replay must be able to end a wait whose lock is in its way.
+    let waiter = Session::open(address).await.unwrap();
+    waiter.run("BEGIN; TABLE t").await;
+    writer.run("ALTER TABLE t ALTER n SET NOT NULL").await;
+    let position = writer.run("SELECT synod_last_commit()").await;
+    match waiter.try_run(&format!("SELECT synod_wait({position}, 30000)")).await.unwrap_err() {
+        Failure::Error(code, _) => assert!(["40001", "40P01"].contains(&&*code), "{code}"),
+        // It was ended before its wait began.
+        Failure::Silence => {}
+    }
+
+    for (n, end) in [(1, "COMMIT"), (2, "ROLLBACK AND CHAIN")] {
+        reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await;
+        let replay = freeze_replay(&admin).await;
+        writer.run("UPDATE t SET n = n + 1").await;
+        assert_eq!(reader.run("TABLE t").await, n.to_string());
+        let sql = format!("{end}; TABLE t");
+        assert_eq!(tokio::join!(reader.run(&sql), wake_soon(replay)).0, (n + 1).to_string());
+    }
 }

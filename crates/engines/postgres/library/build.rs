@@ -29,6 +29,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ProcessUtility_hook standard_ProcessUtility TransactionStmt CreatedbStmt DefElem ExecutorEnd_hook standard_ExecutorEnd \
     MyProcPort RmgrTable ParseCommitRecord XLOG_XACT_OPMASK XLOG_XACT_COMMIT XLOG_XACT_COMMIT_PREPARED \
     ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
+    GetPortalByName PortalDrop MaxBackends \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet xactGetCommittedInvalidationMessages \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTable ModifyTableState HeapTupleTableSlot \

@@ -14,7 +14,7 @@ use std::time::Duration;
 use synod_postgres_shared::{Answer, Bell, Call, Inheritance, Lsn, Mapping, Memory};
 use synod_types::codec;
 
-use crate::ffi::{process, server};
+use crate::ffi::{process, server, snapshot};
 use crate::refusal::{Refusal, SqlState};
 
 /// How long a wait goes on before it checks that the store is alive.
@@ -157,13 +157,16 @@ fn try_call(call: Call) -> io::Result<Option<Answer>> {
     let mut stream = connect(Inheritance::CALL_SOCKET)?;
     stream.write_all(&codec::encode(&call))?;
     stream.shutdown(Shutdown::Write)?;
-    let mut answer = Vec::new();
-    while let Err(error) = stream.read_to_end(&mut answer) {
-        if !is_worth_retrying(&error) {
-            return Err(error);
-        }
-        if server::has_interrupt() {
-            return Ok(None);
+    let (mut answer, mut part) = (Vec::new(), [0; 64]);
+    // `read_to_end` would begin its wait anew after each signal, and replay sends one every 5 ms until its cancel has worked.
+    loop {
+        // A replica's session may be waiting for replay here. If it kept its snapshot, replay would wait for it and then cancel it.
+        match snapshot::release_during(|| stream.read(&mut part)) {
+            Ok(0) => break,
+            Ok(length) => answer.extend(&part[..length]),
+            Err(error) if !is_worth_retrying(&error) => return Err(error),
+            Err(_) if server::has_interrupt() => return Ok(None),
+            Err(_) => {}
         }
     }
     codec::decode(&answer).map(Some).map_err(|_| ErrorKind::UnexpectedEof.into())

@@ -10,15 +10,44 @@ pub fn shows(xid: u32) -> bool {
     unsafe { !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot()) }
 }
 
-/// Runs `wait`. On a standby, replay does not wait for the session meanwhile, provided that nothing will read from its snapshot.
+/// Runs a short `wait`. On a standby, replay does not wait for the session meanwhile, provided that nothing will read from its snapshot.
 pub fn release_during<T>(wait: impl FnOnce() -> T) -> T {
     if !server::is_in_recovery() || !is_unused() {
         return wait();
     }
-    // SAFETY: a process may clear its own `xmin` at any time. The lock is taken again as it was, and if `wait` raises an error,
-    // the end of the transaction finds none to release, which is allowed.
+    released(wait)
+}
+
+/// Runs a short `wait` between two statements on a standby. Replay that has met the snapshot of the first would go on waiting until the
+/// transaction ends. It does not meanwhile, provided that the transaction has no snapshot left.
+pub fn let_replay_pass<T>(wait: impl FnOnce() -> T) -> T {
+    // SAFETY: it is the process's own variable.
+    if server::is_in_transaction() && unsafe { (*pg::MyProc).xmin } == 0 { released(wait) } else { wait() }
+}
+
+/// Closes the unnamed portal if it has sent its last row. The server would keep its snapshot and its pages until the next
+/// statement. Can raise an error.
+pub fn close_finished_query() {
+    // SAFETY: a portal that is found is alive. The server drops it with the same call when a client asks for that.
+    unsafe {
+        let portal = pg::GetPortalByName(c"".as_ptr());
+        if server::is_in_transaction()
+            && portal.as_ref().is_some_and(|it| it.atEnd && !it.queryDesc.is_null())
+        {
+            pg::PortalDrop(portal, false);
+            pg::InvalidateCatalogSnapshot();
+        }
+    }
+}
+
+fn released<T>(wait: impl FnOnce() -> T) -> T {
+    // SAFETY: a process may clear its own `xmin` at any time. The lock is taken again as it was.
     unsafe {
         (*pg::MyProc).xmin = 0;
+        // If replay waits for a table, it has to see this transaction in order to end it. Its process comes after all sessions.
+        if (pg::MaxBackends as usize..(*pg::ProcGlobal).allProcCount as usize).any(server::waits_for_lock) {
+            return wait();
+        }
         // Replay may have found the snapshot already. It then waits for the lock on the transaction's virtual ID.
         let id =
             pg::VirtualTransactionId { localTransactionId: (*pg::MyProc).fpLocalTransactionId, ..zeroed() };

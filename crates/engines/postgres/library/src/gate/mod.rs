@@ -71,6 +71,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
             basis::end_request();
             session::strong_reads::before_request();
         }
+        b'C' => session::strong_reads::before_statement(),
         b'E' => {
             visibility::end_commit();
             // The statement that has failed does not come to its end.

@@ -30,7 +30,7 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
     let id = id.ok_or_else(|| {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
-    let Answer::Outcome(outcome) = ask(Call::Outcome { id, asker: server::ordinary_user() })? else {
+    let Answer::Outcome(outcome) = store::call(Call::Outcome { id, asker: server::ordinary_user() })? else {
         unreachable!("the store answers what it is asked")
     };
     if outcome == Outcome::Committed {
@@ -95,13 +95,8 @@ fn is_on_primary() -> Result<bool, Refusal> {
 }
 
 fn position_from(call: Call) -> Result<Position, Refusal> {
-    match ask(call)? {
+    match store::call(call)? {
         Answer::Position(position) => Ok(position),
         Answer::Outcome(_) => unreachable!("the store answers what it is asked"),
     }
-}
-
-/// A replica's session may be waiting for replay here. If it kept its snapshot, replay would wait for it and then cancel it.
-fn ask(call: Call) -> Result<Answer, Refusal> {
-    snapshot::release_during(|| store::call(call))
 }

@@ -57,7 +57,11 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
 
 /// Whether the bytes that have come begin with the router's request for strong reads, which the server must not see.
 pub fn take_mark(first: u8) -> bool {
-    !HAS_RECEIVED.get() && first == probe::STRONG_READS && !IS_FROM_READER_PORT.replace(true)
+    let is_mark = !HAS_RECEIVED.get() && first == probe::STRONG_READS && !IS_FROM_READER_PORT.replace(true);
+    if is_mark {
+        strong_reads::before_login();
+    }
+    is_mark
 }
 
 /// Bytes have come from the client, and the server has not seen them yet.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use synod_postgres_shared::Door;
 
 use super::DOOR;
-use crate::ffi::{process, server};
+use crate::ffi::{process, server, snapshot};
 use crate::store::{self, Confirmation};
 
 /// A session is ended if it has waited for this long. Its client can then try another member.
@@ -25,7 +25,8 @@ struct Arrival {
 
 thread_local! {
     static UNREAD: Cell<Option<Arrival>> = const { Cell::new(None) };
-    static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
+    /// The first request may come together with the password. And more may follow a `COMMIT` that ends a lasting snapshot.
+    static HAS_UNCONFIRMED_BYTES: Cell<bool> = const { Cell::new(true) };
 }
 
 impl Arrival {
@@ -54,18 +55,51 @@ pub fn are_on() -> bool {
     matches!(DOOR.get(), Some(Door::Replica(_))) && server::wants_strong_reads()
 }
 
-/// The server is ready for a request. The first may have come together with the password.
+/// The router has asked for them, and the server has not looked up the client's role, password or database yet.
+pub fn before_login() {
+    if matches!(store::memory().door(), Door::Replica(_)) {
+        // Replay does not know of this process yet, and so cannot be waiting for it.
+        catch_up(|| {});
+    }
+}
+
+/// The server is ready for a request. Can raise an error.
 pub fn before_request() {
-    if are_on() && !HAS_BEGUN.replace(true) {
-        let login = Arrival::of(0);
-        while login.is_confirmed() == Some(false) {}
+    if are_on() {
+        snapshot::close_finished_query();
+    }
+    before_statement();
+}
+
+/// The server may go on to a statement that it has read already. Can raise an error.
+pub fn before_statement() {
+    if HAS_UNCONFIRMED_BYTES.get() && are_on() && !server::has_lasting_snapshot() {
+        // Replay drops a database only once every session has handled a signal.
+        catch_up(server::handle_interrupts);
+        server::handle_interrupts();
+        HAS_UNCONFIRMED_BYTES.set(false);
+    }
+}
+
+/// Returns once the replica shows every commit so far, or the session has been told to end.
+fn catch_up(meanwhile: impl Fn()) {
+    let now = Arrival::of(0);
+    while now.is_confirmed() == Some(false) {
+        meanwhile();
     }
 }
 
 /// Has the server `read` at most so many of the bytes that are `in_socket`. Gives `None` if it must ask again.
 pub fn receive(in_socket: impl FnOnce() -> usize, read: impl FnOnce(usize) -> isize) -> Option<isize> {
+    // The transaction shows no later commit anyway, and replay may be waiting for its end.
+    if server::has_lasting_snapshot() {
+        UNREAD.set(None);
+        HAS_UNCONFIRMED_BYTES.set(true);
+        return Some(read(usize::MAX));
+    }
     let mut unread = UNREAD.get().filter(|it| it.bytes > 0).unwrap_or_else(|| Arrival::of(in_socket()));
-    let read = (unread.is_confirmed() == Some(true)).then(|| read(unread.bytes));
+    let is_confirmed = snapshot::let_replay_pass(|| unread.is_confirmed());
+    let read = (is_confirmed == Some(true)).then(|| read(unread.bytes));
     unread.bytes -= read.unwrap_or(0).max(0) as usize;
     UNREAD.set(Some(unread));
     read
