@@ -95,7 +95,8 @@ fn prove_footprints(sql: &mut Sql) -> Result<(), String> {
         sql.query(statement).map_err(|error| error.to_string())?;
         Ok::<_, String>(READ.with_borrow(|it| it.parts().unwrap_or_default().to_vec()))
     };
-    run("BEGIN")?;
+    // In the mode `ORACLE`, a `BEGIN` opens a block.
+    run("START TRANSACTION")?;
     run("INSERT INTO mysql.wsrep_cluster VALUES ('probe', 0, 0, 0, 0)")?;
     let conditions = ["cluster_uuid = 'probe'", "cluster_uuid = 'absent'", "view_id = 0"];
     let read = conditions.map(|it| run(&format!("SELECT * FROM mysql.wsrep_cluster WHERE {it}")));
