@@ -2584,3 +2584,10 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: as strict.* Each exception depends on a flag or a name that only PostgreSQL has, and these tests did not run there before.
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: as strict.* It asserts that the folder is gone.
 - **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: pending*
+
+## A page that fails its checksum on PostgreSQL
+
+- **`a_page_that_fails_its_checksum_...`** once got the right sum where it expects silence. It now takes its table from `table_at_rest`, like its neighbours: 10,000 rows in place of 1,000, frozen, and with autovacuum off. The fault and the assertions are the same, but that the rows are also counted.
+  The old table had never been read. A first read on the primary after the checkpoint, as by autovacuum, puts whole pages in the WAL, and the restarted replica writes those over the damage.
+  With such a read added, the old test failed in just that way, and the new one passed. We do not know which reader came in the original failure.
+  One race is left, which we have not seen: if the test is held up until the scrub has found the page, its session opens after the rebuild. *Check: pending*
