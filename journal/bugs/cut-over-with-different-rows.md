@@ -19,3 +19,11 @@ The comparison is repeated until that count stands still, and the old server is 
 - **`ALTER EVENT` and `CREATE ROLE` made the follower the definer or the administrator,** and the cut-over then refused. The event's own sender is now written into the statement.
 
 **Tests.** All are in `mariadb::server::following`: `a_comparison_outlasts_...`, `a_schema_change_that_failed_...`, `a_server_that_leaves_...` and `all_kinds_of_changes_...`.
+
+## Found in a later reading
+
+- **That list missed [changes that were taken over](../taking-over-schema-changes.md).** A successor whose own run failed still answered `committed`, so the follower passed over the change.
+  And a primary on which it alone had failed went on answering `void` after a successor had run it, so a follower could have sent it twice.
+  The successor now lists its failure, and a member that applies a change takes it off its list. Listing a failure only once its result is chosen would leave a moment, or a crash, in which the ID reads `committed`.
+  The test is `all_members_tell_a_follower_...`.
+- **`synod check` advised keeping an empty `secure_file_priv`,** as it does for any setting that an options file may change. An account with `FILE` could then have read a member's key. It now advises against that.

@@ -8,7 +8,7 @@ pub mod outcomes;
 pub mod parsing;
 mod power_cuts;
 mod private_state;
-mod provisional;
+pub mod provisional;
 mod takeover;
 
 use std::time::Duration;

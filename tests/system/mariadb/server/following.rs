@@ -8,7 +8,8 @@ use synod_mysql_protocol::client::{Connection, Options};
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 
-use crate::mariadb::{as_owner, ask, error_of};
+use crate::mariadb::schema::provisional::{position, status_of};
+use crate::mariadb::{as_owner, ask, error_of, mariadb};
 use crate::support::*;
 
 /// The application's account ignores `read_only`. A payment that is applied twice, or whose trigger fires again, leaves a trace.
@@ -29,9 +30,12 @@ async fn session_on(old: &OrdinaryServer) -> Connection {
 }
 
 async fn adopt(old: &OrdinaryServer, members: u8) -> Cluster {
+    adopt_with(old, mariadb(members)).await
+}
+
+async fn adopt_with(old: &OrdinaryServer, setup: Setup) -> Cluster {
     let backup = old.back_up("backup").await;
-    let setup = crate::mariadb::mariadb(members).options(&["--adopt", backup.to_str().unwrap(), "--follow"]);
-    let cluster = setup.create();
+    let cluster = setup.options(&["--adopt", backup.to_str().unwrap(), "--follow"]).create();
     cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
     cluster.wait_until_settled().await;
     cluster
@@ -316,6 +320,42 @@ async fn a_schema_change_that_failed_as_its_follower_died_is_sent_again() {
     }
 }
 
+/// The first change fails everywhere. A stray file fails the second on its primary alone. On a slow machine the primary may be
+/// lost earlier or later, and no successor runs the change.
+#[tokio::test]
+async fn all_members_tell_a_follower_what_became_of_a_change_that_was_taken_over() {
+    let old = old_server().await;
+    let cluster = adopt_with(&old, mariadb(3).proxied()).await;
+    for sql in ["DROP DATABASE made", "CREATE DATABASE made"] {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let stray = cluster.data(store(primary)).join("engine/made");
+        std::fs::write(&stray, "").unwrap();
+        let (mut follower, log) = (as_follower(&cluster).await, cluster.client(primary));
+        let before = position(&mut follower).await;
+        let id = ask(&mut follower, "SELECT synod_txn_id()").await;
+        let links = || cluster.others(primary).into_iter().map(|it| cluster.link(Link::Store(primary, it)));
+        links().for_each(|it| it.cut());
+        follower.send(sql);
+        follower.flush().await.unwrap();
+        wait_until("the change", async || log.status().await.is_ok_and(|it| it.chosen.0 > before)).await;
+        cluster.isolate(primary);
+        links().for_each(|it| it.heal());
+        cluster.primary_other_than(primary).await;
+        std::fs::remove_file(stray).unwrap();
+        cluster.heal();
+        cluster.wait_until_settled().await;
+        for member in cluster.members() {
+            let status = status_of(&cluster, member, &id).await;
+            let is_made = cluster.data(store(member)).join("engine/made").exists();
+            assert_eq!(
+                status,
+                if is_made { "committed" } else { "void" },
+                "{sql}, on {member} after {primary}"
+            );
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_comparison_outlasts_a_frozen_primary_and_misses_no_schema_change() {
     let old = old_server().await;
@@ -395,6 +435,7 @@ async fn a_check_names_the_settings_accounts_and_events_that_would_change() {
         "setting tx_isolation: it is `READ-COMMITTED`, and `REPEATABLE-READ` on a member; to keep it",
         "setting max_statement_time: it is `99.000000`, and `0.000000` on a member; that cannot be changed",
         "setting character_set_server",
+        "on a member; do not keep it, since an account with FILE",
         "account 'near'@'10.0.0.%': it is tied to a host",
         "account 'boss'@'%': it could bypass the log",
         "event d.sweep",

@@ -106,6 +106,9 @@ fn changed_settings(sql: &mut dyn Session, config: &Config) -> io::Result<Vec<St
         if may_matter && normal(&value) != normal(ours) {
             let advice = match settings::objection(&format!("{name}={value}")) {
                 Some(why) => format!("that cannot be changed, since {why}"),
+                None if name == "secure_file_priv" => {
+                    "do not keep it, since an account with FILE could read a member's key; move the files instead".into()
+                }
                 None => "to keep it, set it in `mariadb.options_file`".into(),
             };
             lines.push(format!("setting {name}: it is `{value}`, and `{ours}` on a member; {advice}"));

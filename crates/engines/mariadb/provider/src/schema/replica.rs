@@ -77,6 +77,7 @@ fn apply_change(
     users: &[u8],
 ) {
     wait_for_turn(provider, tip);
+    crate::session::lookup::forget_failure(provider, tip.id);
     builds::replica::prepare_for(provider, tip, events);
     let is_old = is_old(provider, tip);
     let overlay = UserOverlay::begin(provider, users, Some(statement_of(events)), is_old);
@@ -159,6 +160,9 @@ fn apply_change(
             provider.process.fail(Fault::Disk(why));
         }
         provider.process.fail(Fault::Diverged(why));
+    }
+    if provider.schema.takeover.is_running() && outcome.ending().is_void {
+        crate::session::lookup::note_failure(provider, tip.id);
     }
     recovery::finish(provider, tip, outcome);
     takeover::end(provider, tip);

@@ -65,11 +65,22 @@ pub fn note_failure(provider: &ProviderState, id: TxnId) {
     }
 }
 
+/// The member is about to apply the change with this ID. It may have seen that fail as the primary, before a successor ran it.
+pub fn forget_failure(provider: &ProviderState, id: TxnId) {
+    if provider.void_changes.lock().contains(&id) {
+        set_void(provider, id, false);
+    }
+}
+
 /// The member is about to pass over the change with this ID, whose epoch has ended without its result.
 pub fn note_void(provider: &ProviderState, id: TxnId) {
+    set_void(provider, id, true);
+}
+
+fn set_void(provider: &ProviderState, id: TxnId, is_void: bool) {
     let mut voids = VoidChanges(provider.void_changes.lock().clone());
     voids.0.retain(|it| *it != id);
-    voids.0.push(id);
+    voids.0.extend(is_void.then_some(id));
     if let Err(error) = voids.write(".".as_ref()) {
         provider.process.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
     }
