@@ -2562,24 +2562,11 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
 - **`postgres::damage::the_comparison_passes_over_payments_...`** puts an earlier version of page 3 back, where it used to blank that page. A blank page now stops its server before the comparison can name it,
   and has a test of its own. The assertions are the same. *Check: as strict.* A page that differs in one row is harder to notice than a blank one.
 - **The general tests' bridge to PostgreSQL** logs in with `synod.strong_reads=on` when a test asks for strong reads. It used to ask the primary for its position and call `synod_wait()` before each request,
-  so those tests now check the engine and not the bridge. *Check: pending*
-- **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: pending*
-- **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: pending*
-- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: as strict for every earlier seed,* since only `stop_and_start_twice` stops a core. The exception is a promise withdrawn, which the changelog gives. A script checks that a stop with a voter to spare keeps no token.
-- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: as strict.* Every model in `scripts/` and the tests has at most one rollback, and with more the steps are a superset.
-- **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
-  A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: pending*
-- **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: pending*
-- **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: pending*
-
-## Reordering and `ROW_COUNT()`
-
-- **`a_reordered_request_is_answered_as_it_came`** has one more update in its request with a trigger. The statement before the trigger's [may no longer move](bugs/mariadb-reordering-could-be-told.md), so without it nothing would be reordered. The assertions are the same. *Check: pending*
   so those tests now check the engine and not the bridge. *Check: stricter.* `read_everywhere` still covers `synod_wait()` with a position from the primary.
 - **The story of the idle primary that is deposed** has a second reader, which finds a row by its key, and a second `DELETE`. The first read and all waits are as before. *Check: stricter.*
 - **`postgres::gate`** has more statements that must be held: with a function that calls `nextval()`, with `RETURNING`, and after a write that nothing has confirmed. One more must be answered. Nothing was taken out. *Check: stricter.*
-- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: pending*
-- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: pending*
+- **The simulator's rule that no member waits after a mere restart** now excepts a disk that holds [tokens](orderly-reboots.md). Only the new seeds with an orderly stop make such a disk. *Check: as strict for every earlier seed,* since only `stop_and_start_twice` stops a core. The exception is a promise withdrawn, which the changelog gives. A script checks that a stop with a voter to spare keeps no token.
+- **The model** may take several snapshots of one disk, where it took one of each. With `--rollbacks 1`, as in every earlier model, the steps are the same. *Check: as strict.* Every model in `scripts/` and the tests has at most one rollback, and with more the steps are a superset.
 - **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: as strict.* Each exception depends on a flag or a name that only PostgreSQL has, and these tests did not run there before.
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: as strict.* It asserts that the folder is gone.
@@ -2591,3 +2578,24 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
   The old table had never been read. A first read on the primary after the checkpoint, as by autovacuum, puts whole pages in the WAL, and the restarted replica writes those over the damage.
   With such a read added, the old test failed in just that way, and the new one passed. We do not know which reader came in the original failure.
   One race is left, which we have not seen: if the test is held up until the scrub has found the page, its session opens after the rebuild. *Check: pending*
+- **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: stricter.*
+- **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: stricter.*
+
+## Reordering and `ROW_COUNT()`
+
+- **`a_reordered_request_is_answered_as_it_came`** has one more update in its request with a trigger. The statement before the trigger's [may no longer move](bugs/mariadb-reordering-could-be-told.md), so without it nothing would be reordered. The assertions are the same.
+  *Check: as strict.* It still demands that the request is reordered, and then meets the trigger and the duplicate.
+
+## Changes that had no entry, as far as 10434c0e
+
+These come from comparing the tests with this file since 9b856ab7. Their reviewer wrote none of them.
+
+- **`no_session_can_let_a_change_that_is_not_built_...`** sets a limit of an hour, where it had 60 s (a41065ff). *Check: stricter.* The test still does not tell 8 s from a minute.
+- **`a_statement_that_is_approved_at_its_start_...`** uses an account made in SQL (d2af5c20). *Check: stricter,* since it now reaches the server's own checks. `a_denied_statement_takes_effect_nowhere_...` still has a configured reader.
+- **Six tests of refusals** (`traps`, `audit`, `definitions`, `hostile`, `copies`, `software`) used a table without a key, which is now allowed. Each now adds something that still needs a key.
+  *Check: as strict.* The errors are the same, and `copies` adopts one more table.
+- **The fuzzer's seeds 1000000 to 1999999** make tables without a key (0bd2f354). *Check: as strict.* The seeds that CI runs send what they did.
+- **`an_answer_waits_only_for_the_writers_...`** holds one more read (0af81703), and **`a_reordered_request_keeps_its_id_...`** has an abort by a schema change (ee5fa53c). *Check: stricter.*
+- **`make sim` and `small_models_are_safe`** have orderly stops too. **`folder_on_disk`** fails in CI where it skipped. *Check: stricter.*
+- **The outside check's network** is 192.0.2.0/24. *Check: as strict.*
+- **`make test`** runs three tests for eight cores, where it ran two (7ff8f638). *Check: as strict.* Every limit must now hold on a busier machine.
