@@ -2599,3 +2599,10 @@ These come from comparing the tests with this file since 9b856ab7. Their reviewe
 - **`make sim` and `small_models_are_safe`** have orderly stops too. **`folder_on_disk`** fails in CI where it skipped. *Check: stricter.*
 - **The outside check's network** is 192.0.2.0/24. *Check: as strict.*
 - **`make test`** runs three tests for eight cores, where it ran two (7ff8f638). *Check: as strict.* Every limit must now hold on a busier machine.
+
+## A removed member dials a store that has just started
+
+`a_removed_member_is_refused_everywhere_...` waited for the restarted store's SQL port, and then dialled its other port, which opens later. On crowded cores that connection was refused.
+The test now waits for that port too. No assertion has changed.
+
+*Check: pending*

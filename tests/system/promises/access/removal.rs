@@ -39,6 +39,7 @@ async fn a_removed_member_is_refused_everywhere_even_after_its_number_is_used_ag
     withhold_revocations(&cluster, Identity::Member(MemberId::new(1)));
     cluster.restart(store(1)).await;
     let address = cluster.config(1).store.listen.to_string();
+    wait_until("the store's port", async || tokio::net::TcpStream::connect(&address).await.is_ok()).await;
     let mut recipient = dial(&former, &address, None, &StoreCall::Checkpoint, None).await.unwrap();
     // The first kind of request, "open", with no transfer to resume.
     recipient.sender.post(&(0u8, None::<u64>));
