@@ -8,6 +8,7 @@ mod debt;
 mod freshness;
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 
 use synod_postgres_shared::Lsn;
 
@@ -27,10 +28,19 @@ const PROBE: u8 = b'?';
 thread_local! {
     /// Each message is its kind, its length and its body. The buffer is taken out while it is worked on. So the signal
     /// handler that reports a crash finds none, and its message is dropped, as in a stock server that is busy sending.
-    static HELD: Cell<Option<Vec<u8>>> = const { Cell::new(Some(Vec::new())) };
+    /// It has no destructor, since that handler can still run after `exit` has called those.
+    static HELD: ManuallyDrop<Cell<Option<Vec<u8>>>> = const { ManuallyDrop::new(Cell::new(Some(Vec::new()))) };
     static DEBT: Cell<Debt> = const { Cell::new(Debt::NONE) };
     static IS_PASSING: Cell<bool> = const { Cell::new(false) };
     static HAS_SEEN_PROBE: Cell<bool> = const { Cell::new(false) };
+}
+
+fn take_held() -> Option<Vec<u8>> {
+    HELD.with(|it| it.take())
+}
+
+fn set_held(held: Option<Vec<u8>>) {
+    HELD.with(|it| it.set(held));
 }
 
 /// Has the server send a message, and fails unless that arrives here. Another extension could have taken the gate's place.
@@ -79,16 +89,16 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
         }
         _ => {}
     }
-    let Some(mut held) = HELD.take() else { return Status::OK };
+    let Some(mut held) = take_held() else { return Status::OK };
     DEBT.set(DEBT.get().after_message(kind, body));
     if held.len() + body.len() > MOST_HELD_BYTES && may_wait() {
-        HELD.set(Some(held));
+        set_held(Some(held));
         return release(|| socket::put(kind, body));
     }
     held.push(kind);
     held.extend(body.len().to_ne_bytes());
     held.extend_from_slice(body);
-    HELD.set(Some(held));
+    set_held(Some(held));
     Status::OK
 }
 
@@ -98,12 +108,12 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
         return Status::OK;
     }
     turns::give_back();
-    let Some(held) = HELD.take() else { return Status::OK };
+    let Some(held) = take_held() else { return Status::OK };
     // A client that goes away can end the process from inside the socket's functions.
-    let mut held = std::mem::ManuallyDrop::new(held);
+    let mut held = ManuallyDrop::new(held);
     if !may_answer() {
         held.clear();
-        HELD.set(Some(std::mem::take(&mut held)));
+        set_held(Some(std::mem::take(&mut held)));
         process::terminate(std::process::id());
         return Status::FAILED;
     }
@@ -117,7 +127,7 @@ pub fn release(next: impl FnOnce() -> Status) -> Status {
     status = status.and(next());
     session::after_answering();
     held.clear();
-    HELD.set(Some(std::mem::take(&mut held)));
+    set_held(Some(std::mem::take(&mut held)));
     status
 }
 
@@ -155,14 +165,14 @@ fn may_answer() -> bool {
 
 /// Whether any message is held.
 pub fn holds_messages() -> bool {
-    let held = HELD.take();
+    let held = take_held();
     let holds_any = held.as_ref().is_some_and(|held| !held.is_empty());
-    HELD.set(held);
+    set_held(held);
     holds_any
 }
 
 /// The server has jumped out of whatever it was doing, which may have been a release.
 pub fn recover_from_error() {
     IS_PASSING.set(false);
-    HELD.set(Some(HELD.take().unwrap_or_default()));
+    set_held(Some(take_held().unwrap_or_default()));
 }
