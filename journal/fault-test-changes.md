@@ -2606,3 +2606,8 @@ These come from comparing the tests with this file since 9b856ab7. Their reviewe
 The test now waits for that port too. No assertion has changed.
 
 *Check: pending*
+## A frozen checkpointer on PostgreSQL
+
+- **`the_stores_sessions_give_way_...`** now waits for the first scrub before it freezes the checkpointer. The fault, the statements and the assertions are the same.
+  It failed in 1 of 26 crowded runs. The stacks showed that the checkpointer was frozen while it synced the record of the promotion's checkpoint, and that `CREATE DATABASE` waited for its lock on the WAL.
+  No server can write in that state. The scrub waits for a later checkpoint, so the checkpointer is idle after it. `postgres::gate` shares that wait, unchanged. *Check: pending*

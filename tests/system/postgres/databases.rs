@@ -1,6 +1,6 @@
 //! The store's own sessions stand in nobody's way, and need no particular database.
 
-use super::support::{Frozen, Session, sql_address, start_with};
+use super::support::{Frozen, Session, sql_address, start_with, wait_for_first_scrub};
 use crate::support::{Cluster, PASSWORD, wait_until};
 
 #[tokio::test]
@@ -12,6 +12,8 @@ async fn the_stores_sessions_give_way_to_whoever_copies_renames_or_drops_their_d
     let back_up =
         async || cluster.synod(&format!("backup create --to {}/archive", cluster.folder)).await.ok();
 
+    // Until then the checkpointer is at work, and might be frozen with a lock that every write needs.
+    wait_for_first_scrub(&cluster).await;
     // A backup begins with a checkpoint, which can take minutes.
     let checkpointer =
         admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'").await;

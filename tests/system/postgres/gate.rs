@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use super::support::{LONG_LEASE, Session, setup, start_with};
+use super::support::{LONG_LEASE, Session, setup, start_with, wait_for_first_scrub};
 use crate::support::{Cluster, PATIENCE, store, wait_until};
 
 /// How long a wrong answer gets to come.
@@ -29,10 +29,7 @@ const SKIP_XIDS: &str =
 /// that would stop every write before it reached the gate.
 async fn start_quiet() -> Cluster {
     let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
-    wait_until("the primary's first scrub", async || {
-        cluster.metric(store(cluster.primary().await), "synod_store_scrubs_total").await > 0.0
-    })
-    .await;
+    wait_for_first_scrub(&cluster).await;
     cluster
 }
 

@@ -36,6 +36,13 @@ pub async fn start_with(setup: Setup, options: &str) -> Cluster {
     cluster
 }
 
+pub async fn wait_for_first_scrub(cluster: &Cluster) {
+    wait_until("the primary's first scrub", async || {
+        cluster.metric(store(cluster.primary().await), "synod_store_scrubs_total").await > 0.0
+    })
+    .await;
+}
+
 pub fn create_with(setup: Setup, options: &str) -> Cluster {
     let cluster = setup.create();
     let file = cluster.folder.path().join("options.conf");
