@@ -2570,16 +2570,15 @@ The test has no failover, so the old script was run once with a change of 7.3 s.
 - **Nine more general tests run on PostgreSQL.** On the other engines no assertion is weaker. On PostgreSQL, a stranded commit must lose its connection in place of getting an error, and the test of switchovers waits for the former primary to restart.
   A restarted member's refusal is asked for until its server answers. The members' logs begin at position 2 there, may differ in length, and show no rows to match with the payments. *Check: as strict.* Each exception depends on a flag or a name that only PostgreSQL has, and these tests did not run there before.
 - **The outside check's `erase`** removes a folder again if files came or went meanwhile. A quitting server's `postmaster.pid` once crashed it. *Check: as strict.* It asserts that the folder is gone.
-- **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: pending*
+- **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: stricter.*
+- **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: stricter.*
 
 ## A page that fails its checksum on PostgreSQL
 
 - **`a_page_that_fails_its_checksum_...`** once got the right sum where it expects silence. It now takes its table from `table_at_rest`, like its neighbours: 10,000 rows in place of 1,000, frozen, and with autovacuum off. The fault and the assertions are the same, but that the rows are also counted.
   The old table had never been read. A first read on the primary after the checkpoint, as by autovacuum, puts whole pages in the WAL, and the restarted replica writes those over the damage.
   With such a read added, the old test failed in just that way, and the new one passed. We do not know which reader came in the original failure.
-  One race is left, which we have not seen: if the test is held up until the scrub has found the page, its session opens after the rebuild. *Check: pending*
-- **`following::all_kinds_of_changes_...`** also follows an `ALTER EVENT` and two `CREATE ROLE`s. Nothing was taken out. *Check: stricter.*
-- **`postgres::readers`** also logs in with a password that was changed while replay is frozen. Nothing was taken out. *Check: stricter.*
+  One race is left, which we have not seen: if the test is held up until the scrub has found the page, its session opens after the rebuild. *Check: as strict.* The same bytes are damaged, and silence and a rebuild are still demanded.
 
 ## Reordering and `ROW_COUNT()`
 
@@ -2605,9 +2604,11 @@ These come from comparing the tests with this file since 9b856ab7. Their reviewe
 `a_removed_member_is_refused_everywhere_...` waited for the restarted store's SQL port, and then dialled its other port, which opens later. On crowded cores that connection was refused.
 The test now waits for that port too. No assertion has changed.
 
-*Check: pending*
+*Check: as strict.* The wait only opens a connection, and the dial had to succeed before too.
+
 ## A frozen checkpointer on PostgreSQL
 
 - **`the_stores_sessions_give_way_...`** now waits for the first scrub before it freezes the checkpointer. The fault, the statements and the assertions are the same.
   It failed in 1 of 26 crowded runs. The stacks showed that the checkpointer was frozen while it synced the record of the promotion's checkpoint, and that `CREATE DATABASE` waited for its lock on the WAL.
-  No server can write in that state. The scrub waits for a later checkpoint, so the checkpointer is idle after it. `postgres::gate` shares that wait, unchanged. *Check: pending*
+  No server can write in that state. The scrub waits for a later checkpoint, so the checkpointer is idle after it. `postgres::gate` shares that wait, unchanged.
+  *Check: as strict.* The freeze is there to hold up the backup's own checkpoint, and still does.
