@@ -9,11 +9,14 @@
 - `tmp_disk_table_size` limits only each internal table, and knows nothing of the disk. 10.11 has no limit for a sort.
 - A file system of its own for `tmpdir` needs root.
 - Failing the write with `ENOSPC`. The server sleeps on that error in places, and one session may be writing another's page.
-- **Interrupting the statement.** The library already stands in for `write`, `pwrite64` and `fallocate64`. After each MiB that a client's statement writes, it looks at that file's disk.
+- **Interrupting the statement.** The library already stands in for `write`, `pwrite64` and `fallocate64`. After each MiB that a client's statement writes, from the 16th on, it looks at that file's disk.
   If less than twice the reserve would be left, and the file is of those kinds, the statement gets 1041.
 
-**Cost.** Each such call now asks for the thread's statement. On a disk that is that full already, no statement can sort more than a MiB on disk.
+**Cost.** Each such call now asks for the thread's statement. On a disk that is that full already, no statement can sort more than 16 MiB on disk, but each session can take that much, even from the reserve.
 An explicit temporary table is stopped one extension late, and InnoDB keeps its room until a restart. A schema change is not covered, since it has its own rules for a full disk.
+
+**What failed.** At first only one MiB was spared. A row of that size passes through the transaction's cache, and so got 1041 on a disk that still had room for writes.
+`log_that_is_kept_for_a_dead_replica_yields_to_writes::mariadb` showed that in some runs.
 
 **Test.** `scratch_files::only_the_query_fails_whose_files_would_fill_the_disk`. Without the limit its sort ran until the disk was full, and the store refused writes.
 

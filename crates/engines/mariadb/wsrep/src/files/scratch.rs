@@ -10,8 +10,10 @@ use std::sync::OnceLock;
 
 use crate::Thread;
 
-/// The disk is looked at whenever a statement has written this much more. So a small one is never stopped.
+/// The disk is looked at whenever a statement has written this much more.
 const STEP_BYTES: u64 = 1 << 20;
+/// A statement that writes less is never stopped. A long row must still be written while the disk has room above its reserve.
+const SPARED_BYTES: u64 = 16 << 20;
 
 /// A scratch file's path has one of these, as the system shows it.
 const SIGNS: [&str; 3] = [" (deleted)", "/#sql-temptable-", "/ibtmp1"];
@@ -20,7 +22,7 @@ type IsLow = Box<dyn Fn(u64, u64) -> bool + Send + Sync>;
 static IS_LOW: OnceLock<IsLow> = OnceLock::new();
 
 thread_local! {
-    /// The statement that has written last, and how much since the last look.
+    /// The statement that has written last, and how much.
     static WRITTEN: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
     static STOPPED: Cell<Option<u64>> = const { Cell::new(None) };
 }
@@ -41,8 +43,9 @@ pub(crate) fn before_write(file: c_int, bytes: u64, is_export: bool) {
     let Some(thread) = Thread::current_if_any() else { return };
     let (statement, (last, before)) = (thread.statement(), WRITTEN.get());
     let written = bytes + if statement == last { before } else { 0 };
-    WRITTEN.set((statement, written % STEP_BYTES));
-    if written < STEP_BYTES
+    WRITTEN.set((statement, written));
+    if written < SPARED_BYTES
+        || written / STEP_BYTES == (written - bytes) / STEP_BYTES
         || !thread.is_remote()
         || thread.commits_first()
         || thread.is_changing_schema()
