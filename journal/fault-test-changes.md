@@ -2612,3 +2612,8 @@ The test now waits for that port too. No assertion has changed.
   It failed in 1 of 26 crowded runs. The stacks showed that the checkpointer was frozen while it synced the record of the promotion's checkpoint, and that `CREATE DATABASE` waited for its lock on the WAL.
   No server can write in that state. The scrub waits for a later checkpoint, so the checkpointer is idle after it. `postgres::gate` shares that wait, unchanged.
   *Check: as strict.* The freeze is there to hold up the backup's own checkpoint, and still does.
+
+## Orderly reboots in the outside check
+
+- **The deck has two more faults,** `orderly-reboots` and `spent-tokens`, so a seed now shuffles the whole deck into another order. A run that names its faults plays what it did.
+  No verdict or limit has changed. *Check: pending*

@@ -516,3 +516,49 @@ No acknowledged commit was lost, no read or lookup was wrong, and all members en
 - The slow follower cost 2.5 to 2.9 s in the other runs with three members. That is within this lease, and would not be within the default one.
 - 8 to 12 alarms in each run on MariaDB came after a crash in the middle of a schema change, and were [excused](../tests/outside/README.md#how-to-read-it).
 - PostgreSQL was not run: this check did not speak its protocol.
+
+## At 46296382, 3394f2f1 and d62ee45d
+
+Up to four ran at a time, on six cores of a crowded 32-core machine. **All had `--lease 3`, so they do not show that a failover takes under a second.** Each run was made once.
+The writes are the recording clients'. `synod load` was asked for 300 payments a second beside them.
+
+| build | engine | members | seed | seconds | kinds of fault | load average | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| **d62ee45d** | mariadb | 3 | 9401 | 870 | 61 of 61 | 52-114 | 16,698 | 2.63 s | D37 |
+| **d62ee45d** | postgres | 3 | 9402 | 640 | 47 of 47 | 53-106 | 18,865 | 4.65 s | none |
+| **d62ee45d** | postgres | 5 | 9405 | 540 | 45 of 47 | 58-127 | 15,454 | 2.91 s | D28 D37 |
+| **d62ee45d** | rowstore | 3 | 9403 | 400 | 43 of 43 | 52-106 | 22,102 | 3.02 s | none |
+| **d62ee45d** | rowstore | 5 | 9404 | 300 | 37 of 43 | 86-127 | 10,647 | 2.27 s | none |
+| 3394f2f1 | postgres | 3 | 9305 | 560 | 45 of 47 | 135-453 | 9,784 | 4.46 s | none |
+| 3394f2f1 | postgres | 5 | 9310 | 480 | 33 of 47 | 163-338 | 6,699 | 3.13 s | D28 |
+| 3394f2f1 | postgres | 3 | 9311 | 60 | 1 of 2 | 190-232 | 3,158 |  | D53 |
+| 3394f2f1 | postgres | 3 | 9312 | 35 | 4 of 4 | 205-250 | 2,635 | 2.30 s | none |
+| 3394f2f1 | mariadb | 3 | 9306 | 100 | 5 of 5 | 135-179 | 1,588 | 2.06 s | none |
+| 3394f2f1 | mariadb | 3 | 9307 | 110 | 3 of 3 | 199-246 | 1,695 | 2.13 s | D37 |
+| 3394f2f1 | rowstore | 3 | 9309 | 300 | 41 of 42 | 199-453 | 12,271 | 4.95 s | none |
+| 46296382 | mariadb | 3 | 9301 | 900 | 58 of 58 | 118-300 | 17,566 | 6.29 s | D28 D37 |
+| 46296382 | mariadb | 5 | 9302 | 900 | 43 of 58 | 163-453 | 10,278 | 4.76 s | D37 |
+| 46296382 | rowstore | 3 | 9303 | 420 | 43 of 43 | 111-214 | 17,768 | 3.94 s | none |
+
+The runs of 46296382 used that commit's check, which had no builds and no reader port. These had further options:
+
+| seed | options |
+|--:|---|
+| 9306 | `--faults builds,failovers-in-builds,crashes-in-builds,odd-commands,refused-replace`. A mistake in the check had every build refused |
+| 9307 | `--faults builds,failovers-in-builds,crashes-in-builds` |
+| 9309 | `--log-only 1` |
+| 9311 | `--faults removed-member-returns,removed-member-leads-alone` |
+| 9312 | `--faults cut-off-in-schema-changes,power-all,full-disks,pause-store-alone`. It took 125 s in all |
+
+No acknowledged commit was lost, no read or lookup was wrong, and all members ended with the same rows. MariaDB with five members was not run on d62ee45d.
+
+| cause | broke | a [known issue](../docs/known-issues.md) |
+|---|---|---|
+| MariaDB: a former primary had finished a schema change that became void, and was rebuilt | D37 | yes |
+| Seed 9301: a `CALL` that was sent just before a power cut got the server's own I/O error, 1030, and committed nothing. Its client read that 0.8 s after the member had booted | D28 | no. The check excuses that error only until the boot, and was left as it is |
+| Seed 9405: after `power-in-turn-in-schema-changes`, one PostgreSQL server would not start, since a WAL location just before a segment's end belonged to an older timeline than the file it had last read. The member was rebuilt | D37 | yes |
+| Seed 9405: a write got the server's own I/O error, 58030, in that power cut, and sent no `COMMIT` | D28 | no. The check could not tell which member was behind the router, and so did not excuse it |
+| Seeds 9310 and 9405: early in the run, `CREATE DATABASE` got 55006, three times in all. No client had a session in `template1` | D28 | yes |
+| Seed 9311: during `backup create`, and before any fault, the recording clients had no commit for 5.4 s. Status said `healthy`, with the advice that no replica keeps up | D53 | yes |
+
+**Seven runs had a gap that would have broken B14 had the cores not been busy.** In five of them the longest followed a kill beside a follower of 400 ms a sync, which is a known issue.

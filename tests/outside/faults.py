@@ -263,6 +263,30 @@ def power_all_and_vouch(e):
     e.P.boot()
 
 
+def stop_in_order(member):
+    member.stop("store", how=signal.SIGTERM), member.stop("log", how=signal.SIGTERM)
+
+
+@fault
+def orderly_reboots(e):
+    """With no voter to spare, the primary's machine reboots, and then another. Nobody vouches."""
+    e.hurt("kill followers", lambda: e.each("stop", e.all[len(e.majority) :]), primary=False, seconds=5)
+    for member in (e.P, e.A):
+        stop_in_order(member), e.must_wait(1)
+        e.hurt("orderly reboot", member.boot, primary=False)
+    e.each("start")
+
+
+@fault
+def spent_tokens(e):
+    """A disk of an orderly stop comes back a second time, when it lacks commits, and must not make a majority."""
+    e.hurt("kill followers", lambda: e.each("stop", e.all[len(e.majority) :]), primary=False, seconds=5)
+    stop_in_order(e.A), e.A.snapshot()
+    e.hurt("orderly reboot", e.A.boot, primary=False)
+    stop_in_order(e.A), e.A.roll_back(), e.A.boot()
+    e.must_wait(7), e.each("start")
+
+
 # Disks.
 
 
