@@ -149,3 +149,10 @@ its SQL threads took 3.2, compaction 0.6, the tunnel 0.5 and the host 0.6. That 
 | A payment | 7.0 | 46 |
 
 So 3 ms of the median are left for executing, reading from disk and waiting for a batch. The rest of the tail was not traced.
+
+## Questions after the last changes
+
+1. With [the checkpoint that never ended](bugs/postgres-checkpoint-never-ends.md) mended, does a failure at the top rate stop writes for at most a lease period in 20 trials of 20, on PostgreSQL and on MariaDB?
+2. Do real power cuts still lose nothing, now that MariaDB's transactions can run on shared threads, and PostgreSQL no longer fills new WAL segments with zeros?
+
+Each engine again takes three members of 8 cores and a client, with 2 ms on every hop.
