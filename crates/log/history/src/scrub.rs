@@ -19,7 +19,6 @@ const MIN_REST: Duration = Duration::from_secs(30);
 
 pub async fn run(shared: &Shared<impl Host>) -> io::Result<Infallible> {
     let mut took = Duration::ZERO;
-    if std::env::var_os("X_NOSCRUB").is_some() { took = MIN_REST; }
     loop {
         shared
             .host

@@ -152,7 +152,6 @@ impl File for RealFile {
         let descriptor = self.file.as_raw_fd();
         // SAFETY: the descriptor is open, and advice touches no memory of ours.
         unsafe { libc::posix_fadvise(descriptor, offset as i64, length as i64, libc::POSIX_FADV_DONTNEED) };
-        if std::env::var_os("X_SMALL").is_some() { unsafe { libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_RANDOM) }; }
     }
 }
 

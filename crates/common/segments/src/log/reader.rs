@@ -93,13 +93,11 @@ impl Reader {
             return Ok(Found::Hole);
         };
         let start = self.start(segment, &*file, from)?;
-        let mut read_ahead = max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD);
         if self.uncached && segment.open.is_none() {
-            if std::env::var_os("X_SMALL").is_some() { read_ahead = 64 << 10; }
             file.uncache(start.offset, max as u64);
         }
         let salt = self.segments.salt(segment.span.after);
-        let mut scanner = Scanner::new(&*file, salt, start, read_ahead)?
+        let mut scanner = Scanner::new(&*file, salt, start, max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD))?
             .up_to(segment.bytes);
         let (mut records, mut bytes) = (Vec::new(), 0);
         while scanner.location().point.index < through.min(segment.span.through.index) && bytes < max.max(1) {
