@@ -151,7 +151,10 @@ impl File for RealFile {
     fn uncache(&self, offset: u64, length: u64) {
         let descriptor = self.file.as_raw_fd();
         // SAFETY: the descriptor is open, and advice touches no memory of ours.
-        unsafe { libc::posix_fadvise(descriptor, offset as i64, length as i64, libc::POSIX_FADV_DONTNEED) };
+        unsafe {
+            libc::posix_fadvise(descriptor, offset as i64, length as i64, libc::POSIX_FADV_DONTNEED);
+            libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_RANDOM);
+        }
     }
 }
 

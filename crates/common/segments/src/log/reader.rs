@@ -16,6 +16,9 @@ const MIN_READ_AHEAD: usize = 16 << 10;
 /// The most that a read fetches at a time, since a payload that is kept pins its whole buffer.
 const MAX_READ_AHEAD: usize = 1 << 20;
 
+/// The most that a scrubber asks of the disk at once, since a commit's sync may have to wait behind it.
+const MAX_UNCACHED_READ: usize = 64 << 10;
+
 /// A record that has passed its checksum.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
@@ -93,12 +96,13 @@ impl Reader {
             return Ok(Found::Hole);
         };
         let start = self.start(segment, &*file, from)?;
+        let mut read_ahead = max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD);
         if self.uncached && segment.open.is_none() {
             file.uncache(start.offset, max as u64);
+            read_ahead = read_ahead.min(MAX_UNCACHED_READ);
         }
         let salt = self.segments.salt(segment.span.after);
-        let mut scanner = Scanner::new(&*file, salt, start, max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD))?
-            .up_to(segment.bytes);
+        let mut scanner = Scanner::new(&*file, salt, start, read_ahead)?.up_to(segment.bytes);
         let (mut records, mut bytes) = (Vec::new(), 0);
         while scanner.location().point.index < through.min(segment.span.through.index) && bytes < max.max(1) {
             let lost = match scanner.step()? {
