@@ -27,11 +27,15 @@ const PINNED: &str = "fsync=on full_page_writes=on wal_sync_method=fdatasync res
     wal_receiver_create_temp_slot=off max_standby_streaming_delay=200ms max_standby_archive_delay=200ms";
 
 /// What the operator may change.
+///
+/// With `wal_init_zero`, all members write and sync 16 MiB of zeros at the same position, and the log's syncs wait behind
+/// that. The zeros would only quicken the WAL's syncs, for which no commit waits. See `journal/bad-seconds.md`.
 const DEFAULTS: &str = "timezone = 'UTC'
 log_timezone = 'UTC'
 log_line_prefix = '[%p] '
 default_text_search_config = 'pg_catalog.english'
 wal_writer_delay = 10ms
+wal_init_zero = off
 ";
 
 pub struct RunFolder {
