@@ -7,6 +7,7 @@ mod memory;
 mod real;
 pub mod reclaim;
 mod sim;
+mod write_back;
 
 use std::any::Any;
 use std::fmt::Display;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 pub use memory::{MEMORY_BYTES, Memory};
 pub use real::RealFolder;
 pub use sim::SimDisk;
+pub use write_back::write_back_gently;
 
 /// Keeps every other process out of a folder until it is dropped.
 pub type FolderLock = Box<dyn Any + Send + Sync>;
@@ -62,7 +64,8 @@ pub trait File: Send + Sync {
     fn is_shared(&self) -> io::Result<bool> {
         Ok(false)
     }
-    /// Drops a range from the page cache, so that the next read of it reaches the disk.
+    /// Drops a range from the page cache, so that the next read of it reaches the disk. Reads through this
+    /// handle then fetch no more than they ask for.
     fn uncache(&self, _offset: u64, _length: u64) {}
 
     /// The whole file.

@@ -16,6 +16,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use synod_postgres_shared::written::{self, Written};
 use synod_postgres_shared::{Lsn, PAGE_BYTES, shrunk};
+use synod_segments::disk::write_back_gently;
 use synod_types::codec::Added;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -131,7 +132,7 @@ impl Census {
                 found.extend((!written::is_blank(&bytes)).then_some(page));
             }
             if !found.is_empty() {
-                file.sync_data().map_err(Error::Unsynced)?;
+                write_back_gently(&file).and_then(|()| file.sync_data()).map_err(Error::Unsynced)?;
                 found.into_iter().for_each(|page| counted.written.insert(page));
                 self.is_saved = false;
             }
@@ -143,6 +144,12 @@ impl Census {
 
     /// Only a failed sync can have lost a write, so it is told apart from a file that could not be opened.
     fn sync(&self, paths: &[&str]) -> Result<(), Error> {
+        // A table that has grown since the checkpoint can have hundreds of megabytes to write, while commits go on.
+        for path in paths {
+            if let Some(file) = self.data.file(path, File::options().read(true))? {
+                write_back_gently(&file).map_err(Error::Unsynced)?;
+            }
+        }
         let failed_sync = OnceLock::new();
         let opened = synod_runtime::side_by_side(paths, |path| {
             if let Some(file) = self.data.file(path, File::options().read(true))?
