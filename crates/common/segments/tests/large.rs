@@ -127,3 +127,15 @@ fn a_slow_disk_does_not_sync_again_and_again_to_grow_a_new_file() {
     }
     assert_eq!(disk.operations() - before, WRITES);
 }
+
+/// With reads of a whole step, the record that crosses the step's end would fetch a second megabyte.
+#[test]
+fn a_scrub_reads_in_small_pieces() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk);
+    extend(&mut log, 4000, 1000);
+    let before = disk.bytes_read();
+    log.segments().reader().uncached().read(Seek::Index(1), u64::MAX, 1 << 20).unwrap();
+    let read = disk.bytes_read() - before;
+    assert!((1024 << 10..1100 << 10).contains(&read), "{read} bytes");
+}
