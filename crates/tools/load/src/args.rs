@@ -162,7 +162,8 @@ impl Args {
             true => 5,
         };
         let wanted = match self.rate {
-            Rate::PerSecond(rate) => (rate * round_trips).div_ceil(15_000) as u32,
+            // A thread also waits for its core behind the sessions that it wakes. See `journal/bad-seconds.md`.
+            Rate::PerSecond(rate) => (rate * round_trips).div_ceil(500) as u32,
             // Short requests are answered so soon that a few connections keep a thread busy.
             Rate::Max if round_trips > 1 || self.read_percent > 0 => self.connections.div_ceil(8),
             Rate::Max => self.connections.div_ceil(64),
