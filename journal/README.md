@@ -65,6 +65,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [provider-structure](provider-structure.md): the provider's folders, who gets which state, and what the commit path asserts
 - [postgres-operations](postgres-operations.md): comparing members that cannot hold still, exact backups, adoption, and the clients that were tried
 - [postgres-speed](postgres-speed.md): turns for writers, a gate that knows which commit a row rests on, and one confirmation for a transaction
+- [bad-seconds](bad-seconds.md): what spoils single seconds of a long run, and the client's threads
 - [postgres-tail](postgres-tail.md): a payment among 1,000 sessions, huge pages, spinning for locks, and quicker confirmations
 - [postgres-strong-reads](postgres-strong-reads.md): leaving a request in its socket until the replica has caught up, and one byte from the router
 - [postgres-faults](postgres-faults.md): checking a log that shows no rows, the first runs, and the bugs that they found

@@ -46,6 +46,9 @@ sysbench will see less than the server can do above about 128 threads.
 
 ## `synod load`
 
+**Threads.** An open loop has one for each 500 requests a second, up to eight, for every system. With one for each 15,000,
+the client [doubled the median](bad-seconds.md#the-clients-threads) on PostgreSQL.
+
 **Pacing.** Tokio's timers tick in milliseconds, so payments would leave in bursts and late, and since
 latency counts from when they were due, the generator's lateness would be charged to the server. We
 use a `timerfd` for each thread, with sleeps of at least 100 µs (`crates/tools/load/src/drive/pace.rs`). The

@@ -33,8 +33,8 @@ The kernel of these virtual machines packs light tasks onto few cores, and a ses
 | Each idle session is tied to a core of its own choice | The client waited 14% of the time, and p50 fell from 6.4 to 3.0 ms |
 | `synod load --threads 8` | On five crowded cores at 2,500 a second, p50 fell from 12.6 to 3.9 ms, and from 4.9 to 2.9 |
 
-We kept neither. The first would stop an ordinary kernel from finding an idle core. The second changes the method, and was not tried on quiet cores.
-**So a rate of 3,000 to 6,000 can still fail there while a higher one holds,** and a search that has to descend through those rates finds too little.
+We kept neither. The first would stop an ordinary kernel from finding an idle core. The second changes the method, and was [adopted later](bad-seconds.md#the-clients-threads).
+**With one thread, a rate of 3,000 to 6,000 can fail there while a higher one holds,** and a search that has to descend through those rates finds too little.
 
 ## The roofline
 
