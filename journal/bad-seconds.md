@@ -16,6 +16,7 @@ The figures are from 32 virtual cores of an AMD EPYC of family 25, where three m
 | The census synced tables that had just grown | It wrote 100 MB at once, and the log's sync took 49 ms | It first writes them back 256 KiB at a time | 10 ms, in the same second of the run |
 | The log's scrub read in large pieces | Its requests averaged 848 KiB, and it copied 2.2 times the sealed files | Reads of 64 KiB, without read-ahead | 57 KiB. **No gain in latency was shown** |
 
+A segment is never short: the server writes its last byte and syncs it before it gives it its name. Holes read as zeros, so recovery, copies and backups see what they saw before.
 A sparse segment has a cost: a full disk can fail any write of WAL, and not only the making of a segment. The tests of full disks pass. We did not measure it on a file system with a journal.
 
 These are runs of 37 s on PostgreSQL at 8,600 a second, in ms. The first two rows alternated, and their first pair was traced. The three remedies were not timed apart.

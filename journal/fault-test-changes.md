@@ -2618,8 +2618,8 @@ The test now waits for that port too. No assertion has changed.
 - **The deck has two more faults,** `orderly-reboots` and `spent-tokens`, so a seed now shuffles the whole deck into another order. A run that names its faults plays what it did.
   No verdict or limit has changed. *Check: stricter for a whole deck.* To repeat an earlier seed, use the check of its own commit.
 - **CI's run of the outside check** came with 7ff8f638 and went with 2fab9460, since two open bugs would fail it at random. *Check: weaker, and not replaced.* CI is as it was at 0f3f3aec, and both bugs are known issues.
-  No verdict or limit has changed. *Check: pending*
 
 ## More threads in `synod load`
 
-A test that runs `synod load` above 500 requests a second now sends from [more threads](bad-seconds.md#the-clients-threads). No test's rate, connections or assertions changed. *Check: pending*
+A test that runs `synod load` above 500 requests a second now sends from [more threads](bad-seconds.md#the-clients-threads). No test's rate, connections or assertions changed.
+*Check: as strict.* The threads share out the same rate and connections, and every payment is still read back. Runs at `--rate max`, and the outside check at its usual 300, send as before.
