@@ -70,7 +70,11 @@ pub struct MariaDbConfig {
     pub server: Option<PathBuf>,
     /// An option file of the operator's own, which is read after Synod's.
     pub options_file: Option<PathBuf>,
-    /// Has no effect: each session commits on its own thread. Files of earlier releases may have it.
+    /// How many polling threads run the transactions at all times. 0 means none. Unset, they are used only while they pay.
+    /// A number spares the first moments of a burst, but burns cores under a light load and slows transactions that wait for a
+    /// disk. It is for tests, and for a release of the server that has not been checked. See journal/mariadb-runners.md.
+    pub runners: Option<u8>,
+    /// Has no effect. Files of earlier releases may have it.
     pub commit_thread: Option<bool>,
 }
 
@@ -81,7 +85,7 @@ impl MariaDbConfig {
 
     fn named_files(&self) -> impl Iterator<Item = &Path> {
         // Every field is listed, so that a new one cannot be forgotten here.
-        let Self { server, options_file, commit_thread: _ } = self;
+        let Self { server, options_file, runners: _, commit_thread: _ } = self;
         [server, options_file].into_iter().filter_map(Option::as_deref)
     }
 

@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
+use std::task::{Context, Poll, Waker};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::recheck::Recheck;
+use crate::runners;
 
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
 pub const WAIT: Duration = Duration::from_secs(5);
@@ -22,23 +23,6 @@ pub const RECHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// To sleep and be woken takes about this long on a busy machine.
 const SPIN: Duration = Duration::from_micros(100);
-
-struct Unpark(Thread);
-
-impl Wake for Unpark {
-    fn wake(self: Arc<Self>) {
-        self.0.unpark();
-    }
-}
-
-thread_local! {
-    static WAKER: Waker = Arc::new(Unpark(thread::current())).into();
-}
-
-/// The waker that unparks the current thread.
-pub fn waker() -> Waker {
-    WAKER.with(Waker::clone)
-}
 
 /// Spins for a lock that is held only briefly, for a thread that holds rows. It gives up if that takes as long as a sleep.
 pub fn spin_for<T>(lock: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
@@ -94,15 +78,15 @@ pub fn block_on_paced<T, E>(
     mut give_up: impl FnMut() -> Option<E>,
 ) -> Result<T, E> {
     let mut future = pin!(future);
-    WAKER.with(|waker| {
-        loop {
-            if let Poll::Ready(done) = future.as_mut().poll(&mut Context::from_waker(waker)) {
-                return Ok(done);
-            }
-            give_up().map_or(Ok(()), Err)?;
-            thread::park_timeout(recheck.next_sleep());
+    let waker = &runners::waker();
+    loop {
+        if let Poll::Ready(done) = future.as_mut().poll(&mut Context::from_waker(waker)) {
+            return Ok(done);
         }
-    })
+        give_up().map_or(Ok(()), Err)?;
+        runners::alight();
+        thread::park_timeout(recheck.next_sleep());
+    }
 }
 
 /// Stops this thread for good, because going on would damage the rows. The process is about to be replaced.
@@ -121,7 +105,7 @@ pub struct Ticket<T> {
 impl<T: Copy> Ticket<T> {
     /// For the current thread.
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { answer: OnceLock::new(), waker: WAKER.with(Waker::clone) })
+        Arc::new(Self { answer: OnceLock::new(), waker: runners::waker() })
     }
 
     #[must_use]
@@ -135,7 +119,7 @@ impl<T: Copy> Ticket<T> {
         loop {
             match self.answer.get() {
                 Some(&answer) => return answer,
-                None => thread::park(),
+                None => runners::sleep(None),
             }
         }
     }
@@ -144,6 +128,7 @@ impl<T: Copy> Ticket<T> {
 pub fn wait_up_to(limit: Duration, condition: impl Fn() -> bool) {
     let began = Instant::now();
     while !condition() && began.elapsed() < limit {
+        runners::alight();
         std::thread::sleep(POLL);
     }
 }

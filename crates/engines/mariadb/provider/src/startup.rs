@@ -191,6 +191,10 @@ pub async fn run(provider: &'static ProviderState) {
         return replay::run(provider, feed).await.unwrap_or_else(|error| exit(&error));
     }
     show_metrics(provider);
+    let release = provider.server.release();
+    if let Err(why) = crate::runners::start(provider.config.mariadb.runners, &release, &provider.metrics) {
+        tracing::info!("there are no runners, because {why}");
+    }
     provider.sql_thread.start(provider).unwrap_or_else(|error| exit(&error));
     let started = Runtime::start(&provider.config, provider.metrics.clone()).await;
     let _ = provider.standing.started.set(Some(started.unwrap_or_else(|error| exit(&error))));

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::lanes::{Lanes, Runner};
 use self::permits::{Permit, Permits};
+use crate::runners;
 
 static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS, permits::LIFETIME));
 static REORDERED_PERMITS: LazyLock<Permits> =
@@ -32,6 +33,12 @@ struct Own {
     is_admitted: bool,
     permit: Option<Permit<'static>>,
     runner: Runner,
+    /// It has this from its first write until it commits, or waits for the log or its client.
+    candidate: Option<runners::Candidate>,
+    /// Whether it has had such a wait.
+    has_paused: bool,
+    /// Whether the last one had, or did not commit. A runner would then probably gain nothing for the next.
+    shuns_runners: bool,
 }
 
 thread_local! {
@@ -45,39 +52,59 @@ pub async fn expire_permits() {
 
 /// Waits until the session should go on from this step.
 pub fn admit(thread: &Thread, step: Locking) {
-    OWN.with_borrow_mut(|Own { is_admitted, permit, runner }| match step {
-        Locking::Begins if std::mem::replace(is_admitted, true) => {}
-        Locking::Begins => {
-            *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take())
-        }
-        // It keeps its permit, which limits how many wait here with their cooler rows.
-        Locking::Wants { index, key } if thread.is_reordered() => {
-            LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
-        }
-        Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
-            *permit = None;
-            !thread.is_interrupted()
-        }),
-        Locking::Probes => reordering::pause(),
-        Locking::Searched { has_row } => LANES.note_search(runner, has_row),
-    });
+    OWN.with_borrow_mut(
+        |Own { is_admitted, permit, runner, candidate, has_paused, shuns_runners }| match step {
+            Locking::Begins if std::mem::replace(is_admitted, true) => {}
+            Locking::Begins => {
+                *has_paused = false;
+                if !std::mem::replace(shuns_runners, true)
+                    && thread.is_remote()
+                    && !thread.is_changing_schema()
+                {
+                    *candidate = runners::book();
+                }
+                *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take());
+                runners::board();
+            }
+            // It keeps its permit, which limits how many wait here with their cooler rows.
+            Locking::Wants { index, key } if thread.is_reordered() => {
+                LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
+            }
+            Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
+                *permit = None;
+                !thread.is_interrupted()
+            }),
+            Locking::Probes => reordering::pause(),
+            Locking::Searched { has_row } => LANES.note_search(runner, has_row),
+        },
+    );
 }
 
 /// The session is about to wait for the log or for its client.
 pub fn give_up_permit() {
-    OWN.with_borrow_mut(|own| own.permit = None);
+    OWN.with_borrow_mut(|own| (own.permit, own.candidate, own.has_paused) = (None, None, true));
+    runners::alight();
 }
 
-/// InnoDB has released the transaction's rows. This wakes nobody, so [`end_transaction`] must follow.
+/// InnoDB has committed the transaction, and released its rows. This wakes nobody, so [`end_commit`] must follow.
 pub fn pass_batons() {
-    OWN.with_borrow_mut(|own| LANES.pass(&mut own.runner));
+    OWN.with_borrow_mut(|own| {
+        LANES.pass(&mut own.runner);
+        own.shuns_runners = own.has_paused;
+    });
 }
 
 /// Gives up all that the thread's transaction has.
 pub fn end_transaction() {
+    end_commit();
+    runners::alight();
+}
+
+/// The same, but it keeps its runner for the few steps until it sleeps for its verdict. So its own thread wakes only once.
+pub fn end_commit() {
     OWN.with_borrow_mut(|own| {
         LANES.leave(&mut own.runner);
-        (own.is_admitted, own.permit) = (false, None);
+        (own.is_admitted, own.permit, own.candidate) = (false, None, None);
     });
 }
 
@@ -92,7 +119,10 @@ pub fn observe(thread: &Thread, event: Event) {
         Event::StatementEnded { ends_request: true, .. } | Event::Reset | Event::Disconnected => {
             end_transaction()
         }
-        Event::Connected => reordering::forget(),
+        Event::Connected => {
+            OWN.with_borrow_mut(|own| own.shuns_runners = false);
+            reordering::forget();
+        }
         _ => {}
     }
 }

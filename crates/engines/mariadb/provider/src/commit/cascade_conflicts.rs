@@ -233,6 +233,7 @@ pub fn give_way(thread: &Thread, work: &Work) {
     while claims.iter().filter_map(in_force).any(|it| it.children.iter().any(is_hit))
         && !thread.is_interrupted()
     {
+        crate::runners::alight();
         std::thread::sleep(POLL);
     }
 }

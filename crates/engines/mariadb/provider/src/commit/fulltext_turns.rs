@@ -106,6 +106,7 @@ fn wait(catalog: Catalog, victims: &Victims, thread: &Thread, transaction: u64) 
             let why = "lock wait timeout exceeded: one transaction at a time writes text with a FULLTEXT index; try again";
             return Err(ClientError::new(client_error::TIMED_OUT, why));
         }
+        crate::runners::alight();
         std::thread::park_timeout(RECHECK_PERIOD);
     }
 }

@@ -48,6 +48,7 @@ impl Caches {
                     left.retain(|table| drop_cache(sql, &quoted(table)).is_err());
                 }
                 if !left.is_empty() {
+                    crate::runners::alight();
                     std::thread::sleep(RETRY);
                     sql.reopen();
                 }

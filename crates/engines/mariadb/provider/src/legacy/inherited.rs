@@ -176,6 +176,7 @@ pub fn check(
                 "this row cannot be judged during a schema change; try again",
             ));
         }
+        crate::runners::alight();
         std::thread::sleep(POLL);
     }
 }

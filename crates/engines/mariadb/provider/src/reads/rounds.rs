@@ -8,7 +8,7 @@ use synod_types::Position;
 use tokio::sync::Notify;
 
 use crate::commit::order::Order;
-use crate::park::{self, block_on_paced};
+use crate::park::block_on_paced;
 use crate::recheck::Recheck;
 
 #[derive(Default)]
@@ -63,7 +63,7 @@ impl Round {
         recheck: Recheck,
         give_up: impl FnMut() -> Option<E>,
     ) -> Result<Position, E> {
-        let waker = park::waker();
+        let waker = crate::runners::waker();
         if self.position.get().is_none() {
             self.sleepers.lock().push(waker.clone());
         }

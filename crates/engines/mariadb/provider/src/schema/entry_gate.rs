@@ -66,6 +66,7 @@ pub fn end() {
 pub fn wait_for_others() {
     let began = Instant::now();
     while APPROACHING.load(SeqCst) > 0 && began.elapsed() < LONGEST_WAIT {
+        crate::runners::alight();
         std::thread::sleep(POLL);
     }
 }

@@ -21,12 +21,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::thread::{self, Thread};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::park::spin_for;
+use crate::runners;
 
 const BUCKETS: usize = 4096;
 
@@ -83,7 +84,7 @@ struct Lane {
 
 /// The part of a [`Runner`] that other threads see.
 struct Handle {
-    thread: Thread,
+    waker: Waker,
     is_urgent: AtomicBool,
     is_asleep: AtomicBool,
     /// Whether [reordered] requests queue behind it.
@@ -105,7 +106,7 @@ pub struct Runner {
 impl Default for Runner {
     fn default() -> Self {
         let handle = Handle {
-            thread: thread::current(),
+            waker: runners::waker(),
             is_urgent: false.into(),
             is_asleep: false.into(),
             is_favoured: false.into(),
@@ -126,7 +127,7 @@ impl Handle {
 
     fn wake(&self) {
         if self.is_asleep.load(SeqCst) {
-            self.thread.unpark();
+            self.waker.wake_by_ref();
         }
     }
 }
@@ -243,7 +244,7 @@ impl Lanes {
             } else {
                 gives_up = !may_sleep();
                 if !gives_up && !me.is_urgent() {
-                    thread::park_timeout(patience.next_check.saturating_duration_since(Instant::now()));
+                    runners::sleep(Some(patience.next_check.saturating_duration_since(Instant::now())));
                 }
                 me.is_asleep.store(false, SeqCst);
                 (is_tired, spin_until) = (false, Instant::now() + SPIN);

@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use super::{Handle, Lane, Lanes, Patience, Runner, SPIN, find};
@@ -75,11 +74,11 @@ impl Lanes {
                 is_tired = !self.spin(Instant::now() + SPIN, has_news);
             } else if !has_news() {
                 let limit = patience.next_check.saturating_duration_since(Instant::now());
-                thread::park_timeout(if is_urgent {
+                crate::runners::sleep(Some(if is_urgent {
                     limit.min(arrived.elapsed().max(RECHECK))
                 } else {
                     limit
-                });
+                }));
                 // It spins again only if the row has moved.
                 is_tired = !has_news();
             }

@@ -26,8 +26,9 @@ use crate::commit::conflicts::{Conflicts, Keys};
 use crate::commit::ids::Ids;
 use crate::commit::turn::{self, HAS_BATCH, Turn};
 use crate::commit::victims::Fate;
-use crate::park::{self, block_on_unless, spin_for};
+use crate::park::{block_on_unless, spin_for};
 use crate::recheck::Recheck;
+use crate::runners;
 use crate::session;
 use crate::session::shared::Session;
 
@@ -331,7 +332,9 @@ impl Sequencer {
             if may_be_in_the_way && transaction.is_some() {
                 return Err(ClientError::aborted());
             }
-            if !lacks_turn {
+            if !lacks_turn && wsrep::is_borrowed() {
+                MutexGuard::unlocked(&mut state, runners::alight);
+            } else if !lacks_turn {
                 self.gate.wait_for(&mut state, recheck.next_sleep());
             }
             drop(state);
@@ -385,7 +388,7 @@ impl Sequencer {
             "position {} is sequenced, and {committed} is committed",
             tip.position
         );
-        state.pending.push_back(Pending { tip, waker: is_awaited.then(park::waker), to_apply });
+        state.pending.push_back(Pending { tip, waker: is_awaited.then(runners::waker), to_apply });
         tip
     }
 
@@ -397,7 +400,7 @@ impl Sequencer {
             match ending {
                 _ if position.0 <= self.chosen.load(SeqCst) => return Verdict::Chosen,
                 Some(&verdict) => return verdict,
-                None => std::thread::park(),
+                None => runners::sleep(None),
             }
         }
     }
