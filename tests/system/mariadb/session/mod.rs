@@ -7,4 +7,6 @@ mod ids;
 mod kills;
 mod reordering;
 mod row_waits;
+#[cfg(target_arch = "x86_64")]
+mod runners;
 mod sessions;

@@ -1,6 +1,7 @@
 //! Each thread here stands for a session, and a sleep that nothing but a timeout could end would hang its test.
 
 use std::sync::mpsc::channel;
+use std::thread;
 
 use super::*;
 
