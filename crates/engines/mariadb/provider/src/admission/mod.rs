@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use wsrep::{Event, Locking, Thread};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::lanes::{Lanes, Runner};
+use self::lanes::{Entrant, Lanes};
 use self::permits::{Permit, Permits};
 use crate::runners;
 
@@ -32,7 +32,7 @@ struct Own {
     /// Whether it has had its permit. It waits for one only once, before it has locked any row for a write.
     is_admitted: bool,
     permit: Option<Permit<'static>>,
-    runner: Runner,
+    entrant: Entrant,
     /// It has this from its first write until it commits, or waits for the log or its client.
     candidate: Option<runners::Candidate>,
     /// Whether it has had such a wait.
@@ -52,8 +52,8 @@ pub async fn expire_permits() {
 
 /// Waits until the session should go on from this step.
 pub fn admit(thread: &Thread, step: Locking) {
-    OWN.with_borrow_mut(
-        |Own { is_admitted, permit, runner, candidate, has_paused, shuns_runners }| match step {
+    OWN.with_borrow_mut(|Own { is_admitted, permit, entrant, candidate, has_paused, shuns_runners }| {
+        match step {
             Locking::Begins if std::mem::replace(is_admitted, true) => {}
             Locking::Begins => {
                 *has_paused = false;
@@ -68,16 +68,17 @@ pub fn admit(thread: &Thread, step: Locking) {
             }
             // It keeps its permit, which limits how many wait here with their cooler rows.
             Locking::Wants { index, key } if thread.is_reordered() => {
-                LANES.enter_without_innodb(runner, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
+                LANES
+                    .enter_without_innodb(entrant, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
             }
-            Locking::Wants { index, key } => LANES.enter(runner, xxh3_64_with_seed(key, index), || {
+            Locking::Wants { index, key } => LANES.enter(entrant, xxh3_64_with_seed(key, index), || {
                 *permit = None;
                 !thread.is_interrupted()
             }),
             Locking::Probes => reordering::pause(),
-            Locking::Searched { has_row } => LANES.note_search(runner, has_row),
-        },
-    );
+            Locking::Searched { has_row } => LANES.note_search(entrant, has_row),
+        }
+    });
 }
 
 /// The session is about to wait for the log or for its client.
@@ -89,7 +90,7 @@ pub fn give_up_permit() {
 /// InnoDB has committed the transaction, and released its rows. This wakes nobody, so [`end_commit`] must follow.
 pub fn pass_batons() {
     OWN.with_borrow_mut(|own| {
-        LANES.pass(&mut own.runner);
+        LANES.pass(&mut own.entrant);
         own.shuns_runners = own.has_paused;
     });
 }
@@ -103,14 +104,14 @@ pub fn end_transaction() {
 /// The same, but it keeps its runner for the few steps until it sleeps for its verdict. So its own thread wakes only once.
 pub fn end_commit() {
     OWN.with_borrow_mut(|own| {
-        LANES.leave(&mut own.runner);
+        LANES.leave(&mut own.entrant);
         (own.is_admitted, own.permit, own.candidate) = (false, None, None);
     });
 }
 
 /// Stays awake until `is_over`, for up to `limit`, if others wait for the session's rows and a core is spare.
 pub fn spin_if_wanted(limit: std::time::Duration, is_over: impl Fn() -> bool) {
-    OWN.with_borrow(|own| LANES.spin_if_urgent(&own.runner, limit, is_over));
+    OWN.with_borrow(|own| LANES.spin_if_urgent(&own.entrant, limit, is_over));
 }
 
 pub fn observe(thread: &Thread, event: Event) {

@@ -82,7 +82,7 @@ struct Lane {
     queue: VecDeque<Arc<Handle>>,
 }
 
-/// The part of a [`Runner`] that other threads see.
+/// The part of an [`Entrant`] that other threads see.
 struct Handle {
     waker: Waker,
     is_urgent: AtomicBool,
@@ -94,7 +94,7 @@ struct Handle {
 }
 
 /// One thread's part in the lanes.
-pub struct Runner {
+pub struct Entrant {
     handle: Arc<Handle>,
     /// The lanes that it has entered.
     rows: Vec<u64>,
@@ -103,7 +103,7 @@ pub struct Runner {
     to_wake: Vec<Arc<Handle>>,
 }
 
-impl Default for Runner {
+impl Default for Entrant {
     fn default() -> Self {
         let handle = Handle {
             waker: runners::waker(),
@@ -185,21 +185,21 @@ impl Lanes {
         &self.buckets[row as usize % BUCKETS]
     }
 
-    /// Waits until the runner should ask InnoDB for `row`. `may_sleep` is asked before each sleep.
-    pub fn enter(&self, runner: &mut Runner, row: u64, may_sleep: impl FnMut() -> bool) {
-        if let Some(lanes) = self.join(runner, row) {
-            self.wait_for_baton(lanes, &runner.handle, row, may_sleep);
+    /// Waits until the entrant should ask InnoDB for `row`. `may_sleep` is asked before each sleep.
+    pub fn enter(&self, entrant: &mut Entrant, row: u64, may_sleep: impl FnMut() -> bool) {
+        if let Some(lanes) = self.join(entrant, row) {
+            self.wait_for_baton(lanes, &entrant.handle, row, may_sleep);
         }
     }
 
-    /// Gives the row's bucket if the runner has had to queue.
-    fn join(&self, runner: &mut Runner, row: u64) -> Option<MutexGuard<'_, Vec<Lane>>> {
-        if runner.rows.len() == MAX_ROWS || runner.rows.contains(&row) {
+    /// Gives the row's bucket if the entrant has had to queue.
+    fn join(&self, entrant: &mut Entrant, row: u64) -> Option<MutexGuard<'_, Vec<Lane>>> {
+        if entrant.rows.len() == MAX_ROWS || entrant.rows.contains(&row) {
             return None;
         }
-        runner.rows.push(row);
-        runner.is_searching = true;
-        let (me, mut lanes) = (&runner.handle, self.bucket(row).lock());
+        entrant.rows.push(row);
+        entrant.is_searching = true;
+        let (me, mut lanes) = (&entrant.handle, self.bucket(row).lock());
         let Some(lane) = lanes.iter_mut().find(|lane| lane.row == row) else {
             lanes.push(Lane { row, users: 1, baton: Some(me.clone()), ..Lane::default() });
             return None;
@@ -265,47 +265,47 @@ impl Lanes {
         Instant::now() < until
     }
 
-    /// Lets an urgent runner spin for something else than a row.
-    pub fn spin_if_urgent(&self, runner: &Runner, limit: Duration, is_over: impl Fn() -> bool) {
-        if runner.handle.is_urgent() {
+    /// Lets an urgent entrant spin for something else than a row.
+    pub fn spin_if_urgent(&self, entrant: &Entrant, limit: Duration, is_over: impl Fn() -> bool) {
+        if entrant.handle.is_urgent() {
             self.spin(Instant::now() + limit, is_over);
         }
     }
 
     /// InnoDB has answered the search that followed [`enter`](Self::enter).
-    pub fn note_search(&self, runner: &mut Runner, has_row: bool) {
-        let Some(&row) = runner.rows.last().filter(|_| std::mem::take(&mut runner.is_searching)) else {
+    pub fn note_search(&self, entrant: &mut Entrant, has_row: bool) {
+        let Some(&row) = entrant.rows.last().filter(|_| std::mem::take(&mut entrant.is_searching)) else {
             return;
         };
-        runner.handle.wanted.store(0, Relaxed);
-        runner.handle.is_favoured.store(false, Relaxed);
+        entrant.handle.wanted.store(0, Relaxed);
+        entrant.handle.is_favoured.store(false, Relaxed);
         if has_row {
             let bucket = self.bucket(row);
             let mut lanes = bucket.lock();
-            find(&mut lanes, row).owner = Some((runner.handle.clone(), Instant::now()));
+            find(&mut lanes, row).owner = Some((entrant.handle.clone(), Instant::now()));
             bucket.changes.fetch_add(1, Relaxed);
         } else {
-            runner.rows.pop();
-            self.leave_lane(runner, row);
-            runner.to_wake.drain(..).for_each(|it| it.wake());
+            entrant.rows.pop();
+            self.leave_lane(entrant, row);
+            entrant.to_wake.drain(..).for_each(|it| it.wake());
         }
     }
 
     /// Leaves all lanes, which is enough for those who spin. Those who sleep are woken only by [`leave`](Self::leave).
-    pub fn pass(&self, runner: &mut Runner) {
-        while let Some(row) = runner.rows.pop() {
-            self.leave_lane(runner, row);
+    pub fn pass(&self, entrant: &mut Entrant) {
+        while let Some(row) = entrant.rows.pop() {
+            self.leave_lane(entrant, row);
         }
     }
 
-    /// The runner's transaction is over.
-    pub fn leave(&self, runner: &mut Runner) {
-        self.pass(runner);
-        runner.handle.is_urgent.store(false, Relaxed);
-        runner.to_wake.drain(..).for_each(|it| it.wake());
+    /// The entrant's transaction is over.
+    pub fn leave(&self, entrant: &mut Entrant) {
+        self.pass(entrant);
+        entrant.handle.is_urgent.store(false, Relaxed);
+        entrant.to_wake.drain(..).for_each(|it| it.wake());
     }
 
-    fn leave_lane(&self, Runner { handle: me, to_wake, .. }: &mut Runner, row: u64) {
+    fn leave_lane(&self, Entrant { handle: me, to_wake, .. }: &mut Entrant, row: u64) {
         let bucket = self.bucket(row);
         let mut lanes = bucket.lock();
         let lane = find(&mut lanes, row);

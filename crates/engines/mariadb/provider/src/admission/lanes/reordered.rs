@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use super::{Handle, Lane, Lanes, Patience, Runner, SPIN, find};
+use super::{Entrant, Handle, Lane, Lanes, Patience, SPIN, find};
 
 /// So many at the front of a queue may spin. These holders are done several times faster than a thread wakes.
 const AWAKE: usize = 4;
@@ -39,10 +39,10 @@ impl Lane {
 }
 
 impl Lanes {
-    /// Waits until `row` is free, or the runner should give up. `may_sleep` is asked before each sleep.
-    pub fn enter_without_innodb(&self, runner: &mut Runner, row: u64, mut may_sleep: impl FnMut() -> bool) {
-        let Some(mut lanes) = self.join(runner, row) else { return };
-        let (me, bucket, arrived) = (&runner.handle, self.bucket(row), Instant::now());
+    /// Waits until `row` is free, or the entrant should give up. `may_sleep` is asked before each sleep.
+    pub fn enter_without_innodb(&self, entrant: &mut Entrant, row: u64, mut may_sleep: impl FnMut() -> bool) {
+        let Some(mut lanes) = self.join(entrant, row) else { return };
+        let (me, bucket, arrived) = (&entrant.handle, self.bucket(row), Instant::now());
         let mut patience = Patience::new(self.limits, arrived, find(&mut lanes, row).releases);
         let (mut is_tired, mut gives_up) = (false, false);
         find(&mut lanes, row).favour_last();

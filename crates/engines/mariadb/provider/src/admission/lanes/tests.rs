@@ -13,13 +13,13 @@ fn lanes_without_timeouts(cores: usize) -> Lanes {
 
 impl Lanes {
     /// A new transaction of this thread's, once it has these rows.
-    fn lock(&self, rows: &[u64]) -> Runner {
-        let mut runner = Runner::default();
+    fn lock(&self, rows: &[u64]) -> Entrant {
+        let mut entrant = Entrant::default();
         for &row in rows {
-            self.enter(&mut runner, row, || true);
-            self.note_search(&mut runner, true);
+            self.enter(&mut entrant, row, || true);
+            self.note_search(&mut entrant, true);
         }
-        runner
+        entrant
     }
 
     fn wait_for_sleepers(&self, row: u64, count: usize) {
@@ -39,9 +39,9 @@ fn nobody_is_left_asleep_in_whatever_order_rows_are_taken() {
     for cores in [1, 32] {
         let lanes = lanes_without_timeouts(cores);
         let pay = |number: u64| {
-            let mut runner = lanes.lock(&[number % 3, number % 5]);
+            let mut entrant = lanes.lock(&[number % 3, number % 5]);
             thread::yield_now();
-            lanes.leave(&mut runner);
+            lanes.leave(&mut entrant);
         };
         thread::scope(|threads| (0..12).for_each(|_| drop(threads.spawn(|| (0..100).for_each(pay)))));
         assert!(lanes.is_empty());
@@ -55,9 +55,9 @@ fn sleepers_get_the_row_in_the_order_of_their_arrival() {
     thread::scope(|threads| {
         for number in 1..=3 {
             threads.spawn(move || {
-                let mut runner = lanes.lock(&[7]);
+                let mut entrant = lanes.lock(&[7]);
                 tell.send(number).unwrap();
-                lanes.leave(&mut runner);
+                lanes.leave(&mut entrant);
             });
             lanes.wait_for_sleepers(7, number);
         }
@@ -88,15 +88,15 @@ fn both_sides_of_a_deadlock_go_on_to_innodb() {
 #[test]
 fn nobody_sleeps_behind_one_who_has_not_got_the_row() {
     let lanes = lanes_without_timeouts(32);
-    lanes.enter(&mut Runner::default(), 7, || true);
-    lanes.enter(&mut Runner::default(), 7, || panic!("it is about to sleep"));
+    lanes.enter(&mut Entrant::default(), 7, || true);
+    lanes.enter(&mut Entrant::default(), 7, || panic!("it is about to sleep"));
 }
 
 #[test]
 fn a_search_that_finds_nothing_keeps_nobody_out() {
-    let (lanes, mut runner) = (lanes_without_timeouts(1), Runner::default());
-    lanes.enter(&mut runner, 7, || true);
-    lanes.note_search(&mut runner, false);
+    let (lanes, mut entrant) = (lanes_without_timeouts(1), Entrant::default());
+    lanes.enter(&mut entrant, 7, || true);
+    lanes.note_search(&mut entrant, false);
     assert!(lanes.is_empty());
 }
 
@@ -105,7 +105,7 @@ fn a_wait_ends_at_either_limit_and_at_a_kill() {
     let soon = Duration::from_millis(1);
     for (stall, wait, may_sleep) in [(soon, NEVER, true), (NEVER, soon, true), (NEVER, NEVER, false)] {
         let lanes = Lanes { limits: Limits { stall: [stall; 2], wait }, ..Lanes::new(1) };
-        let (_idle_holder, mut waiter) = (lanes.lock(&[7]), Runner::default());
+        let (_idle_holder, mut waiter) = (lanes.lock(&[7]), Entrant::default());
         lanes.enter(&mut waiter, 7, || may_sleep);
         // If InnoDB has aborted the idle holder, that delays only this one waiter.
         lanes.note_search(&mut waiter, true);
@@ -139,14 +139,14 @@ fn a_reordered_request_goes_ahead_of_the_sleepers() {
     thread::scope(|threads| {
         for number in 1..=4 {
             threads.spawn(move || {
-                let mut runner = Runner::default();
+                let mut entrant = Entrant::default();
                 match number {
-                    ..=2 => lanes.enter(&mut runner, 7, || true),
-                    _ => lanes.enter_without_innodb(&mut runner, 7, || true),
+                    ..=2 => lanes.enter(&mut entrant, 7, || true),
+                    _ => lanes.enter_without_innodb(&mut entrant, 7, || true),
                 }
-                lanes.note_search(&mut runner, true);
+                lanes.note_search(&mut entrant, true);
                 tell.send(number).unwrap();
-                lanes.leave(&mut runner);
+                lanes.leave(&mut entrant);
             });
             lanes.wait_for_sleepers(7, number);
         }
