@@ -82,7 +82,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-tail](mariadb-tail.md): five packets, preemption and a second of redo made the tail; hot rows get polled rounds, and keep their locks
 - [early-commit](early-commit.md): InnoDB commits before the log has chosen, behind a gate and a fence, and a restart is the undo
 - [mariadb-hot-rows](mariadb-hot-rows.md): transactions queue for a row outside InnoDB; what each part gains, and how far the roofline is
-- [mariadb-reordering](mariadb-reordering.md): a request updates its hottest row last; how no client can tell, and what runners would add
+- [mariadb-reordering](mariadb-reordering.md): a request updates its hottest row last; how no client can tell, and a first trial of runners
+- [mariadb-runners](mariadb-runners.md): a few polling threads run the transactions; how none can hold up another, and when they stop
 - [gate-by-row](gate-by-row.md): an answer on MariaDB waits only for the writers of what it has read
 - [late-confirmation](late-confirmation.md): `BEGIN` does not wait for the majority
 - [mariadb-shapes](mariadb-shapes.md): round trips, sysbench and reads beside the peers, and what limits them

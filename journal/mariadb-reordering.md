@@ -5,7 +5,7 @@ The profile is flat: the parser has 4% of it, and no other function of the serve
 
 **Decision.** When a transaction comes as one request, [the provider](../crates/engines/mariadb/provider/src/admission/reordering/mod.rs) runs its plain statements coolest first.
 That nearly doubled the closed loop. **The aims of 20,000 and 30,000 at a p99 of 10 ms are still missed,** and a `CALL` or a payment of round trips gains nothing.
-[Runners](#runners) would add almost half again, but exist only as a trial.
+[Runners](#runners) added almost half again in a trial, and [were built later](mariadb-runners.md).
 
 Unless it says otherwise, a figure is one run of 2 s in a closed loop of 256 connections, with every payment checked. Three members and the client shared 32 virtual cores of an AMD EPYC of family 25.
 Two equal runs made 17,942 and 18,857. A star marks a run in which the host took up to 1.2 cores, and in which the same closed loop made only 14,294. 2a318e4c has the switches, on a later base than was measured.
@@ -85,8 +85,8 @@ A dozen polling threads borrow each session's stack from its first write to the 
 | 18,000 offered over 1,000 connections for 4 s* | 15,062 | all, at a p99 of 12.4 ms |
 | The primary's CPU for a payment at 4,000 a second, µs. The first is not reordered | 956 | 1,679 |
 
-**They are not in the product, because the trial is not safe.** A runner that waits for a lock or a disk is not replaced, so a dozen such waits stop all writes. The easy cure is to take a runner only if one is idle,
-but that made only 19,248. So the gain needs the queue. What remains is to give a runner back before any sleep, to replace one that blocks, to leave out payments of round trips, and to run the fault tests on that.
+**The trial is not safe, unlike [what was built from it](mariadb-runners.md).** A runner that waits for a lock or a disk is not replaced, so a dozen such waits stop all writes. The easy cure is to take a runner only if one is idle,
+but that made only 19,248. So the gain needs the queue. What remained was to give a runner back before any sleep, to replace one that blocks, to leave out payments of round trips, and to run the fault tests on that.
 
 ## The tail is still not explained
 
