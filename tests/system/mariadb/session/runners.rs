@@ -11,7 +11,7 @@ use crate::mariadb::{as_owner, ask, mariadb};
 use crate::support::{Cluster, eventually, store, wait_until};
 
 const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id";
-const DOZE: &str = "INSERT INTO notes VALUES (SLEEP(600))";
+const DOZE: &str = "INSERT INTO notes VALUES (1, SLEEP(600))";
 const ENDLESS: &str = "BENCHMARK(1000000000000, MD5(RAND()))";
 const RUNNER: &str = "(synod-run)";
 
@@ -19,7 +19,7 @@ async fn with_one_runner() -> Cluster {
     let cluster = mariadb(1).set("mariadb.runners=1").start().await;
     let tables = "
         CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT INTO accounts VALUES (0, 0), (1, 0), (2, 0), (3, 0);
-        CREATE TABLE notes (id INT PRIMARY KEY)";
+        CREATE TABLE notes (id INT PRIMARY KEY, n INT)";
     cluster.connect(1).await.query(tables).await.unwrap();
     cluster
 }
@@ -65,7 +65,7 @@ async fn computing_thread(cluster: &Cluster) -> (Pid, String) {
 #[tokio::test]
 async fn a_session_leaves_its_runner_before_it_writes_to_its_client() {
     let cluster = with_one_runner().await;
-    let request = format!("BEGIN; {DEPOSIT} = 1; INSERT INTO notes VALUES ({ENDLESS})");
+    let request = format!("BEGIN; {DEPOSIT} = 1; INSERT INTO notes VALUES (1, {ENDLESS})");
     let (mut session, _) = stick(&cluster, &format!("{request}; SELECT 1"), "Update").await;
     for _ in ["BEGIN", DEPOSIT] {
         session.read_packet().await.unwrap();
@@ -81,7 +81,7 @@ async fn statements_that_wait_on_runners_hold_up_no_other_and_can_be_ended() {
     let patient = format!("SET STATEMENT innodb_lock_wait_timeout = 600 FOR {DEPOSIT} BETWEEN 1 AND 2");
     let (mut for_row, _) = stick(&cluster, &patient, "Updating").await;
     let (mut for_name, first) =
-        stick(&cluster, "INSERT INTO notes VALUES (GET_LOCK('name', 600))", "User lock").await;
+        stick(&cluster, "INSERT INTO notes VALUES (1, GET_LOCK('name', 600))", "User lock").await;
     let (mut killed, second) = stick(&cluster, DOZE, "User sleep").await;
     let _until_the_stop = stick(&cluster, DOZE, "User sleep").await;
 
@@ -144,7 +144,7 @@ async fn many_payments_that_share_a_runner_and_a_few_rows_all_count() {
 #[tokio::test]
 async fn a_crash_on_a_runner_is_reported_with_its_statement() {
     let cluster = with_one_runner().await;
-    let endless = &format!("INSERT INTO notes VALUES ({ENDLESS})");
+    let endless = &format!("INSERT INTO notes VALUES (1, {ENDLESS})");
     let _stuck = stick(&cluster, endless, "Update").await;
     let (runner, name) = computing_thread(&cluster).await;
     assert_eq!(name, RUNNER);
