@@ -29,7 +29,7 @@ pub fn spin_for<T>(lock: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
     let mut began = None;
     loop {
         let guard = (!lock.is_locked()).then(|| lock.try_lock()).flatten();
-        if guard.is_some() || began.get_or_insert_with(Instant::now).elapsed() > SPIN * crate::tune::TURN.get() as u32 / 100 {
+        if guard.is_some() || began.get_or_insert_with(Instant::now).elapsed() > SPIN {
             return guard;
         }
         std::hint::spin_loop();

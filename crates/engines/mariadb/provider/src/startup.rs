@@ -191,9 +191,8 @@ pub async fn run(provider: &'static ProviderState) {
         return replay::run(provider, feed).await.unwrap_or_else(|error| exit(&error));
     }
     show_metrics(provider);
-    crate::tune::start();
     let release = provider.server.release();
-    if let Err(why) = crate::runners::start(provider.config.mariadb.runners.or(std::env::var("SYNOD_RUNNERS").ok().and_then(|it| it.parse().ok())), &release, &provider.metrics) {
+    if let Err(why) = crate::runners::start(provider.config.mariadb.runners, &release, &provider.metrics) {
         tracing::info!("there are no runners, because {why}");
     }
     provider.sql_thread.start(provider).unwrap_or_else(|error| exit(&error));

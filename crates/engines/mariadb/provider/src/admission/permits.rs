@@ -51,7 +51,7 @@ impl Permits {
     /// Waits for a permit, behind all who asked earlier.
     pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
-        if state.taken.len() < self.limit * crate::tune::PERMITS.get() as usize / 32 {
+        if state.taken.len() < self.limit {
             return Permit { permits: self, number: state.give_out(self.lifetime) };
         }
         let ticket = Ticket::new();
@@ -85,7 +85,7 @@ impl Permits {
         state.taken.retain(|&(number, since, lifetime)| {
             successor(number, since, lifetime).map(|it| next = next.min(it)).is_none()
         });
-        while state.taken.len() < self.limit * crate::tune::PERMITS.get() as usize / 32
+        while state.taken.len() < self.limit
             && let Some(ticket) = state.waiting.pop_front()
         {
             admitted.push(ticket.answer(state.give_out(next)));

@@ -151,7 +151,6 @@ pub fn snapshot_at(
     position: Position,
 ) -> impl Future<Output = io::Result<Option<Rows>>> + use<> {
     let (deliver, delivered) = oneshot::channel();
-    let t = std::time::Instant::now();
     let started = provider.order.hold(Some(position)).map(|hold| {
         let serve = session_task(provider, move |sql| {
             let is_unwanted = || (deliver.is_closed() || provider.closed.initialized()).then_some(());
@@ -162,7 +161,7 @@ pub fn snapshot_at(
                 return;
             }
             let begun = audit::begin_snapshot(sql);
-            drop(hold); crate::tune::event("snap", t.elapsed().as_millis() as u64);
+            drop(hold);
             if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {
                 return;
             }

@@ -31,7 +31,7 @@ use self::seat::{Nap, Seat};
 const CHECKED_RELEASES: [&str; 1] = ["10.11.19"];
 
 /// With fewer cores than this, there are no runners unless the configuration asks for them.
-const MIN_CORES: usize = 4;
+const MIN_CORES: usize = 16;
 const MAX_RUNNERS: usize = 16;
 
 static POOL: OnceLock<&Pool> = OnceLock::new();
@@ -75,7 +75,7 @@ impl Drop for Candidate {
 
 /// Asks for a ride. Until the result is dropped, the thread may wake from [`sleep`] on a runner.
 pub fn book() -> Option<Candidate> {
-    let pool = *POOL.get().filter(|_| crate::tune::OFF.get() == 0)?;
+    let pool = *POOL.get()?;
     BOOKED.set(pool.is_open_to(CANDIDATES.fetch_add(1, Relaxed) + 1).then_some(pool));
     Some(Candidate(()))
 }
@@ -101,7 +101,6 @@ pub fn waker() -> Waker {
 
 /// Sleeps until the thread's [`waker`] is called or `limit` has passed, and keeps no runner meanwhile. It may return early.
 pub fn sleep(limit: Option<Duration>) {
-    if limit.is_some() && crate::tune::HOME.get() != 0 { alight() }
     let (pool, has_begun) = (BOOKED.get(), wsrep::is_borrowed());
     if pool.is_none() && (limit.is_some() || !has_begun) {
         alight();

@@ -20,7 +20,6 @@ use wsrep::{Lending, Loan};
 use super::governor::{Governor, PERIOD, Work};
 use super::seat::Seat;
 use crate::park::spin_for;
-use crate::tune;
 
 /// A runner with nothing to do polls for this long, and then sleeps.
 const POLLING: Duration = Duration::from_micros(200);
@@ -111,7 +110,7 @@ impl Pool {
     /// Whether sessions should board. If there are `candidates` enough to fill it, a closed pool will try again.
     pub fn is_open_to(&self, candidates: usize) -> bool {
         let is_open = self.is_open.load(Relaxed);
-        if !is_open && candidates >= self.size() {
+        if !is_open && candidates >= self.size {
             self.watcher.wait().unpark();
         }
         is_open
@@ -138,15 +137,13 @@ impl Pool {
         seat.wake();
     }
 
-    fn size(&self) -> usize { Some(tune::N.get() as usize).filter(|it| *it > 0).unwrap_or(self.size) }
-
     fn lock(&self) -> MutexGuard<'_, State> {
         spin_for(&self.state).unwrap_or_else(|| self.state.lock())
     }
 
     /// Tells as many runners of the queue as it needs.
     fn call_runners(&self, mut state: MutexGuard<'_, State>) {
-        let wanted = state.queue.len().min(self.size().saturating_sub(state.busy.len()));
+        let wanted = state.queue.len().min(self.size.saturating_sub(state.busy.len()));
         let woken = wanted.saturating_sub(state.idle).min(state.asleep);
         state.asleep -= woken;
         state.idle += woken;
@@ -160,7 +157,7 @@ impl Pool {
         wsrep::never_preempt();
         let mut state = self.lock();
         loop {
-            let until = Instant::now() + POLLING * tune::POLL.get() as u32 / 200;
+            let until = Instant::now() + POLLING;
             while state.queue.is_empty() && Instant::now() < until {
                 drop(state);
                 while !self.has_queue.load(Relaxed) && Instant::now() < until {
@@ -194,7 +191,7 @@ impl Pool {
     fn carry(&self, Ride { seat, mut loan, has_begun, .. }: Ride) -> Duration {
         let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
         if !has_begun {
-            self.counters.rides.inc(); tune::add(1, 1);
+            self.counters.rides.inc();
         }
         let before = clock();
         loan.run();
@@ -219,8 +216,7 @@ impl Pool {
                 if judged.elapsed() >= PERIOD {
                     judged = Instant::now();
                     let work = take(&mut self.lock().work);
-                    tune::add(2, work.elapsed.as_micros() as u64); tune::add(3, work.computed.as_micros() as u64);
-if let Some(rest) = governor.as_mut().filter(|_| tune::FORCE.get() == 0).and_then(|it| it.judge(work)) {
+                    if let Some(rest) = governor.as_mut().and_then(|it| it.judge(work)) {
                         break rest;
                     }
                 }
@@ -232,25 +228,24 @@ if let Some(rest) = governor.as_mut().filter(|_| tune::FORCE.get() == 0).and_the
             let queue = take(&mut state.queue);
             drop((state, queue));
             timed.into_iter().for_each(Wake::wake);
-            tune::add(6, 1); tune::event("stop", rest.as_millis() as u64); let t = Instant::now(); while t.elapsed() < rest { thread::sleep(TICK * 10); if tune::OFF.get() != 0 { governor = Some(Governor::new()); break } }
+            thread::sleep(rest);
         }
     }
 
     /// Replaces the runners that are kept too long, and ends the waits that are.
     fn look(&'static self, timed: &mut Vec<Arc<Seat>>) {
         let (mut state, now) = (self.lock(), Instant::now());
-        let kept = state.busy.extract_if(.., |it| now > it.1 + Duration::from_millis(tune::WAIT.get())).count();
+        let kept = state.busy.extract_if(.., |it| now > it.1 + PATIENCE).count();
         state.written_off += kept;
         state.work.elapsed += PATIENCE * kept as u32;
         let mut late = Vec::new();
-        while let Some(place) = state.queue.iter().position(|it| now > it.queued + Duration::from_millis(tune::WAIT.get())) {
+        while let Some(place) = state.queue.iter().position(|it| now > it.queued + PATIENCE) {
             late.push(state.queue.remove(place));
         }
-        let missing = self.size().saturating_sub(state.busy.len() + state.idle + state.asleep);
+        let missing = self.size.saturating_sub(state.busy.len() + state.idle + state.asleep);
         state.idle += missing;
         timed.append(&mut state.timed);
         self.call_runners(state);
-        tune::add(4, kept as u64); tune::add(5, late.len() as u64);
         drop(late);
         self.counters.replaced.add(kept as u64);
         timed.retain(|seat| seat.check_time(now));

@@ -62,7 +62,7 @@ impl Lanes {
             if gives_up || patience.is_over(lane.releases) {
                 return drop(lane.queue.remove(place));
             }
-            let spins = !is_tired && (is_free || place < AWAKE * crate::tune::AWAKE.get() as usize / 4 && lane.usual_hold < SPIN);
+            let spins = !is_tired && (is_free || place < AWAKE && lane.usual_hold < SPIN);
             let (urged, changes) = (lane.urge(), bucket.changes.load(Relaxed));
             me.is_asleep.store(!spins, SeqCst);
             drop(lanes);

@@ -254,7 +254,6 @@ impl Sequencer {
             // The order is held, or the term is over. If it is refused now, the server can still roll it back.
             self.wait(thread, Sent { tip })?;
         }
-        crate::tune::event(if is_claimed { "line" } else { "held" }, 0);
         turn::expect(tip, is_claimed, turn);
         Ok(tip)
     }
@@ -336,7 +335,7 @@ impl Sequencer {
             if !lacks_turn && wsrep::is_borrowed() {
                 MutexGuard::unlocked(&mut state, runners::alight);
             } else if !lacks_turn {
-                crate::tune::event("full", 0); self.gate.wait_for(&mut state, recheck.next_sleep());
+                self.gate.wait_for(&mut state, recheck.next_sleep());
             }
             drop(state);
             if transaction.is_some_and(|it| self.parts.victims.is_aborted(it)) {

@@ -41,7 +41,6 @@ impl Term for MariaDbTerm {
     }
 
     fn chosen(&self, through: Position) -> Result<(), Fault> {
-        crate::tune::gap(1, "log");
         let sequenced = self.0.chosen(through);
         assert!(
             through <= sequenced,
