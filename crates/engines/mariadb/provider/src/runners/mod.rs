@@ -27,7 +27,7 @@ use wsrep::Lending;
 use self::pool::Pool;
 use self::seat::{Nap, Seat};
 
-/// The server's releases that we have searched for anything that depends on the kernel's thread.
+/// The server's releases in which runners have been tested. Another might depend on the kernel's thread.
 const CHECKED_RELEASES: [&str; 1] = ["10.11.19"];
 
 /// With fewer cores than this, there are no runners unless the configuration asks for them.
