@@ -2623,3 +2623,9 @@ The test now waits for that port too. No assertion has changed.
 
 A test that runs `synod load` above 500 requests a second now sends from [more threads](bad-seconds.md#the-clients-threads). No test's rate, connections or assertions changed.
 *Check: as strict.* The threads share out the same rate and connections, and every payment is still read back. Runs at `--rate max`, and the outside check at its usual 300, send as before.
+
+## Runners on MariaDB
+
+- **The unit tests of the lanes** call a `Runner` an `Entrant`. *Check: as strict.* With that name replaced in the old file, the two differ by one import.
+- **`statements_that_wait_on_runners_...`** and two tests beside it put the value of `GET_LOCK`, `SLEEP` or `BENCHMARK` in a second column, and no longer in the key. An interrupted `GET_LOCK` gives `NULL`, for which the key sometimes raised 1048 before the 1317, with or without runners.
+  *Check: stricter.* It still demands exactly 1317 and no row. The column takes `NULL`, so now only the `KILL` can keep that row out.

@@ -59,8 +59,22 @@ So on this shared machine more runners only get in each other's way. A primary w
 | `errno`, the owners of mutexes and the server's checks of its stack | All go with the stack and the thread-local storage. Each start tries a loan out, and does without runners if that fails |
 | An allocator with lists for each core, which rests on restartable sequences | There are no runners unless `malloc` is the C library's |
 
-The server's binary imports none of `gettid`, `sched_getcpu` and `sigaltstack`. It does import `syscall`, and we did not search its source for this. As when [commits were lent](mariadb-speed.md), another release than 10.11.19 gets runners only on request.
-What the kernel counts by thread is wrong on a runner: the CPU times of `userstat` and `SHOW PROFILE`. That is only reasoned.
+The server's binary imports none of `gettid`, `sched_getcpu` and `sigaltstack`. Its disassembly shows that it calls `syscall` for futexes, for `io_getevents`, and in three places for `gettid`: in `THD::store_globals`, which sets the process list's `TID`, and in two functions without a name. It asks for a thread's CPU time only in `my_getcputime`. As when [commits were lent](mariadb-speed.md), another release than 10.11.19 gets runners only on request.
+The kernel charges a ride to the runner, so [a session whose CPU time is measured gets none](bugs/runners-and-cpu-times.md).
+
+## The review
+
+Somebody who had not written it read all of the code, and attacked it with three runners forced on, on eight crowded cores. The CPU time of `userstat` was all that a client could tell. Each run was made once.
+
+| The attack | Transactions on runners | Result |
+|---|--:|---|
+| 120 statements at once behind a row, a locked table or `GET_LOCK`, half of them with TLS | 64 to 66 for each | 64 runners were written off. Twenty other writes took under 0.1 s meanwhile, and all 120 then succeeded |
+| `KILL` of a query or a session every 5 ms, beside deadlocks and schema changes | 10,014 | The balances fitted the answers |
+| `max_statement_time`; recursion to the stack's end; sequences; `LOAD DATA LOCAL` that stalls; clients that do not read; compression | 1,601 | The usual answers, and nobody else was held up |
+| Each session's ID, user, variables, `TID` and `Memory_used`, and a statement in `performance_schema` | 4,214 | All were the session's own |
+| The system tests of sessions, commits, hold-ups and stops. A temporary patch let round trips ride too, and closed the pool ten times a second | 27,581 | All 188 passed |
+| The fault harness, seeds 1 to 4, with 54 faults and that patch | 102,468 | Every promise held |
+| The outside check, seed 1, with 62 faults | 194,813 | Only B14 broke, at two known slow failovers: 2.88 s beside a slow follower, and 1.20 s for a successor's kill beside a restart |
 
 ## Options
 

@@ -120,6 +120,17 @@ async fn readers_and_payments_of_round_trips_get_no_runner() {
 }
 
 #[tokio::test]
+async fn a_session_whose_cpu_time_is_measured_gets_no_runner() {
+    let cluster = with_one_runner().await;
+    as_owner(&cluster, 1, "SET GLOBAL userstat = 1").await.ok();
+    let (mut session, before) = (cluster.connect(1).await, rides(&cluster).await);
+    for _ in 0..20 {
+        session.query(format!("{DEPOSIT} = 1")).await.unwrap();
+    }
+    assert_eq!(rides(&cluster).await, before);
+}
+
+#[tokio::test]
 async fn many_payments_that_share_a_runner_and_a_few_rows_all_count() {
     let cluster = with_one_runner().await;
     let mut payers = JoinSet::new();

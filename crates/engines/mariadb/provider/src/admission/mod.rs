@@ -60,6 +60,8 @@ pub fn admit(thread: &Thread, step: Locking) {
                 if !std::mem::replace(shuns_runners, true)
                     && thread.is_remote()
                     && !thread.is_changing_schema()
+                    // The kernel would charge that time to the runner.
+                    && !thread.is_cpu_timed()
                 {
                     *candidate = runners::book();
                 }

@@ -1,6 +1,7 @@
 //! The server's state for one connection.
 
 use std::ffi::{CStr, CString, c_char};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::sys::abi::Opaque;
 use crate::sys::symbols::symbols;
@@ -325,6 +326,11 @@ impl Thread {
     /// Whether a `LOCK TABLES` is in force.
     pub fn has_locked_tables(&self) -> bool {
         ask!(self, thd_test_options, TABLES_LOCKED) != 0
+    }
+
+    /// Whether the server asks the kernel for the thread's CPU time, as it does for `userstat`.
+    pub fn is_cpu_timed(&self) -> bool {
+        symbols().opt_userstat_running.load(Relaxed) != 0
     }
 
     /// Whether the session has any temporary table.

@@ -203,6 +203,7 @@ symbols! {
     event_scheduler = "_ZN6Events19opt_event_schedulerE": &'static AtomicU64,
     uuid_value: &'static AtomicU64,
     abort_loop: &'static AtomicU8,
+    opt_userstat_running: &'static AtomicU8,
     mysqld_server_started: &'static AtomicI32,
 }
 
