@@ -114,10 +114,13 @@ class Postgres:
         return session.role != "primary"
 
     def choose_reads(self, session, mode):
-        """There is no choice: the primary's reads are strong, and a replica's are local."""
+        """A session asks for strong reads as it connects."""
+        if mode == "strong":
+            session.drop(), session.open(options="-c synod.strong_reads=on", **session.login)
+            session.role = session.value("SELECT synod_role()")
 
     def is_strong(self, session, mode):
-        return session.role == "primary" or not session.at
+        return mode == "strong" or session.role == "primary" or not session.at
 
     def read_strongly(self, session, sql):
         if session.value("SELECT synod_role()") != "primary":

@@ -102,8 +102,9 @@ class PostgresSession(Session):
     Requests go through psycopg's binding of libpq, since its cursors have no timeout and drop the answers before an error.
     """
 
-    def open(self, database, **login):
-        options = f"-c search_path={database}"
+    def open(self, database, options="", **login):
+        self.login = dict(database=database, **login)
+        options = f"-c search_path={database} {options}"
         self.link = psycopg.connect(
             **login, dbname="test", options=options, autocommit=True, connect_timeout=2, sslmode="disable"
         )
