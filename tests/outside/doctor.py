@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Shows that every check can fail: spoils a record in one way at a time, and expects that promise to break anew.
 
-usage: doctor.py OUT...    README.md has two runs that suffice.
+usage: doctor.py OUT...    README.md has four runs that suffice.
 Exits with 1 if a spoiled record passes, or if some promise was never seen to break.
 """
 
@@ -82,6 +82,24 @@ def unclear_for_nothing(h):
 
 def noted(h):
     return middle(h["write"], lambda w: w["txn"] and w["op"] in h["final"][0]["failures"])
+
+
+def deny_a_note(code, status="unclear", on_postgres=True):
+    """A call whose note stands gets that error, and the last member says that of its ID."""
+
+    def spoil(h):
+        if (h["meta"][0]["engine"] == "postgres") != on_postgres:
+            raise IndexError
+        w = noted(h)
+        w.update(result="error", code=code)
+        [it for it in h["lookup"] if it["txn"] == w["txn"] and it.get("final")][-1].update(status=status)
+
+    return spoil
+
+
+def pay_beside_a_note(h):
+    deny_a_note(1317)(h)
+    edit(h, lambda op: f"{op}{noted(h)['op']},")
 
 
 def log_under(h, shape, change):
@@ -165,6 +183,15 @@ CASES = [
     ("B3 D37", "status names a difference", lambda h: middle(h["status"]).update(differences=[1])),
     ("B4 B5 D20", "a refused write applied", lambda h: commit(h).update(result="error", code=1290)),
     ("D30", "a killed write applied", lambda h: commit(h).update(result="error", code=1317)),
+    ("B4 D20 D30", "a note after MariaDB's 1317", deny_a_note(1317, on_postgres=False)),
+    ("B4 D20 D30", "a note after a cancel, with an ID that reads aborted", deny_a_note(1317, "aborted")),
+    ("B4 D20", "a note after a deadlock", deny_a_note(1213)),
+    ("B4 D20 D30", "a payment beside a note, after a cancel", pay_beside_a_note),
+    (
+        "B4 D20 D30",
+        "a second try after a cancel",
+        lambda h: commit(h, "call retries").update(result="error", code=1317),
+    ),
     ("B4", "a write from nowhere", lambda h: edit(h, lambda op: op + "999999999,")),
     ("B4 D6", "a replica commits", lambda h: commit(h).update(role="replica")),
     ("B5 B8", "an old epoch in the log", lambda h: middle(h["log"]).update(txn="1-1")),
@@ -185,6 +212,11 @@ CASES = [
     ),
     ("B9 D5", "a stale read on the primary", lambda h: again(h, lambda r: r["strong"] and r["role"] == "primary")),
     ("D95", "a stale read at the reader port", lambda h: again(h, lambda r: r["mode"] == "reader port")),
+    (
+        "D117",
+        "a stale strong read on a replica",
+        lambda h: again(h, lambda r: (r["mode"], r["role"]) == ("strong", "replica")),
+    ),
     ("D5", "stale rows under a fresh position", lambda h: rows_back(h, True)),
     ("B10", "a position that is too high", lambda h: [r.update(pos=r["pos"] + 500) for r in h["read"]]),
     ("B10 D7", "an exact position that is too low", lambda h: read(h, lambda r: r["exact"]).update(pos=1)),
@@ -291,7 +323,7 @@ CASES = [
     ),
     *[
         (it, f"members that show different things ({it})", spoil_a_look(it))
-        for it in ("D17", "D19", "D50", "D70", "D72", "D94")
+        for it in ("D17", "D19", "D50", "D70", "D72", "D94", "D102", "D113", "D114")
     ],
     ("D45", "a failed switchover", add("order", words=["switchover"], status=1)),
     ("D53", "healthy through an outage", outage),

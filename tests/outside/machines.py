@@ -229,6 +229,9 @@ class Cluster:
         settings = ["store.memory=128MiB", "store.threads=2", "store.disk_reserve=128MiB", "log.disk_reserve=128MiB"]
         if options.seed % 2:  # a short log, so that members are rebuilt from checkpoints
             settings += ["log.retention_minimum=8MiB", "log.segment_size=1MiB", "store.flush_interval=2s"]
+        if self.mariadb:
+            Path("/run/options.cnf").write_text("[mysqld]\nevent_scheduler = ON\n")
+            settings.append("mariadb.options_file=/run/options.cnf")
         hosts = [member.host for member in self.members.values()]
         words = f"--hosts {','.join(hosts[:stores])} --binlog-host {HERE} --engine {options.engine} --port {self.port}"
         words += f" --lease {round(options.lease * 1000)}ms --user test --password test --database test"
