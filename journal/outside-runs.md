@@ -562,3 +562,51 @@ No acknowledged commit was lost, no read or lookup was wrong, and all members en
 | Seed 9311: during `backup create`, and before any fault, the recording clients had no commit for 5.4 s. Status said `healthy`, with the advice that no replica keeps up | D53 | yes |
 
 **Seven runs had a gap that would have broken B14 had the cores not been busy.** In five of them the longest followed a kill beside a follower of 400 ms a sync, which is a known issue.
+
+## At 1c40fbd7 and 8c2fd81e
+
+All ran on eight cores of a crowded 32-core machine, and those of 8c2fd81e one at a time. Of 1c40fbd7 up to six ran at a time. **That overloaded the cores, so B14 was seldom judged there, and none of those played a whole deck.** Each run was made once.
+The writes are the recording clients'. `synod load` was asked for 300 payments a second beside them.
+
+| build | engine | members | seed | lease | seconds | kinds of fault | load average | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| **8c2fd81e** | mariadb | 3 | 9601 | 1 s | 590 | 63 of 63 | 9-32 | 91,998 | 2.45 s | B14 |
+| **8c2fd81e** | postgres | 3 | 9603 | 1 s | 440 | 49 of 49 | 35-55 | 38,481 | 5.00 s | B4 B14 D20 D30 |
+| 1c40fbd7 | mariadb | 3 | 9501 | 1 s | 720 | 30 of 61 | 128-375 | 5,890 | 4.22 s | B14 |
+| 1c40fbd7 | mariadb | 5 | 9502 | 3 s | 700 | 16 of 61 | 128-351 | 1,344 | 3.56 s | B16 D35 |
+| 1c40fbd7 | postgres | 3 | 9503 | 1 s | 440 | 14 of 47 | 125-375 | 5,728 | 5.36 s | D60 D64 |
+| 1c40fbd7 | postgres | 5 | 9504 | 3 s | 440 | 29 of 47 | 128-375 | 5,116 | 9.32 s | B11 D60 D64 |
+| 1c40fbd7 | rowstore | 3 | 9505 | 1 s | 240 | 35 of 43 | 131-212 | 15,367 | 2.13 s | none |
+| 1c40fbd7 | rowstore | 5 | 9506 | 3 s | 240 | 27 of 43 | 140-224 | 10,281 | 2.05 s | none |
+| 1c40fbd7 | postgres | 3 | 9508 | 1 s | 150 | 7 of 7 | 163-270 | 4,580 | 1.23 s | D36 |
+| 1c40fbd7 | mariadb | 3 | 9510 | 1 s | 90 | 2 of 2 | 261-351 | 1,459 |  | none |
+| 1c40fbd7 | rowstore | 5 | 9511 | 1 s | 70 | 2 of 2 | 318-362 | 1,548 |  | none |
+| 1c40fbd7 | postgres | 3 | 9515 | 1 s | 105 | 11 of 11 | 125-181 | 5,735 | 0.36 s | none |
+| 1c40fbd7 | mariadb | 3 | 9517 | 1 s | 140 | 15 of 15 | 122-165 | 2,231 | 2.82 s | none |
+| 1c40fbd7 | mariadb | 3 | 9519 | 1 s | 100 | 4 of 5 | 72-156 | 11,997 |  | none |
+
+Seeds 9501 to 9506 used that commit's check, which had no orderly reboots. In 9508 and 9515 one reader on each member set `synod.strong_reads`, which the check did not yet do.
+These had `--faults`:
+
+| seed | faults |
+|--:|---|
+| 9508 | `orderly-reboots,spent-tokens,cut-off,cut-off-follower,no-majority,pause,switchover` |
+| 9510, 9511 | `orderly-reboots,spent-tokens` |
+| 9515 | `kill-follower,restart,kill-router,kill-server,power-minority,power-majority,power-all,power-all-and-vouch,failed-sync,power-all-in-schema-changes,delete-by-a-double` |
+| 9517 | `kill,kill-all,kill-successors,restart,pause,power-all,power-all-and-vouch,damaged-log,lone-copy,full-disks,kill-in-schema-changes,power-all-in-schema-changes,child-beside-a-cascade,column-assigned-twice,delete-by-a-double` |
+| 9519 | `grant-proxy,deep-expression,drop-of-a-hidden-sequence,planted-row-beside-a-rebuild,removed-member-leads-alone` |
+
+No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
+
+| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+|---|---|---|
+| Seeds 9601 and 9603: a kill beside a follower of three at 400 ms a sync stopped writes for 2.45 and 5.00 s, with cores to spare | B14 | yes |
+| Seed 9603: the third of three primaries that were killed in turn, each while the last was restarting, cost 2.17 s, with 25% of the cores idle | B14 | yes |
+| Seed 9603, once: a procedure rolled its payment back, committed a note of that, and was cancelled at its next statement. The client got 57014, which the check takes to mean that nothing in the request was committed. The ID rightly read `unclear` on every member. [PostgreSQL's page](../docs/using/postgres.md#functions) allows this, so the check is stricter than the manual here. It was left as it is | B4, D20, D30 | no |
+| Seed 9501: a kill beside a follower of three at 400 ms a sync stopped writes for 4.17 s, with 28% of the cores idle | B14 | yes |
+| Seed 9502: after `kill-in-a-rebuild` the rebuilt member took 108 s to catch up, and a second was also still behind after 90 s. That ended the run after 16 faults. The overload is the likely cause, but that was not shown | B16, D35 | no |
+| Seeds 9503 and 9504: before any fault, `backup create` had copied the rows within about 10 s, but had not confirmed them when the check ended it after 180 s. The restore then refused the unconfirmed backup. In a trial of that step alone, seed 9513, confirming took 36 s. The cause is not known | D60, D64 | no |
+| Seed 9504, once and before any fault: a replica behind the reader port gave position 28667. A read that was sent to the primary 29 ms later got 28666 from `synod_wait(0, 200)`, and then rows that were newer than both. B11's words concern one member, but the check also wants strong reads to be in order across members | B11 | no |
+| Seed 9508: at an orderly stop of a replica, a PostgreSQL backend that was already exiting got the server's SIGQUIT. Synod's library panicked on a thread-local buffer that had been destroyed. ca411d67 has a fix, and seed 9603 had no panic | D36 | no |
+
+Two scenes were cut short: `removed-member-leads-alone` in seed 9503, where the forced member did not serve in time, and `reader-writes` in seed 9504, where a login timed out.

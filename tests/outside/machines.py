@@ -236,7 +236,7 @@ class Cluster:
         words = f"--hosts {','.join(hosts[:stores])} --binlog-host {HERE} --engine {options.engine} --port {self.port}"
         words += f" --lease {round(options.lease * 1000)}ms --user test --password test --database test"
         words += f" --log-only {','.join(hosts[stores:])}" * bool(options.log_only)
-        made = self.synod("init", *words.split(), *(f"--set={it}" for it in settings))
+        made = self.synod("init", *words.split(), *(f"--set={it}" for it in settings + options.set))
         assert made.returncode == 0, made.stderr
         self.id = tomllib.loads(Path(self.dir, "admin.toml").read_text())["cluster"]
         for member in self.members.values():
