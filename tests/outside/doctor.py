@@ -165,7 +165,7 @@ def cut(kind, wanted, member=0, later=0, text="Input/output error"):
 def spoil_a_look(promise):
     def spoil(h):
         look = middle(h["look"], lambda it: promise in it["promises"])
-        h["look"].append({**look, "seen": {"1": look["allowed"][0], "2": "something else"}})
+        h["look"].append({**look, "seen": {"1": (look["allowed"] or ["something"])[0], "2": "something else"}})
 
     return spoil
 
