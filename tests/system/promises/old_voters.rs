@@ -217,3 +217,16 @@ async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for(eng
     assert_eq!(cluster.admin(3).status().await.unwrap().view.membership, before);
     assert_eq!(payments_of(&cluster, 3).await, ["1", "2"]);
 }
+
+#[tokio::test]
+async fn vouching_without_a_majority_says_how_many_voters_answer() {
+    let cluster = Cluster::start().await;
+    [1, 2, 3].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.clear_memory(1);
+    cluster.restart_member(1).await;
+    wait_until("member 1 to wait", async || {
+        cluster.client(1).status().await.is_ok_and(|status| status.awaited.is_some())
+    })
+    .await;
+    cluster.synod("member vouch").await.fails(1, "1 of 3 voters answered");
+}

@@ -11,6 +11,8 @@ use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote, list};
 
 /// A survey takes a few round trips and a sync on each member.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// No survey can end then, so this only allows for a voter that is just starting or has missed a poll.
+const TIMEOUT_IN_A_MINORITY: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 pub async fn run(target: Target, fenced: &[MemberId]) -> Result<()> {
@@ -42,7 +44,7 @@ pub async fn vouch(remote: &Remote, fenced: &[MemberId]) -> Result<Vec<MemberId>
         };
         answer.with_context(|| format!("member {member} has stopped answering: run this again"))??;
     }
-    let deadline = Instant::now() + TIMEOUT;
+    let began = Instant::now();
     loop {
         let poll = remote.poll(ANSWER_WITHIN).await;
         let has_finished = |member| {
@@ -51,9 +53,15 @@ pub async fn vouch(remote: &Remote, fenced: &[MemberId]) -> Result<Vec<MemberId>
         if vouched.iter().all(has_finished) {
             return Ok(vouched);
         }
+        let voters = Vec::from_iter(poll.membership().into_iter().flat_map(|it| it.voters()));
+        let is_up = |member| poll.member(member).is_ok_and(|it| it.log.is_ok());
+        let up = voters.iter().filter(|voter| is_up(voter.member)).count();
+        let patience = if up * 2 > voters.len() { TIMEOUT } else { TIMEOUT_IN_A_MINORITY };
         ensure!(
-            Instant::now() < deadline,
-            "vouching helps only if a majority of the voters is up, and they reach each other; see `synod status`"
+            began.elapsed() < patience,
+            "vouching helps only if a majority of the voters is up, and they reach each other; {up} of {} voters \
+             answered, so see `synod status`",
+            voters.len()
         );
         sleep(RETRY_AFTER).await;
     }
