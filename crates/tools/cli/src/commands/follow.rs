@@ -22,6 +22,8 @@ pub struct FollowArgs {
     #[command(flatten)]
     ends: Args,
     /// Leave out the transaction at which an earlier run has stopped. `synod cut-over` finds any difference that this makes
+    // It gets the follower past what the cluster refuses. It is off because the rows then differ. Use it once you have
+    // made that change by hand. See journal/adopting-a-running-mariadb.md.
     #[arg(long, value_name = "FILE:OFFSET")]
     skip: Vec<String>,
 }

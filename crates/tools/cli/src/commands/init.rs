@@ -23,9 +23,13 @@ pub struct Args {
     #[arg(long, alias = "host", value_name = "HOST,...", value_delimiter = ',', required = true)]
     hosts: Vec<Host>,
     /// The machines of more members, which vote and hold the log, but have no store; fewer than --hosts
+    // Such a member saves a server and a copy of the rows. It is off because fewer members can then be primary or
+    // donate rows. Use it for a small machine that breaks ties. See journal/log-only-members.md.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     log_only: Vec<Host>,
     /// The machines of more members, which follow the log and serve reads, but never vote
+    // A standby keeps a copy far away, and no commit waits for it. It is off because it adds nothing to a majority. Use
+    // it to outlast the loss of a region. See journal/standbys.md.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     standbys: Vec<Host>,
     /// Names under which SQL clients reach a router, to be put in the members' certificates

@@ -86,6 +86,9 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
         /// Members whose log nodes you know not to be running. The command says if it needs any
+        // It lets a member vote without a peer that was up when it stopped. It is off because a peer that is only cut
+        // off would still take a copy of that disk for current. Use it when the command asks, and that peer is powered
+        // off. See journal/orderly-reboots.md.
         #[arg(long, value_name = "MEMBER,...", value_delimiter = ',')]
         fenced: Vec<MemberId>,
     },
@@ -121,9 +124,13 @@ pub struct Newcomer {
     #[arg(long, value_parser = parse_ports, conflicts_with = "dir")]
     port: Option<Ports>,
     /// It votes and holds the log, but has no store [default: like the member that it replaces]
+    // Such a member saves a server and a copy of the rows. It is off because fewer members can then be primary or
+    // donate rows. Use it for a small machine that breaks ties. See journal/log-only-members.md.
     #[arg(long)]
     log_only: bool,
     /// It follows the log and serves reads, but never votes [default: like the member that it replaces]
+    // A standby keeps a copy far away, and no commit waits for it. It is off because it adds nothing to a majority. Use
+    // it to outlast the loss of a region. See journal/standbys.md.
     #[arg(long, conflicts_with = "log_only")]
     standby: bool,
     /// Leave starting its processes to me

@@ -33,9 +33,13 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=9))]
     members: Option<u8>,
     /// How many more members vote and hold the log, but have no store; fewer than --members
+    // Such a member saves a server and a copy of the rows. It is off because fewer members can then be primary or
+    // donate rows. Use it for a small machine that breaks ties. See journal/log-only-members.md.
     #[arg(long, value_name = "N")]
     log_only: Option<u8>,
     /// How many more members follow the log and serve reads, but never vote
+    // A standby keeps a copy far away, and no commit waits for it. It is off because it adds nothing to a majority. Use
+    // it to outlast the loss of a region. See journal/standbys.md.
     #[arg(long, value_name = "N")]
     standbys: Option<u8>,
     /// The router's port, and the first of 50; member N's SQL port is PORT + N [default: 4400]
