@@ -133,7 +133,6 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [baseline](baseline.md): the first version that did the main job, measured
 - [measurements](measurements.md): every earlier run of the benchmarks and the fault harness
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
-- [speed-store](speed-store.md): the bottleneck as it moved
 - [sql-cpu](sql-cpu.md): the plan cache, a shorter path for small writes, and the designs for threads that lost
 - [hot-rows](hot-rows.md): when locks go, and who runs the transaction
 - [sharing-hot-rows](sharing-hot-rows.md): escrow for those who only add, and how long `FOR UPDATE` must hold its lock
@@ -161,6 +160,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
+- [known-issues](known-issues.md): which open bugs CI plays, and what counts as a limit instead
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs

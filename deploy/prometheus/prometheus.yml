@@ -14,3 +14,6 @@ scrape_configs:
         targets: ["127.0.0.1:4441", "127.0.0.1:4442", "127.0.0.1:4443"]
       - labels: {cluster: local, process: router}
         targets: ["127.0.0.1:4440"]
+      # Only MariaDB has a binlog server. Add it there, so that SynodProcessDown and SynodBinlogReaderStranded cover it.
+      # - labels: {cluster: local, process: binlog}
+      #   targets: ["127.0.0.1:4430"]
