@@ -247,6 +247,9 @@ impl Sequencer {
     fn wait_in_line(&self, thread: &Thread, tip: Tip, turn: Option<Turn>) -> Result<Tip, ClientError> {
         let order = self.parts.order;
         let _ = block_on_unless(order.shown(tip.position.previous()), || self.ending.get());
+        if synod_runtime::knob("h", 0) == 1 {
+            order.wait_for_release(tip.position, std::time::Duration::from_millis(2));
+        }
         let state = self.state.lock();
         let is_claimed = !state.is_deposed && order.try_claim_early(tip.position);
         drop(state);
