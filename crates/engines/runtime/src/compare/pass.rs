@@ -83,7 +83,7 @@ impl Pass {
     pub fn pause(&self, worked: Duration, bytes: u64, interval: Duration) -> Duration {
         let allowed = interval.max(SHORTEST_PACED_INTERVAL).as_secs_f64() * SHARE_OF_INTERVAL;
         let rate = BYTES_PER_SECOND.max(self.bytes.max(self.last_bytes) as f64 / allowed);
-        Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(worked).max(worked / 2 * crate::knob("p", 1) as u32)
+        Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(worked).max(worked / 2)
     }
 
     /// Becomes the next pass.

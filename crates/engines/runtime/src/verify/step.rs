@@ -86,7 +86,7 @@ impl Budget {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.bytes >= STEP_BYTES || self.elapsed() >= STEP_TIME / 500 * crate::knob("s", 500) as u32
+        self.bytes >= STEP_BYTES || self.elapsed() >= STEP_TIME
     }
 }
 

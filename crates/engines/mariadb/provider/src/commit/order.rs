@@ -12,7 +12,6 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Waker;
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_types::{Position, Tip};
@@ -167,12 +166,6 @@ impl Order {
             self.exposed.store(position.0, SeqCst);
         }
         is_claimed
-    }
-
-    /// Waits until no hold forbids `position`, for up to `limit`.
-    pub fn wait_for_release(&self, position: Position, limit: Duration) {
-        let is_held = |state: &mut State| state.holds.iter().any(|&held| held < position);
-        self.released.wait_while_for(&mut self.state.lock(), is_held, limit);
     }
 
     fn lock_in_turn(&self) -> MutexGuard<'_, State> {

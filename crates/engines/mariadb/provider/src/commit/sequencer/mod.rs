@@ -247,10 +247,6 @@ impl Sequencer {
     fn wait_in_line(&self, thread: &Thread, tip: Tip, turn: Option<Turn>) -> Result<Tip, ClientError> {
         let order = self.parts.order;
         let _ = block_on_unless(order.shown(tip.position.previous()), || self.ending.get());
-        let (waits, began) = (synod_runtime::knob("h", 0), Instant::now());
-        if waits == 1 {
-            order.wait_for_release(tip.position, std::time::Duration::from_millis(2));
-        }
         let state = self.state.lock();
         let is_claimed = !state.is_deposed && order.try_claim_early(tip.position);
         drop(state);
@@ -258,7 +254,6 @@ impl Sequencer {
             // The order is held, or the term is over. If it is refused now, the server can still roll it back.
             self.wait(thread, Sent { tip })?;
         }
-        tracing::info!("INLINE {waits} {is_claimed} {}", began.elapsed().as_micros());
         turn::expect(tip, is_claimed, turn);
         Ok(tip)
     }
