@@ -84,6 +84,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-hot-rows](mariadb-hot-rows.md): transactions queue for a row outside InnoDB; what each part gains, and how far the roofline is
 - [mariadb-reordering](mariadb-reordering.md): a request updates its hottest row last; how no client can tell, and a first trial of runners
 - [mariadb-runners](mariadb-runners.md): a few polling threads run the transactions; how none can hold up another, and when they stop
+- [The comparison and the tail](comparison-and-the-tail.md): comparing members doubles the p99 near the peak, and three remedies gained nothing.
 - [gate-by-row](gate-by-row.md): an answer on MariaDB waits only for the writers of what it has read
 - [late-confirmation](late-confirmation.md): `BEGIN` does not wait for the majority
 - [mariadb-shapes](mariadb-shapes.md): round trips, sysbench and reads beside the peers, and what limits them
