@@ -89,6 +89,8 @@ pub struct Args {
 
     /// Give the payments and the entries foreign keys. The row store has none.
     /// With --inserts-first, MariaDB then deadlocks on busy accounts
+    // This, `--for-update` and `--read-percent` show what other applications would get. They are off so that the default
+    // stays the main number's payment. Use them to match your own. See journal/mariadb-hot-rows.md and mariadb-shapes.md.
     #[arg(long)]
     pub foreign_keys: bool,
 
