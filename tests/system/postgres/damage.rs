@@ -216,6 +216,34 @@ async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
 }
 
+/// A base backup would pass over the first, since the page claims to be newer than the backup.
+#[tokio::test]
+async fn the_scrub_finds_a_damaged_header_and_a_blanked_page_and_makes_no_checkpoint() {
+    let cluster = start_with(setup().set("store.scrub_interval=1s").set(LONG_LEASE), "").await;
+    let (primary, member) = (cluster.primary().await, cluster.others(cluster.primary().await)[0]);
+    let data = data_directory(&cluster, member);
+    for (harm, words) in
+        [(&[0x7f; 8][..], "failed for page 0 of `base/4/1255`"), (&[0; 8192], "has become blank")]
+    {
+        checkpoint_everywhere(&cluster).await;
+        wait_until("the page to be counted", async || {
+            written::of(&data, "base/4/1255").is_ok_and(|pages| pages.contains(0))
+        })
+        .await;
+        overwrite(&data.join("base/4/1255"), 0, harm);
+        cluster.wait_for_output(store(member), words).await;
+        cluster.wait_until_settled().await;
+    }
+
+    checkpoint_everywhere(&cluster).await;
+    let admin = Session::of_admin(&cluster, sql_address(&cluster, primary)).await;
+    let checkpoint = async || admin.run("SELECT redo_lsn FROM pg_control_checkpoint()").await;
+    let scrubs = async || cluster.metric(store(primary), "synod_store_scrubs_total").await;
+    let before = (checkpoint().await, scrubs().await);
+    wait_until("a whole scrub", async || scrubs().await >= before.1 + 2.0).await;
+    assert_eq!(checkpoint().await, before.0);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_whose_disk_has_lost_a_write() {
     let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;

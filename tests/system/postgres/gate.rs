@@ -25,8 +25,8 @@ const TABLES: &str = "
 const SKIP_XIDS: &str =
     "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
 
-/// Starts a cluster, and waits for its primary's first scrub. A scrub switches to a new segment of WAL. With the store frozen,
-/// that would stop every write before it reached the gate.
+/// Starts a cluster, and waits for its primary's first scrub, which follows the promotion's checkpoint. With the store frozen,
+/// that checkpoint could stop a write before it reached the gate.
 async fn start_quiet() -> Cluster {
     let cluster = start_with(setup().set(LONG_LEASE), "autovacuum = off").await;
     wait_for_first_scrub(&cluster).await;

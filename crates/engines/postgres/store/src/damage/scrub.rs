@@ -1,30 +1,40 @@
-//! Has the server check every page on its disk, by sending a base backup that is thrown away.
+//! Reads the server's files while it runs, and checks every page.
+//!
+//! A base backup would check them too, but it begins with a checkpoint, after which each page is logged whole once more. See
+//! `journal/bad-seconds.md`.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use synod_postgres_shared::{PAGE_BYTES, shrunk, written};
+
+use super::checksum::{self, Checksums};
 use crate::Error;
+use crate::folder::open_folder::{OpenFolder, unless_missing};
 use crate::instance::Instance;
 use crate::server::tools;
 
-const LOOK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A read can meet half of a write. So a page is damaged only if it fails so many looks in a row.
+const LOOKS: usize = 25;
+/// The most that is asked of the disk at once, since a commit's sync may have to wait behind it.
+const STEP_BYTES: usize = 128 << 10;
+const PAGE: usize = PAGE_BYTES as usize;
 
 /// See [`Engine::scrub`](synod_runtime::Engine::scrub).
 pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
-    loop {
-        while !(instance.has_whole_pages() && instance.admits_sessions()) {
-            std::thread::sleep(LOOK_FOR_CHECKPOINT_EVERY);
-            if !pace(0) {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-        }
-        let door = instance.server.memory().door();
-        match judged(instance, || read_all(instance, pace)) {
-            // A change of role ends a base backup.
-            Err(_) if instance.server.memory().door() != door => {}
-            result => return result.map_err(io::Error::other),
-        }
+    while !(instance.has_whole_pages() && instance.admits_sessions()) {
+        pause(pace)?;
     }
+    let data = &instance.server.data;
+    let checksums = tools::control_data(&instance.programs, data).map_err(io::Error::other)?.checksums;
+    let result = Pass { data, checksums, pace }.read_folder("");
+    if let Err(Error::Damaged(why)) = &result {
+        instance.fail(Error::Damaged(why.clone()).into());
+    }
+    result.map_err(io::Error::other)
 }
 
 /// Runs a base backup, and has the member rebuilt if that meets a damaged page.
@@ -40,8 +50,125 @@ pub fn judged<T>(instance: &Instance, base_backup: impl FnOnce() -> Result<T, Er
     })
 }
 
-fn read_all(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Error> {
-    let discard =
-        |bytes: &[u8]| pace(bytes.len() as u64).then_some(()).ok_or(io::ErrorKind::Interrupted.into());
-    tools::stream_base_backup(&instance.programs, &instance.server, &["--wal-method=none"], discard).map(drop)
+fn pause(pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+    std::thread::sleep(LOOK_EVERY);
+    go_on(pace, 0)
+}
+
+fn go_on(pace: &mut dyn FnMut(u64) -> bool, bytes_read: usize) -> io::Result<()> {
+    pace(bytes_read as u64).then_some(()).ok_or(io::ErrorKind::Interrupted.into())
+}
+
+struct Pass<'a> {
+    data: &'a OpenFolder,
+    checksums: Option<Checksums>,
+    pace: &'a mut dyn FnMut(u64) -> bool,
+}
+
+impl Pass<'_> {
+    fn read_folder(&mut self, folder: &str) -> Result<(), Error> {
+        for entry in unless_missing(fs::read_dir(self.data.join(folder)))?.into_iter().flatten() {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            match unless_missing(entry.file_type())? {
+                _ if ["pg_wal", "pgsql_tmp"].contains(&&*name) => {}
+                Some(kind) if kind.is_dir() => self.read_folder(&format!("{folder}{name}/"))?,
+                Some(kind) if kind.is_file() => self.read_file(folder, &name)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn read_file(&mut self, folder: &str, name: &str) -> Result<(), Error> {
+        let path = format!("{folder}{name}");
+        let Some(file) = self.data.file(&path, File::options().read(true))? else { return Ok(()) };
+        let checksums = self.checksums.filter(|_| folder.starts_with("base/") || folder == "global/");
+        let layout = checksums.and_then(|it| Some((it.page_bytes, it.first_page_of(name)?)));
+        let (mut step, mut blanks) = (Vec::with_capacity(STEP_BYTES), Vec::new());
+        // A table can grow faster than it is read, so the pass ends at the length that it finds.
+        for start in (0..file.metadata()?.len() as usize).step_by(STEP_BYTES) {
+            step.clear();
+            (&file).take(STEP_BYTES as u64).read_to_end(&mut step)?;
+            go_on(self.pace, step.len())?;
+            let pages = |length| (start / length..).zip(step.chunks_exact(length));
+            blanks.extend(pages(PAGE).filter(|(_, page)| written::is_blank(page)).map(|(index, _)| index));
+            if let Some((length, first)) = layout {
+                for (index, page) in pages(length) {
+                    self.check_page(&path, index, first.wrapping_add(index as u32), page)?;
+                }
+            }
+            if step.len() < STEP_BYTES {
+                break;
+            }
+        }
+        self.check_blanks(&path, &blanks)
+    }
+
+    /// `index` counts in the file, and `number` in the table.
+    fn check_page(&mut self, path: &str, index: usize, number: u32, page: &[u8]) -> Result<(), Error> {
+        let is_sound = |page: &[u8]| written::is_blank(page) || checksum::is_right(page, number);
+        if is_sound(page) {
+            return Ok(());
+        }
+        for _ in 0..LOOKS {
+            pause(self.pace)?;
+            if self.read_again(path, index, page.len())?.is_none_or(|page| is_sound(&page)) {
+                return Ok(());
+            }
+        }
+        Err(Error::Damaged(format!("checksum verification failed for page {index} of `{path}`")))
+    }
+
+    fn check_blanks(&self, path: &str, blanks: &[usize]) -> Result<(), Error> {
+        if blanks.is_empty() || !written::is_tracked(path) {
+            return Ok(());
+        }
+        let _lock = shrunk::Lock::take(&self.data.path())?;
+        let known = written::of(&self.data.path(), path)?;
+        for &index in blanks.iter().filter(|&&index| known.contains(index as u32)) {
+            // It may have been written and counted since it was read.
+            if self.read_again(path, index, PAGE)?.is_some_and(|page| written::is_blank(&page)) {
+                return Err(Error::Damaged(format!("page {index} of `{path}` has become blank")));
+            }
+        }
+        Ok(())
+    }
+
+    /// The page as it is now, unless the server has removed it.
+    fn read_again(&self, path: &str, index: usize, length: usize) -> io::Result<Option<Vec<u8>>> {
+        let Some(file) = self.data.file(path, File::options().read(true))? else { return Ok(None) };
+        let mut page = vec![0; length];
+        Ok((file.read_at(&mut page, (index * length) as u64)? == length).then_some(page))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Scrubs a file whose second page is torn, until `change` has its way with the file after the third look.
+    fn scrub_torn_page(change: impl Fn(&File, &[u8])) -> Result<(), Error> {
+        let (folder, mut page) = (tempfile::tempdir().unwrap(), [7; PAGE]);
+        checksum::seal(&mut page, 201);
+        fs::create_dir(folder.path().join("global")).unwrap();
+        let file = File::create(folder.path().join("global/5.2")).unwrap();
+        file.write_all_at(&page[PAGE / 2..], PAGE_BYTES * 3 / 2).unwrap();
+        let mut looks = 0;
+        let pace = &mut |_| {
+            looks += 1;
+            (looks == 4).then(|| change(&file, &page));
+            true
+        };
+        let checksums = Some(Checksums { page_bytes: PAGE, pages_per_file: 100 });
+        Pass { data: &OpenFolder::open(folder.path()).unwrap(), checksums, pace }.read_folder("")
+    }
+
+    #[test]
+    fn a_torn_page_is_damage_unless_the_server_finishes_or_removes_it() {
+        scrub_torn_page(|file, page| file.write_all_at(page, PAGE_BYTES).unwrap()).unwrap();
+        scrub_torn_page(|file, _| file.set_len(PAGE_BYTES).unwrap()).unwrap();
+        let error = scrub_torn_page(|_, _| {}).unwrap_err();
+        assert!(matches!(&error, Error::Damaged(why) if why.ends_with("page 1 of `global/5.2`")), "{error}");
+    }
 }

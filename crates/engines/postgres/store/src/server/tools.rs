@@ -10,6 +10,7 @@ use synod_postgres_shared::{Lsn, STORE_ROLE, shrunk};
 use super::account::pass_on;
 use super::{Programs, RunFolder, Server};
 use crate::Error;
+use crate::damage::Checksums;
 use crate::folder::DATA;
 use crate::folder::open_folder::OpenFolder;
 
@@ -39,6 +40,8 @@ pub struct ControlData {
     pub limits: Vec<u32>,
     /// All transactions before this one had ended at the checkpoint, if that is known.
     pub oldest_running: Option<u32>,
+    /// How pages are checked, unless they have no checksums.
+    pub checksums: Option<Checksums>,
 }
 
 /// Runs `command` with `input`, and returns its output.
@@ -134,6 +137,10 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     let field = |name: &str| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
     let read = || {
         let oldest_running = field("Latest checkpoint's oldestActiveXID:")?.parse().ok()?;
+        let checksums = Checksums {
+            page_bytes: field("Database block size:")?.parse().ok()?,
+            pages_per_file: field("Blocks per segment of large relation:")?.parse().ok()?,
+        };
         Some(ControlData {
             system: field("Database system identifier:")?.parse().ok()?,
             checkpoint: field("Latest checkpoint location:")?.parse().ok()?,
@@ -143,6 +150,7 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
                 LIMITS.map(|(_, name)| field(&format!("{name} setting:"))?.parse().ok()),
             )?,
             oldest_running: Some(oldest_running).filter(|&xid| xid != 0 && !is_base_backup),
+            checksums: (field("Data page checksum version:")? != "0").then_some(checksums),
         })
     };
     read().ok_or_else(damaged)
