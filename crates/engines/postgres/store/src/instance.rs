@@ -55,6 +55,7 @@ pub struct Instance {
     fault: Arc<SetOnce<Fault>>,
     /// The tap's last heartbeat, and when it was first seen.
     heartbeat: Mutex<(u64, Instant)>,
+    control: Mutex<tools::ControlWatch>,
     is_closed: Mutex<bool>,
 }
 
@@ -112,6 +113,7 @@ impl Instance {
             first_end,
             fault,
             heartbeat: Mutex::new((0, Instant::now())),
+            control: Mutex::default(),
             is_closed: Mutex::new(false),
         });
         instance.spawn("wal sender", |it| {
@@ -161,16 +163,16 @@ impl Instance {
     pub fn check_files(&self) -> Result<(), Error> {
         let mut census = self.census.lock();
         let census = census.as_mut().ok_or_else(|| Error::Refused("the engine is closed".into()))?;
-        // The server may be writing the control file at this moment.
-        let control = tools::control_data(&self.programs, &self.server.data).ok();
-        if let Some(control) = &control {
+        let mut watch = self.control.lock();
+        let control = watch.read(&self.programs, &self.server.data);
+        if let Some(control) = control {
             self.server.memory().has_whole_pages.store((control.redo >= self.first_end).into(), SeqCst);
             // The standby has paused its replay, and would wait for an operator.
             if control.limits.iter().zip(&self.server.limits).any(|(needed, own)| needed > own) {
                 self.fail(Fault::Restart("the primary has raised `max_connections` or its kin".into()));
             }
         }
-        census.renew(control.as_ref()).map_err(|error| self.stop_if_unsynced(error))
+        census.renew(control).map_err(|error| self.stop_if_unsynced(error))
     }
 
     /// The server must not finish another checkpoint after a failed sync. Its next start replays what may be lost.

@@ -156,6 +156,27 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     read().ok_or_else(damaged)
 }
 
+/// Runs [`control_data`] only when its answer can have changed. Starting a program forks the store, which holds up its commits.
+#[derive(Default)]
+pub struct ControlWatch {
+    /// The control file, and whether the folder was a base backup.
+    seen: (Vec<u8>, bool),
+    control: Option<ControlData>,
+}
+
+impl ControlWatch {
+    /// What the control file says, unless it cannot be read. The server may be writing it at this moment.
+    pub fn read(&mut self, programs: &Programs, data: &OpenFolder) -> Option<&ControlData> {
+        let mut now = (Vec::new(), data.join("backup_label").exists());
+        let file = data.file("global/pg_control", fs::File::options().read(true)).ok()??;
+        file.take(CONTROL_FILE_BYTES).read_to_end(&mut now.0).ok()?;
+        if self.control.is_none() || self.seen != now {
+            (self.seen, self.control) = (now, control_data(programs, data).ok());
+        }
+        self.control.as_ref()
+    }
+}
+
 /// Has a `pg_basebackup` command copy its server into the empty folder `copy`, with the WAL that the copy needs. That is not yet durable.
 pub fn base_backup(mut command: Command, copy: &OpenFolder) -> Result<(), Error> {
     pass_on(&mut command, [copy.descriptor()]);
