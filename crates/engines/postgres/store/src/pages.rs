@@ -20,6 +20,8 @@ use crate::instance::Instance;
 use crate::server::Server;
 
 const RANGE_PAGES: u32 = 128;
+/// Each statement has a snapshot of its own. While one lasts, a busy row's old versions pile up and slow its writers.
+const STATEMENT_PAGES: u32 = 8;
 /// A replica's replay or a client can cancel a query, and a table can be dropped or renamed between two.
 const TRIES: usize = 10;
 
@@ -113,12 +115,14 @@ fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Optio
         (table.get(0), table.get(1), table.try_get(2)?, table.try_get(3)?);
     let first = if oid == from.1 { from.2 } else { 0 };
     let (last, left) = (first | (RANGE_PAGES - 1), (bytes as u64 / PAGE_BYTES).saturating_sub(first.into()));
-    let pages = format!(
-        "SELECT (ctid::text::point)[0]::int8, count(*), bit_xor(hash_array_extended(ARRAY[{values}], 0)) FROM ONLY {name}
-         WHERE ctid >= '({first},0)' AND ctid <= '({last},65535)' AND tableoid = {oid} GROUP BY 1 ORDER BY 1"
-    );
-    let parts = Vec::from_iter(session.query(&pages, &[])?.iter().map(|row| {
-        let [page, rows, hash] = [0, 1, 2].map(|column| row.get::<_, i64>(column) as u64);
+    let pages = String::from_iter((first..=last).step_by(STATEMENT_PAGES as usize).map(|from| {
+        let to = last.min(from.saturating_add(STATEMENT_PAGES - 1));
+        format!(
+            "SELECT (ctid::text::point)[0]::int8, count(*), bit_xor(hash_array_extended(ARRAY[{values}], 0)) FROM ONLY {name}
+             WHERE ctid >= '({from},0)' AND ctid <= '({to},65535)' AND tableoid = {oid} GROUP BY 1 ORDER BY 1;"
+        )
+    }));
+    let parts = Vec::from_iter(numbers(session, &pages)?.into_iter().map(|[page, rows, hash]| {
         let key = Place(from.0, oid, page as u32).key();
         Part { key, name: format!("{database}.{name}, page {page}"), rows, hash }
     }));
@@ -129,6 +133,19 @@ fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Optio
         bytes: left.min(RANGE_PAGES.into()) * PAGE_BYTES,
         parts: Some(parts),
     }))
+}
+
+/// The rows of several statements, which go in one request.
+fn numbers(session: &mut Client, sql: &str) -> Result<Vec<[u64; 3]>, Error> {
+    let mut rows = Vec::new();
+    for message in session.simple_query(sql)? {
+        if let postgres::SimpleQueryMessage::Row(row) = message {
+            let number =
+                |column| row.get(column).unwrap_or_default().parse::<i64>().map_err(io::Error::other);
+            rows.push([number(0)?, number(1)?, number(2)?].map(i64::cast_unsigned));
+        }
+    }
+    Ok(rows)
 }
 
 impl Snapshot for Pages {
