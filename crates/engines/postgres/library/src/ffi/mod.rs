@@ -19,6 +19,7 @@ pub mod snapshot;
 pub mod socket;
 mod sql;
 pub mod tables;
+pub mod trial;
 pub mod wal;
 mod yielding;
 
