@@ -20,9 +20,6 @@ thread_local! {
 
 /// A statement is about to use these tables. Can raise an error.
 pub fn before_executing(used: impl Iterator<Item = u32>) {
-    if crate::ffi::trial::is_on("no-reload") {
-        return;
-    }
     if server::has_xid() {
         let mut tables = TABLES.get();
         for table in used {

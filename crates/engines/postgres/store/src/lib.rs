@@ -43,10 +43,3 @@ pub use offline::restore::{replay, settle};
 pub use server::Programs;
 pub use sessions::serve;
 pub use wal::{Ending, Entry};
-
-/// Temporary: the switches of a trial.
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.contains(name)
-}

@@ -115,9 +115,8 @@ fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Optio
         (table.get(0), table.get(1), table.try_get(2)?, table.try_get(3)?);
     let first = if oid == from.1 { from.2 } else { 0 };
     let (last, left) = (first | (RANGE_PAGES - 1), (bytes as u64 / PAGE_BYTES).saturating_sub(first.into()));
-    let step = if crate::trial("long") { 128 } else { STATEMENT_PAGES };
-    let pages = String::from_iter((first..=last).step_by(step as usize).map(|from| {
-        let to = last.min(from.saturating_add(step - 1));
+    let pages = String::from_iter((first..=last).step_by(STATEMENT_PAGES as usize).map(|from| {
+        let to = last.min(from.saturating_add(STATEMENT_PAGES - 1));
         format!(
             "SELECT (ctid::text::point)[0]::int8, count(*), bit_xor(hash_array_extended(ARRAY[{values}], 0)) FROM ONLY {name}
              WHERE ctid >= '({from},0)' AND ctid <= '({to},65535)' AND tableoid = {oid} GROUP BY 1 ORDER BY 1;"

@@ -211,7 +211,6 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
         reloading::before_executing(
             pg::cells((*(*query).plannedstmt).relationOids).iter().map(|it| it.oid_value),
         );
-        crate::ffi::trial::stage(2);
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
         keyed::after_start(&*query);
     }

@@ -19,7 +19,6 @@ pub mod snapshot;
 pub mod socket;
 mod sql;
 pub mod tables;
-pub mod trial;
 pub mod wal;
 mod yielding;
 

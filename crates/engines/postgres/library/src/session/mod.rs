@@ -67,12 +67,10 @@ pub fn take_mark(first: u8) -> bool {
 /// Bytes have come from the client, and the server has not seen them yet.
 pub fn after_receiving() {
     HAS_RECEIVED.set(true);
-    crate::ffi::trial::stage(0);
     begin_work();
     gate::note_receiving();
     visibility::wait_for_commits(store::memory().chosen());
     turns::take();
-    crate::ffi::trial::stage(1);
 }
 
 /// A primary that is about to hand over ends a session rather than let it begin a transaction. The server looks for that
@@ -94,7 +92,6 @@ pub fn before_executing() {
 
 /// All that the session had to say has left.
 pub fn after_answering() {
-    crate::ffi::trial::stage(4);
     spinning::note_answer(server::is_in_transaction() && server::has_xid());
     let Some(slot) = SLOT.get() else { return };
     slot.answering.set(Lsn(0));
@@ -134,7 +131,6 @@ fn own_slot() -> &'static Slot {
 
 /// The process is exiting, and will commit nothing more under an ID.
 pub fn leave() {
-    crate::ffi::trial::save();
     turns::give_back();
     if let Some(slot) = SLOT.get() {
         slot.pid.store(0, SeqCst);

@@ -122,7 +122,6 @@ pub fn after(end: End) {
         // The next holder of its rows will wait for this, so the round begins before the locks are released.
         store::memory().want(lsn);
         turns::note_commit();
-        crate::ffi::trial::stage(3);
     }
     visibility::end_commit();
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));

@@ -28,17 +28,6 @@ pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result
     while !(instance.has_whole_pages() && instance.admits_sessions()) {
         pause(pace)?;
     }
-    if crate::trial("old-scrub") {
-        let discard = |bytes: &[u8]| go_on(pace, bytes.len());
-        return tools::stream_base_backup(
-            &instance.programs,
-            &instance.server,
-            &["--wal-method=none"],
-            discard,
-        )
-        .map(drop)
-        .map_err(io::Error::other);
-    }
     let data = &instance.server.data;
     let checksums = tools::control_data(&instance.programs, data).map_err(io::Error::other)?.checksums;
     let result = Pass { data, checksums, pace }.read_folder("");

@@ -102,9 +102,6 @@ fn send_wal(
             let next = at + wal.len() as u64;
             write(socket, b'd', &[b"w", &at.0.to_be_bytes(), &next.0.to_be_bytes(), &NO_TIME, &wal])?;
             at = next;
-            if crate::trial("pace") && wal.len() < 256 << 10 {
-                thread::sleep(Duration::from_millis(3));
-            }
         }
     }
     Ok(())

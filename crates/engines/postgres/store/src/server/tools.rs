@@ -170,7 +170,7 @@ impl ControlWatch {
         let mut now = (Vec::new(), data.join("backup_label").exists());
         let file = data.file("global/pg_control", fs::File::options().read(true)).ok()??;
         file.take(CONTROL_FILE_BYTES).read_to_end(&mut now.0).ok()?;
-        if crate::trial("fork") || self.control.is_none() || self.seen != now {
+        if self.control.is_none() || self.seen != now {
             (self.seen, self.control) = (now, control_data(programs, data).ok());
         }
         self.control.as_ref()
