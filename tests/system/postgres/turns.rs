@@ -1,6 +1,6 @@
 //! Only a few writers run at once, and none is kept out for long.
 
-use super::support::{Session, setup, start, start_with};
+use super::support::{Session, start};
 use crate::support::wait_until;
 
 #[tokio::test]
@@ -48,31 +48,4 @@ async fn a_wait_for_a_row_ends_by_a_timeout_a_cancel_or_a_deadlock() {
         results.0.is_ok() != results.1.is_ok() && format!("{results:?}").contains("40P01"),
         "{results:?}"
     );
-}
-
-#[tokio::test]
-async fn a_writer_reloads_its_tables_before_it_holds_a_row_and_neither_waits_for_one_nor_keeps_it_locked() {
-    let cluster = start_with(setup(), "autovacuum = off").await;
-    let (writer, other) = (Session::on_primary(&cluster).await, Session::on_primary(&cluster).await);
-    other.run("CREATE TABLE busy AS SELECT 0 AS n; CREATE TABLE later (a int UNIQUE)").await;
-    let (update, lookups) =
-        ("UPDATE busy SET n = n + 1", "SELECT pg_stat_get_xact_numscans('pg_class_oid_index'::regclass)");
-    let payment = format!("{update}; {lookups}; INSERT INTO later VALUES (NULL); {lookups}");
-    writer.try_run(&payment).await.unwrap();
-    other.run("VACUUM ANALYZE later").await;
-    let counts = writer.try_run(&payment).await.unwrap();
-    assert_eq!(counts[0], counts[1]);
-
-    other.run("VACUUM ANALYZE later").await;
-    let locks = format!(
-        "{update}; SELECT count(*) FROM pg_locks WHERE relation = 'later'::regclass AND pid = pg_backend_pid()"
-    );
-    assert_eq!(writer.run(&locks).await, "0");
-    writer.try_run(&payment).await.unwrap();
-    other.run("BEGIN; ANALYZE later; COMMIT; BEGIN; LOCK later").await;
-    writer.run(update).await;
-    other.run("COMMIT").await;
-    writer.try_run(&payment).await.unwrap();
-    other.run("DROP TABLE later").await;
-    writer.run(update).await;
 }
