@@ -40,11 +40,27 @@ So ordinary seconds are better, but **the whole run's p99 was worse in two pairs
 
 It now has one for each 500, up to eight and to half of the cores, for every system alike. **That changes the method, and is no gain of the product's.** All published results predate it, the peers' too.
 
+## Background work on PostgreSQL
+
+**None of this was timed on a quiet machine, so no gain in the main number is claimed.** The figures are from four crowded cores, where only CPU time means anything.
+The commit "bench: trace PostgreSQL's commits, with trials behind switches" has `bench/trial`, with a switch for each change.
+
+| Change | What it does by itself | Kept |
+|---|---|---|
+| The scrub reads the files, in place of a base backup | It forces no checkpoint. That came 10 s after a start and then daily, and had each page logged whole again. On the quiet machine, the seconds around it had had 23 to 53 ms | Yes |
+| The census runs `pg_controldata` only if the control file has changed | The store no longer forks each second. Copying its page tables alone took about 0.6 ms each time | Yes |
+| The comparison reads a range in 16 statements, each with its own snapshot | Beside it, a payment to one hot account used 598, 581 and 626 µs of CPU, against 621, 635 and 641 in alternating runs | Yes |
+| A writer reloads its invalidated tables before it locks a row | During autovacuum's visit a payment used up to 360 µs (usually 260), against 404 (usually 244), in one run each. Its test still counted one lookup under the lock | No. It is the commit "postgres: reload a writer's tables before it locks a row" |
+| A standby is fed only every 3 ms | Not measured. Each standby's receiver uses twice the CPU of its replay | No |
+
+**The scrub's own check.** A read can meet half of a write, so a page is damaged only if it fails every look for 5 s. A write that stalls that long inside the very page would cost a needless rebuild.
+The base backup avoided that by passing over any page with a recent LSN, and so also over one whose LSN was damaged. The sizes of pages and files come from the control file, since a wrong guess would raise an alarm on all members.
+
 ## What remains
 
 - **Autovacuum's first visit,** 20 s after the start, made a p99 of 21 to 128 ms in each of eight runs. One run without autovacuum had no such second. The sessions used up to 4 s more CPU in it,
   probably because all 1,000 reload what they know of each analyzed table while they hold rows. The WAL also more than doubles.
-- **The first scrub of PostgreSQL's pages forces a checkpoint,** 10 s after the start, so each page is logged whole once more. The seconds around it had 23 to 53 ms. A scrub that read the files itself would need none.
+- **The server's own checkpoints** still have each page logged whole once more. A run of 60 s meets none.
 - **On MariaDB, the comparison makes the tail worse.** At 14,000 a second, with a pass every 5 s, the p99 was 90, 22 and 55 ms, against 20 in one run without any. Those seconds had no slow disk call.
   We suppose that the scan walks a busy row's old versions while it holds the page. Snapshots of 50 ms in place of 500 gave 78, 25 and 15, which proves nothing, so they were not kept.
   The run without comparisons still had 41 ms at about payment 200,000, which is **still unexplained.**

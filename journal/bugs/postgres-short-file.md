@@ -17,7 +17,7 @@ anything newer. It is checked before each start, every 1 to 10 s, and after each
 An announcement costs a sync. After about 70, or on a full disk, the server voids the census instead, and the store takes a new one. The hash of `pg_xact` ignores a shutdown's checkpoint.
 The first draft took that to mean that nothing runs, but a prepared transaction does.
 
-**The scrub** is a `pg_basebackup` that is thrown away, so it covers indexes and `template0` too. It waits for the first checkpoint after a start: until then a torn page can fail its checksum and
+**The scrub** [reads the files itself](../bad-seconds.md#background-work-on-postgresql), so it covers indexes and `template0` too. It waits for the first checkpoint after a start: until then a torn page can fail its checksum and
 still be restored from the WAL. Blank pages have [an entry of their own](postgres-blank-page.md).
 
 The tests are in `postgres::damage`.
