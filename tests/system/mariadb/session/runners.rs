@@ -2,7 +2,7 @@
 
 use std::os::unix::process::ExitStatusExt;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use synod_mysql_protocol::client::Connection;
 use tokio::task::JoinSet;
 
@@ -159,7 +159,9 @@ async fn a_crash_on_a_runner_is_reported_with_its_statement() {
     let _stuck = stick(&cluster, endless, "Update").await;
     let (runner, name) = computing_thread(&cluster).await;
     assert_eq!(name, RUNNER);
-    kill_process(runner, Signal::SEGV).unwrap();
+    let [server, runner] = [cluster.pid(store(1)).unwrap(), runner].map(|it| it.as_raw_nonzero().get());
+    // SAFETY: the call takes only numbers. After a plain `kill`, any thread of the server could take the signal.
+    assert_eq!(unsafe { libc::syscall(libc::SYS_tgkill, server, runner, libc::SIGSEGV) }, 0);
     assert_eq!(cluster.exit_status(store(1)).await.signal(), Some(Signal::SEGV.as_raw()));
     let output = cluster.output(store(1));
     assert!(output.contains("got signal 11") && output.contains(endless), "{output}");
