@@ -30,6 +30,8 @@ pub struct Run {
     args: Args,
     pub workload: Arc<Workload>,
     pub servers: Servers,
+    /// The index of the server to use. All threads move at once, since none looks for another server while any is answered.
+    server: tokio::sync::watch::Sender<usize>,
     start: OnceLock<Instant>,
     /// When the run ends, in nanoseconds. No payment falls due after that.
     end: AtomicU64,
@@ -154,6 +156,7 @@ pub fn pay(
         args: args.clone(),
         workload: workload.clone(),
         servers: servers.clone(),
+        server: tokio::sync::watch::Sender::new(servers.first),
         start: OnceLock::new(),
         end: AtomicU64::new((args.warmup + args.duration).as_nanos() as u64),
         last_acknowledged: AtomicU64::default(),

@@ -39,7 +39,7 @@ impl Payer {
     }
 
     pub async fn run(mut self) {
-        let mut servers = self.worker.server.subscribe();
+        let mut servers = self.worker.run.server.subscribe();
         while self.payment.is_some() || !self.worker.is_finished() {
             let server = *servers.borrow_and_update();
             tokio::select! {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use synod_net::Timer;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
@@ -43,9 +43,7 @@ pub struct Worker {
     pub run: Arc<Run>,
     pub share: Share,
     pub outcomes: RefCell<PaymentStates>,
-    /// The index of the server to use.
-    pub server: watch::Sender<usize>,
-    /// Whether a connection waits to hear that this server takes writes again.
+    /// Whether a connection waits to hear that the current server takes writes again.
     is_awaited: Cell<bool>,
     reopened: Notify,
     /// One permit for each payment that is due and not yet taken. Closed at the end.
@@ -64,7 +62,6 @@ pub struct DuePayment {
 pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(PaymentStates, u64)> {
     let mut timer = Timer::new()?;
     let worker = Rc::new(Worker {
-        server: watch::Sender::new(run.servers.first),
         run,
         share,
         outcomes: RefCell::default(),
@@ -197,12 +194,12 @@ impl Worker {
         loop {
             let silence = || self.run.now().saturating_sub(self.run.last_acknowledged());
             sleep(if silence() > OUTAGE { ASK_IN_OUTAGE_EVERY } else { POLL_EVERY }).await;
-            let is_worth_asking = match *self.server.borrow() == server {
+            let is_worth_asking = match *self.run.server.borrow() == server {
                 true => self.is_awaited.get(),
                 false => self.run.start.get().is_none() || silence() > SUSPICIOUS,
             };
             if is_worth_asking && self.run.servers.connect(server).await.is_ok() {
-                self.server.send_if_modified(|current| std::mem::replace(current, server) != server);
+                self.run.server.send_if_modified(|current| std::mem::replace(current, server) != server);
                 self.is_awaited.set(false);
                 self.reopened.notify_waiters();
             }
