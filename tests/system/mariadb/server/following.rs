@@ -408,6 +408,69 @@ async fn a_comparison_outlasts_a_frozen_primary_and_misses_no_schema_change() {
     tokio::join!(synod(&cut_over), freeze).0.ok();
 }
 
+/// Runs a cut-over, and has `app` send `change` once the table `a` has been compared.
+async fn cut_over_around(cluster: &Cluster, old: &OrdinaryServer, change: &str) -> Run {
+    let app = Options::new(old.options().address, "app", "").database(DATABASE);
+    let mut holder = Connection::open(&app).await.unwrap();
+    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
+    let wait_for_waiters = async |count: &str| {
+        let query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+        wait_until("a wait for a table", async || ask(&mut old.connect().await, query).await == count).await;
+    };
+    let interfere = async {
+        wait_for_waiters("1").await;
+        let mut other = Connection::open(&app).await.unwrap();
+        let mut changed = std::pin::pin!(other.query(change));
+        // A schema change waits for the comparison's snapshot.
+        tokio::select! {
+            result = &mut changed => {
+                drop(holder);
+                result.unwrap()
+            }
+            () = wait_for_waiters("2") => {
+                drop(holder);
+                changed.await.unwrap()
+            }
+        }
+    };
+    let cut_over = line("cut-over", cluster, old);
+    tokio::join!(synod(&cut_over), interfere).0
+}
+
+#[tokio::test]
+async fn a_write_that_bypasses_the_binlog_behind_the_comparison_stops_the_cut_over() {
+    let old = old_server().await;
+    let tables = "CREATE TABLE a (id INT KEY); CREATE USER clerk; GRANT ALL ON synod.* TO clerk";
+    session_on(&old).await.query(tables).await.unwrap();
+    let cluster = adopt(&old, 1).await;
+    let unlogged = "SET sql_log_bin = 0; INSERT a VALUES (7); SET sql_log_bin = 1";
+    let said = cut_over_around(&cluster, &old, unlogged).await.fails(1, "takes writes again").stderr;
+    assert!(said.contains("the old server has id = 7"), "{said}");
+    session_on(&old).await.query("SET sql_log_bin = 0; DELETE FROM a").await.unwrap();
+
+    // An ordinary account's writes need no second comparison.
+    let clerk = Options::new(old.options().address, "clerk", "").database(DATABASE);
+    let (mut clerk, cut_over) = (Connection::open(&clerk).await.unwrap(), line("cut-over", &cluster, &old));
+    let write = async {
+        while clerk.query("UPDATE accounts SET balance = balance + 1; DO SLEEP(0.01)").await.is_ok() {}
+    };
+    let said = tokio::join!(synod(&cut_over), write).0.ok();
+    assert!(!said.contains("comparing again"), "{said}");
+}
+
+#[tokio::test]
+async fn a_column_that_is_dropped_and_added_behind_the_comparison_is_compared_again() {
+    let old = old_server().await;
+    let table = "CREATE TABLE a (id INT KEY, share DECIMAL(9, 8)); INSERT a VALUES (1, 0)";
+    session_on(&old).await.query(table).await.unwrap();
+    let cluster = adopt(&old, 1).await;
+    // The binlog lacks this setting, so each side fills the column with another value.
+    let change = "SET div_precision_increment = 0; LOCK TABLES a WRITE;
+        ALTER TABLE a DROP share, ADD share DECIMAL(9, 8) DEFAULT (CONCAT(1 / 3));
+        ALTER TABLE a MODIFY share DECIMAL(9, 8); UNLOCK TABLES";
+    cut_over_around(&cluster, &old, change).await.fails(1, "since the two differ in the rows of synod.a");
+}
+
 #[tokio::test]
 async fn a_server_that_leaves_a_database_out_of_its_binlog_is_not_cut_over() {
     let options = ["--log-bin=old", "--binlog-format=ROW", "--binlog-ignore-db=synod"];

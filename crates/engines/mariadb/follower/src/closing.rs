@@ -14,7 +14,7 @@ const SESSION: &str = "SET NAMES utf8mb4, sql_log_bin = 0, tx_read_only = 0, sql
 const POLL: Duration = Duration::from_millis(5);
 
 /// The clients' sessions, apart from this one and the binlog's readers.
-const OTHER_SESSIONS: &str = "FROM information_schema.processlist
+pub const OTHER_SESSIONS: &str = "FROM information_schema.processlist
     WHERE id <> CONNECTION_ID() AND command NOT IN ('Binlog Dump', 'Daemon') AND user <> 'system user'";
 
 const OPEN_ACCOUNTS: &str = "SELECT CONCAT('(', QUOTE(User), ', ', QUOTE(Host), ')') FROM mysql.global_priv

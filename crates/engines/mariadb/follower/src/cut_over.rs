@@ -4,6 +4,7 @@
 //! open. A command that is killed in between leaves both closed, and the next one sorts that out.
 
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -17,6 +18,7 @@ use crate::error::{NO_SUCH_COLUMN, NO_SUCH_TABLE};
 use crate::follower::{Follower, find_primary};
 use crate::mark::{Mark, count_changes};
 use crate::sequences::Sequences;
+use crate::unlogged::Watch;
 use crate::{Ends, Error, Place, REPORT_EVERY, connect};
 
 const REOPENING_SCRIPT: &str = "reopen-old-server.sql";
@@ -31,6 +33,8 @@ const SNAPSHOT_TIME: Duration = Duration::from_secs(2);
 const CLOSE_BEHIND: Duration = Duration::from_millis(300);
 /// It is reopened unless the cluster has all of its commits this soon.
 const CLOSED_AT_MOST: Duration = Duration::from_secs(4);
+/// More rows than this cannot be compared in that time, so writes are not stopped to try.
+const ROWS_WHILE_CLOSED: u64 = 1_000_000;
 /// A schema change can look like a difference, since no snapshot covers it. A real one shows so many times in a row.
 const SIGHTINGS: u32 = 3;
 
@@ -51,7 +55,8 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         (ends.report)("An earlier cut-over was interrupted. The old server takes writes again.");
     }
     is_alone?;
-    let changes = compare_and_catch_up(ends, &mut follower)?;
+    let mut watch = follower.persist(OUTAGE, |_| Watch::begin(ends))?;
+    let changes = compare_and_catch_up(ends, &mut follower, &mut watch)?;
 
     follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?))?;
     let mut old = connect(&ends.old)?;
@@ -65,6 +70,10 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         follower.catch_up(&end_of_binlog(&mut old)?, Some(deadline))?;
         if count_changes(follower.primary()?)? != changes {
             return Err(Error::Refused("a schema change came after the comparison".into()));
+        }
+        if let Some(doubt) = watch.doubt(&mut old)? {
+            (ends.report)(&format!("comparing again while writes are stopped, since {doubt}"));
+            compare_while_closed([connect(&ends.old)?, follower.connect_again()?], deadline, doubt)?;
         }
         sequences.compare(&mut old, follower.primary()?)?;
         let start = prepare_way_back(&mut old, follower.primary()?, cluster)?;
@@ -94,36 +103,74 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
 
 /// Repeats the comparison until no schema change has come since it began, because one may end otherwise on each side. Only the
 /// tables that have changed are read again. Returns the cluster's count of schema changes.
-fn compare_and_catch_up(ends: &Ends, follower: &mut Follower) -> Result<String, Error> {
+fn compare_and_catch_up(ends: &Ends, follower: &mut Follower, watch: &mut Watch) -> Result<String, Error> {
     let count = |follower: &mut Follower| follower.persist(OUTAGE, |it| count_changes(it.primary()?));
     let mut rows = Comparison::default();
     loop {
         let changes = count(follower)?;
-        compare(ends, follower, &mut rows)?;
+        compare(ends, follower, &mut rows, watch)?;
         come_close(ends, follower)?;
         if count(follower)? == changes {
             (ends.report)(&format!("Both have the same definitions, accounts and {} rows.", rows.rows()));
             return Ok(changes);
         }
         (ends.report)("comparing again, since the old server's schema has changed");
+        rows.forget_recently_defined();
     }
 }
 
 /// Compares definitions, accounts and rows, and goes on following meanwhile.
-fn compare(ends: &Ends, follower: &mut Follower, rows: &mut Comparison) -> Result<(), Error> {
+fn compare(
+    ends: &Ends,
+    follower: &mut Follower,
+    rows: &mut Comparison,
+    watch: &mut Watch,
+) -> Result<(), Error> {
     let mut reported = Instant::now();
     // The first look spares the operator a long wait for bad news.
-    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT))?;
+    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT, false))?;
     loop {
         confirm(ends, follower, |sides| rows.advance(sides, Instant::now() + SNAPSHOT_TIME))?;
+        follower.persist(OUTAGE, |_| match watch.doubt(&mut connect(&ends.old)?)? {
+            Some(doubt) if rows.rows() > ROWS_WHILE_CLOSED => Err(too_much_to_compare(doubt)),
+            _ => Ok(()),
+        })?;
         if rows.is_finished() {
-            return confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT));
+            return confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT, false));
         }
         if reported.elapsed() >= REPORT_EVERY {
             (ends.report)(&format!("{} rows are the same so far", rows.rows()));
             reported = Instant::now();
         }
     }
+}
+
+/// Compares everything once more, now that neither side takes writes.
+fn compare_while_closed(mut sides: [Client; 2], deadline: Instant, doubt: &str) -> Result<(), Error> {
+    let mut compare = move || -> io::Result<_> {
+        let mut rows = Comparison::default();
+        sides.iter_mut().try_for_each(Comparison::prepare)?;
+        let difference = match compare_catalogs(&mut sides, ACCOUNT, true)? {
+            None => rows.advance(&mut sides, deadline)?,
+            found => found,
+        };
+        Ok((difference, rows.is_finished()))
+    };
+    // One statement may take any time, and the old server must be reopened at the deadline.
+    let (sender, result) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || sender.send(compare()))?;
+    match result.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok().transpose()? {
+        Some((None, true)) => Ok(()),
+        Some((Some(difference), _)) => Err(Error::Refused(format!("the two now differ in {difference}"))),
+        _ => Err(too_much_to_compare(doubt)),
+    }
+}
+
+fn too_much_to_compare(doubt: &str) -> Error {
+    Error::Refused(format!(
+        "the binlog may lack a write, since {doubt}. There is too much to compare again while writes are stopped, so \
+         prevent that and run this again. A session keeps a revoked privilege until it ends"
+    ))
 }
 
 /// Has `look` read both sides at one place in the binlog, and fails if it keeps finding a difference.

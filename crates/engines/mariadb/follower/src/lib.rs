@@ -22,6 +22,7 @@ mod runs;
 mod sequences;
 mod statement;
 mod stream;
+mod unlogged;
 
 use std::time::{Duration, Instant};
 

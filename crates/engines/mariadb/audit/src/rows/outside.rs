@@ -12,6 +12,7 @@ use synod_runtime::RowRange;
 use super::catalog::Catalog;
 use super::table::Table;
 use super::{TABLE_IDS, has_rows, hashes_of_definitions, list_tables, prepare_session};
+use crate::session::NOT_THE_SERVERS;
 use crate::{Client, Session, texts};
 
 /// The most rows that one statement reads.
@@ -20,8 +21,14 @@ const RANGE_ROWS: usize = 20_000;
 /// Its database, and its own name.
 type TableName = (String, String);
 
-/// The IDs that InnoDB has for a table, and a sum of its definition.
-type Version = (Option<String>, Vec<u64>);
+/// The IDs that InnoDB has for a table, a sum of its definition, and when that was written. Only the last changes if a column is
+/// dropped and added again without a rebuild.
+type Version = (Option<String>, Vec<u64>, Option<String>);
+
+/// When each table's definition was written, and whether that was just now. The time is in whole seconds, so it may then stay
+/// the same through another change.
+const DEFINED_AT: &str = "SELECT table_schema, table_name, IFNULL(create_time, ''),
+    ABS(TIMESTAMPDIFF(SECOND, create_time, NOW())) <= 5 IS TRUE FROM information_schema.tables WHERE table_schema";
 
 /// How far a comparison of all rows has got.
 #[derive(Default)]
@@ -33,6 +40,7 @@ pub struct Comparison {
 #[derive(Default)]
 struct Progress {
     version: Version,
+    is_recently_defined: bool,
     /// The last key that was the same, and the number of rows up to there.
     last: Option<Vec<u8>>,
     rows: u64,
@@ -59,6 +67,11 @@ impl Comparison {
         self.is_finished
     }
 
+    /// Has those tables read again whose versions may not show a schema change. Call it after one.
+    pub fn forget_recently_defined(&mut self) {
+        self.tables.retain(|_, it| !it.is_recently_defined);
+    }
+
     /// Goes on for about as long as `until`. It stops before a row that differs, and describes that.
     pub fn advance(&mut self, sides: &mut [Client; 2], until: Instant) -> io::Result<Option<String>> {
         self.is_finished = false;
@@ -67,8 +80,14 @@ impl Comparison {
         let ids = BTreeMap::from_iter(
             texts(&mut sides[0], TABLE_IDS)?.iter().map(|it| (name_of(it), it[2].clone())),
         );
+        let defined = texts(&mut sides[0], &format!("{DEFINED_AT} {NOT_THE_SERVERS}"))?.into_iter();
+        let defined = BTreeMap::from_iter(
+            defined.map(|[database, name, time, is_recent]| ((database, name), (time, is_recent == "1"))),
+        );
         let version_of = |old: &mut Client, listed| -> io::Result<Version> {
-            Ok((ids.get(&name_of(listed)).cloned(), hashes_of_definitions(old, &[listed])?))
+            let name = name_of(listed);
+            let time = defined.get(&name).map(|(time, _)| time.clone());
+            Ok((ids.get(&name).cloned(), hashes_of_definitions(old, &[listed])?, time))
         };
         for listed in &listing {
             let name = name_of(listed);
@@ -78,7 +97,8 @@ impl Comparison {
             }
             let version = version_of(&mut sides[0], listed)?;
             if progress.version != version {
-                *progress = Progress { version, ..Progress::default() };
+                let is_recently_defined = defined.get(&name).is_none_or(|&(_, is_recent)| is_recent);
+                *progress = Progress { version, is_recently_defined, ..Progress::default() };
             }
             let table = Table::read(&mut sides[0], &name)?;
             while table.exists() {
@@ -128,11 +148,17 @@ fn describe_first_difference(
 }
 
 /// Describes the first definition, account or grant that differs. Those of the members' own accounts, and of `follower`, may.
-pub fn compare_catalogs(sides: &mut [Client; 2], follower: &str) -> io::Result<Option<String>> {
+/// If the old server `is_closed`, the cut-over has locked its accounts, so their locks may differ too.
+pub fn compare_catalogs(
+    sides: &mut [Client; 2],
+    follower: &str,
+    is_closed: bool,
+) -> io::Result<Option<String>> {
     let [old, new] = on_both(sides, |sql| list_tables(sql).and_then(|tables| Catalog::read(sql, &tables)))?;
     let follower = format!(" {follower}@%");
     // An account keeps this once a cut-over has locked it, and has then been given up.
-    let plain = |text: Option<&str>| text.map(|it| it.replace(r#", "account_locked": false"#, ""));
+    let without = |text: &str, lock: bool| text.replace(&format!(r#", "account_locked": {lock}"#), "");
+    let plain = |text: Option<&str>| text.map(|it| without(&without(it, false), is_closed));
     let found = old
         .differences(&new)
         .find(|(name, [old, new])| !name.contains(&follower) && plain(*old) != plain(*new));
