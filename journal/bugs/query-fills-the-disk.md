@@ -21,4 +21,7 @@ An explicit temporary table is stopped one extension late, and InnoDB keeps its 
 **Test.** `scratch_files::only_the_query_fails_whose_files_would_fill_the_disk`. Without the limit its sort ran until the disk was full, and the store refused writes.
 
 **Second reading.** An `OUTFILE`, a loop of small inserts into a temporary table, and a large `UPDATE` all got 1041. The stopped `OUTFILE` leaves its part behind. A replica with less than twice the reserve applied a 40,000-row `UPDATE` and five `ALTER`s.
-An `ALTER` on the primary still reached the reserve and moved the lease, which is now a known issue. The check makes no system call below a MiB. In 15,000 samples of a primary under payments, on a crowded machine, it and the two functions that it calls had under 0.2%.
+An `ALTER` on the primary still reached the reserve and moved the lease. The check makes no system call below a MiB. In 15,000 samples of a primary under payments, on a crowded machine, it and the two functions that it calls had under 0.2%.
+
+**A copy of a table** is now stopped in the same way, during the pass in which an interruption undoes the whole change. A check of the table's size beforehand would miss a copy that is larger than its original.
+The test is `scratch_files::a_copy_of_a_table_...`. Without the fix the copy ran until the disk was full, and got 1030. A replica's copy is not stopped.

@@ -38,3 +38,32 @@ async fn only_the_query_fails_whose_files_would_fill_the_disk() {
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM notes").await, "2004");
     assert!(!cluster.output(store(1)).contains("refusing writes"));
 }
+
+#[tokio::test]
+async fn a_copy_of_a_table_is_undone_before_it_reaches_the_reserve() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let cluster = mariadb(1).create();
+    let disk = SmallDisk::mount(cluster.data(store(1)), 1024 * MIB).await;
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.write(&(cluster.engine(1).create_database)(DATABASE)).await;
+    cluster
+        .write("CREATE TABLE notes (id INT PRIMARY KEY); INSERT notes SELECT seq FROM seq_1_to_60000")
+        .await;
+    disk.leave_free(300 * MIB);
+
+    let mut session = cluster.connect_primary().await;
+    session.query("SET max_statement_time = 600").await.unwrap();
+    // The first is built beside the log, and the second holds it up.
+    for lock in ["SHARED", "EXCLUSIVE"] {
+        let change =
+            format!("ALTER TABLE notes ADD body TEXT AS (REPEAT(MD5(id), 200)) STORED, LOCK = {lock}");
+        let error = session.query(change).await.unwrap_err();
+        assert_eq!(error.code(), Some(1041), "{lock}: {error}");
+        session.query("INSERT notes SELECT MAX(id) + 1 FROM notes").await.unwrap();
+    }
+    session.query("ALTER TABLE notes FORCE, ALGORITHM = COPY").await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM notes").await, "60002");
+    assert!(!cluster.output(store(1)).contains("refusing writes"));
+}

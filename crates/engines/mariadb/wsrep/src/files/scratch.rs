@@ -1,5 +1,6 @@
 //! Stops a client's statement before its *scratch files* fill the disk: those of a sort, a temporary table, a large
-//! transaction's changes, or an `INTO OUTFILE`. The server has no limit for most of them.
+//! transaction's changes, or an `INTO OUTFILE`. The server has no limit for most of them. The new table or index of an
+//! `ALTER TABLE` counts too, for as long as an interruption undoes the whole change.
 //!
 //! The write itself goes through, and the statement is interrupted. A failed write could hit another session, since all share
 //! one cache for the pages of temporary tables.
@@ -9,6 +10,7 @@ use std::ffi::c_int;
 use std::sync::OnceLock;
 
 use crate::Thread;
+use crate::schema::{alarm, build};
 
 /// The disk is looked at whenever a statement has written this much more.
 const STEP_BYTES: u64 = 1 << 20;
@@ -44,13 +46,12 @@ pub(crate) fn before_write(file: c_int, bytes: u64, is_export: bool) {
     let (statement, (last, before)) = (thread.statement(), WRITTEN.get());
     let written = bytes + if statement == last { before } else { 0 };
     WRITTEN.set((statement, written));
-    if written < SPARED_BYTES
-        || written / STEP_BYTES == (written - bytes) / STEP_BYTES
-        || !thread.is_remote()
-        || thread.commits_first()
-        || thread.is_changing_schema()
-        || thread.is_committing()
+    if written < SPARED_BYTES || written / STEP_BYTES == (written - bytes) / STEP_BYTES || !thread.is_remote()
     {
+        return;
+    }
+    let is_rebuilding = alarm::is_rebuilding() || build::is_yielding();
+    if !is_rebuilding && (thread.commits_first() || thread.is_changing_schema() || thread.is_committing()) {
         return;
     }
     // SAFETY: the structure is plain data, and the call writes only that.
@@ -60,9 +61,10 @@ pub(crate) fn before_write(file: c_int, bytes: u64, is_export: bool) {
     };
     if disk.is_some_and(|it| {
         is_low(it.f_blocks * it.f_frsize, (it.f_bavail * it.f_frsize).saturating_sub(bytes))
-    }) && (is_export || is_scratch(file))
+    }) && (is_export || is_rebuilding || is_scratch(file))
     {
         STOPPED.set(Some(statement));
+        alarm::note_interruption();
         thread.interrupt();
     }
 }

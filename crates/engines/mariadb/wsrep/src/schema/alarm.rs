@@ -197,6 +197,16 @@ impl Thread {
     }
 }
 
+/// Whether the current thread is in a [`Pass::Rebuild`] that its alarm may interrupt.
+pub(crate) fn is_rebuilding() -> bool {
+    LIMIT.with(|limit| Some(limit.try_borrow().ok()?.as_ref()?.alarm.as_ref()?.pass)) == Some(Pass::Rebuild)
+}
+
+/// The current thread interrupts its pass itself, which counts as the alarm's doing.
+pub(crate) fn note_interruption() {
+    LIMIT.with_borrow(|limit| limit.iter().for_each(|it| it.has_rung.store(true, SeqCst)));
+}
+
 /// The current thread has come to the end of such a pass, if it is in one. An alarm that came too late to fail the
 /// statement is forgotten.
 pub(crate) fn end_pass(pass: Pass) {

@@ -201,6 +201,15 @@ pub struct Yielding {
     watcher: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
+thread_local! {
+    static IS_YIELDING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Whether the current thread has a [`Yielding`].
+pub(crate) fn is_yielding() -> bool {
+    IS_YIELDING.get()
+}
+
 impl Yielding {
     /// Another thread asks `is_over` again and again, and interrupts the statement once that says yes. That replaces its time limit.
     pub fn begin(thread: &Thread, mut is_over: impl FnMut() -> bool + Send + 'static) -> io::Result<Self> {
@@ -221,6 +230,7 @@ impl Yielding {
         let is_replicated = thread.session_value("wsrep_on");
         // SAFETY: that is one byte, which the server itself turns off in the same way.
         unsafe { is_replicated.write_volatile(0) };
+        IS_YIELDING.set(true);
         Ok(Self { is_replicated, watcher: Some((stop, watcher)) })
     }
 }
@@ -229,6 +239,7 @@ impl Drop for Yielding {
     fn drop(&mut self) {
         // SAFETY: the session outlives its build.
         unsafe { self.is_replicated.write_volatile(1) };
+        IS_YIELDING.set(false);
         let (stop, watcher) = self.watcher.take().expect("it is dropped once");
         drop(stop);
         watcher.join().expect("a panic ends the process");

@@ -149,6 +149,8 @@ pub fn end(provider: &'static ProviderState, thread: &Thread, has_failed: bool) 
     if let Some(why) = reason.get() {
         thread.forget_error();
         verdict = Err(why.clone());
+    } else if wsrep::has_outgrown_disk(thread) {
+        verdict = Err(ClientError::outgrew_disk());
     } else if let Some(why) = ClientError::of_interruption(thread) {
         verdict = Err(why);
     }
