@@ -32,5 +32,13 @@ An applier now sums those tables for every change that is not about tables alone
 That includes the case that a lock kept it from summing them, which takes rights on `mysql` that no configured user has. A restart is also due only if a wait was really found.
 The test is `a_restart_for_a_query_that_no_kill_ends_keeps_no_half_of_a_change_to_the_system_tables`.
 
-**Still open.** A plain read of `mysql.proc` holds Aria's own lock, whose holder the server does not name, and whose wait we cannot fail. The replica closes all sessions, and stalls until the query ends. On the primary, a write still failed 15 s later.
-A restart there would cost the rows, and let the default user have every replica rebuilt, so it was not added. It is in the known issues.
+## A query on a system table
+
+A plain read of `mysql.proc` holds Aria's own lock, whose holder the server does not name, and whose wait we cannot fail. The replica closed all sessions, and stalled until the query ended. On the primary, a write still failed 15 s later.
+A restart there would cost the rows, and let the default user have every replica rebuilt, so it was not added.
+
+A change that may write those tables now waits for their clients before its marker is written, and keeps new ones out until it ends. After 1 s it closes them. After 4 s, or 2 s in a failover, a primary gives 1205 and a replica restarts with its rows.
+An exclusive metadata lock would have reused more code, but it would abort every session that was just loading a routine.
+
+**Cost.** Logins aside, whatever reads those tables waits for such a change. The change waits for a query on any of them, not only on those that it writes.
+The test is `holdups::such_a_query_on_a_system_table_...`. Without the fix its `DROP PROCEDURE` had not returned after 90 s. With it, two failovers behind such a query took 3.5 and 3.1 s on crowded cores.

@@ -119,6 +119,34 @@ async fn a_query_that_no_kill_ends_fails_a_schema_change_and_restarts_a_replica(
     cluster.synod("verify").await.ok();
 }
 
+#[tokio::test]
+async fn such_a_query_on_a_system_table_fails_a_change_and_restarts_a_successor_with_its_rows() {
+    let cluster = mariadb(2).start().await;
+    cluster.write(&format!("{TABLE}; CREATE PROCEDURE o() DO 1; CREATE PROCEDURE p() DO 1")).await;
+    let primary = cluster.primary().await;
+    let (replica, mut changer) = (cluster.others(primary)[0], cluster.connect(primary).await);
+    let deaf = DEAF.replace("id", "LENGTH(name)").replace("FROM t", "FROM mysql.proc");
+
+    let mut bystander = holder(&cluster, primary, "BEGIN | SELECT name FROM mysql.proc", "", "").await;
+    let _deaf = holder(&cluster, primary, "DO 0", &deaf, "Sending data").await;
+    let error = timeout(PATIENCE, error_of(&mut changer, "DROP PROCEDURE p")).await;
+    assert_eq!(error.expect("the change gives up"), Some(1205));
+    play(&mut changer, "UPDATE t SET v = 1 | CALL p()").await;
+    bystander.ping().await.unwrap();
+
+    cluster.kill(store(primary));
+    cluster.write("UPDATE t SET v = 2").await;
+    cluster.restart(store(primary)).await;
+    wait_for_value(&cluster, primary, "2").await;
+    let _deaf = holder(&cluster, primary, "DO 0", &deaf, "Sending data").await;
+    cluster.write("DROP PROCEDURE p").await;
+    cluster.kill(store(replica));
+    cluster.write("UPDATE t SET v = 3").await;
+    assert_eq!(cluster.write("SELECT name FROM mysql.proc WHERE db = 'synod'").await.text(), [["o"]]);
+    cluster.restart(store(replica)).await;
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
+
 /// A crash in any of these changes costs a member its rows, and here no other member would have any.
 #[tokio::test]
 async fn a_failover_behind_a_query_that_no_kill_ends_keeps_the_successors_rows() {

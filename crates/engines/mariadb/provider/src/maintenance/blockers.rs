@@ -22,18 +22,18 @@ use crate::session::shared::Session;
 use crate::state::ProviderState;
 
 /// After this long, the sessions that are in the way are closed.
-const EVICT_AFTER: Duration = Duration::from_secs(1);
+pub const EVICT_AFTER: Duration = Duration::from_secs(1);
 /// After this long the wait is ended.
-const LIMIT: Duration = Duration::from_secs(4);
+pub const LIMIT: Duration = Duration::from_secs(4);
 /// After this long a schema change has all closed, if it waits for a lock whose holder the server does not name.
 const EVICT_ALL_AFTER: Duration = Duration::from_secs(5);
 /// After this long the server is restarted for a session's change that waits in InnoDB, and so cannot give up either.
 const LAST_LIMIT: Duration = Duration::from_secs(7);
 /// After this long in all, the wait is ended for a failover.
-const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
+pub const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
 
 /// The most that counts between two looks. A process that was frozen has given its sessions no time to end.
-const MAX_STEP: Duration = Duration::from_millis(1100);
+pub const MAX_STEP: Duration = Duration::from_millis(1100);
 /// InnoDB brings its list of waits up to date only if nobody has read it for a tenth of a second.
 pub const ROW_POLL: Duration = Duration::from_millis(250);
 
@@ -229,7 +229,7 @@ impl Blockers {
     }
 }
 
-fn evict(provider: &ProviderState, session: &Session, why: &str) {
+pub fn evict(provider: &ProviderState, session: &Session, why: &str) {
     if !session.is_evicted() {
         tracing::warn!("closing session {} of {}: {why}", session.connection, session.user);
         session.evict();

@@ -34,6 +34,7 @@ pub mod replica;
 pub mod reply_gate;
 pub mod rewrites;
 pub mod shortage;
+pub mod system_tables;
 pub mod takeover;
 pub mod time_limit;
 

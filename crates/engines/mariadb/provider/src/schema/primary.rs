@@ -19,7 +19,9 @@ use crate::park::block_on;
 use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
-use crate::schema::{Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of, takeover};
+use crate::schema::{
+    Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of, system_tables, takeover,
+};
 use crate::session;
 use crate::state::ProviderState;
 
@@ -47,6 +49,8 @@ pub struct Running {
 thread_local! {
     /// Keeps other sessions' changes out of the log until this thread's has ended.
     static TURN: RefCell<Option<MutexGuard<'static, ()>>> = const { RefCell::new(None) };
+    /// Keeps clients out of the system tables until its statement has ended.
+    static RESERVATION: RefCell<Option<system_tables::Reservation>> = const { RefCell::new(None) };
 }
 
 /// Reads from the running change. That holds a lock, so `read` must not call the server.
@@ -101,6 +105,17 @@ pub fn begin(
     if let Err(failure) = collations::check(thread) {
         return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
+    let Ok(reservation) = system_tables::reserve(provider, &statement_of(events), Some(thread.connection()))
+    else {
+        let why = "another session uses the tables of accounts or stored programs, and does not end";
+        return Err(call_off(
+            provider,
+            thread,
+            &sequencer,
+            tip,
+            ClientError::new(client_error::TIMED_OUT, why),
+        ));
+    };
     if thread.subject() == Some(Subject::Accounts) {
         let Some(users) = configured::describe(provider, Some(statement_of(events))) else {
             let why = ClientError::new(client_error::ABORTED, "the tables of accounts are locked; try again");
@@ -115,6 +130,7 @@ pub fn begin(
     drop(no_copy);
     start(provider, thread, sequencer, tip, exact, is_id_known);
     TURN.set(Some(turn));
+    RESERVATION.set(reservation);
     Ok(tip)
 }
 
@@ -246,6 +262,7 @@ pub fn forget_kill(provider: &ProviderState, thread: &Thread, code: u32) -> Opti
 /// The thread's statement is over.
 pub fn end(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     let _turn = TURN.take();
+    RESERVATION.set(None);
     builds::primary::end_statement(provider);
     // A build that has failed was not logged again.
     let is_running = provider.schema.connection() == Some(thread.connection());

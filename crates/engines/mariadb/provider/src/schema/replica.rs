@@ -20,7 +20,7 @@ use crate::park::block_on;
 use crate::rules::foreign_keys;
 use crate::schema::outcome::{Ending, is_digest_of_earlier_build};
 use crate::schema::shortage::Shortage;
-use crate::schema::{builds, is_old, recovery, statement_of, takeover};
+use crate::schema::{builds, is_old, recovery, statement_of, system_tables, takeover};
 use crate::state::ProviderState;
 
 /// Applies a job that is a schema change or the result of one.
@@ -77,6 +77,13 @@ fn apply_change(
     users: &[u8],
 ) {
     wait_for_turn(provider, tip);
+    let reservation =
+        system_tables::reserve(provider, &statement_of(events), None).unwrap_or_else(|session| {
+            let (connection, user) = (session.connection, &session.user);
+            provider
+                .process
+                .restart(&format!("session {connection} of {user} holds up the log, and does not end"))
+        });
     crate::session::lookup::forget_failure(provider, tip.id);
     builds::replica::prepare_for(provider, tip, events);
     let is_old = is_old(provider, tip);
@@ -121,6 +128,7 @@ fn apply_change(
     if let Some(overlay) = overlay {
         overlay.end(provider);
     }
+    drop(reservation);
     provider.schema.is_known_to_succeed.store(false, SeqCst);
     let is_for_earlier_build =
         ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(provider, it));

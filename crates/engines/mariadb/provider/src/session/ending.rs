@@ -60,6 +60,9 @@ impl Local {
         }
         let holds_locks = self.has_pinned_table || self.has_copied_table || thread.has_locked_tables();
         self.session.holds_locks.store(holds_locks, Release);
+        if ends_request && !thread.has_locked_tables() {
+            self.session.uses_system_tables.store(false, Release);
+        }
         // Nothing has run yet if the statement was only prepared, or if the server is about to prepare it anew.
         let has_run = !thread.is_in_prepare_request() && (failed || thread.error() == 0);
         // An end may be reported twice, and a `BEGIN` would then seem to end its own transaction.

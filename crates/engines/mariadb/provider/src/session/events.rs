@@ -11,7 +11,7 @@ use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
 use crate::reads::reads_no_rows;
 use crate::rules::{self, Occasion, examined, unlogged};
-use crate::schema::{collations, primary, time_limit};
+use crate::schema::{collations, primary, system_tables, time_limit};
 use crate::session::abort_delivery::report_rollback;
 use crate::session::answers::{is_raising, raise, refuse};
 use crate::session::confirmation::{self, confirm_late};
@@ -28,7 +28,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
     match event {
         Event::Connected => connect(provider, thread),
         Event::Began => begin_statement(provider, thread),
-        Event::UsingTable { is_servers } => use_table(provider, thread, is_servers),
+        Event::UsingTable { is_servers, is_system } => use_table(provider, thread, is_servers, is_system),
         Event::AlteringTable => unlogged::before_alter(thread),
         Event::CreatedTable => unlogged::after_creation(thread),
         Event::DroppedTable { database, table } => {
@@ -140,7 +140,7 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
     }
 }
 
-fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool) {
+fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool, is_system: bool) {
     if !is_servers {
         with(thread, |local| {
             local.id.use_table();
@@ -148,7 +148,12 @@ fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool) {
         });
     }
     unlogged::before_table(thread);
-    freshness::before_table(provider, thread);
+    let catch_up = || freshness::before_table(provider, thread);
+    if is_system && thread.is_remote() && provider.schema.connection() != Some(thread.connection()) {
+        system_tables::enter(&with(thread, |local| local.session.clone()), thread, catch_up);
+    } else {
+        catch_up();
+    }
 }
 
 fn fail(provider: &ProviderState, thread: &Thread, code: u32) {

@@ -28,6 +28,8 @@ pub struct Session {
     is_fenced: AtomicBool,
     /// It may hold a lock that the server does not break for a schema change or an applier.
     pub(super) holds_locks: AtomicBool,
+    /// It is remote, and its request or its `LOCK TABLES` has locked a [system table](crate::schema::system_tables).
+    pub uses_system_tables: AtomicBool,
     is_evicted: AtomicBool,
     /// Whether a read-only user is logged in now.
     is_reader: AtomicBool,
@@ -48,6 +50,7 @@ impl Session {
             wants_role: false.into(),
             is_fenced: false.into(),
             holds_locks: false.into(),
+            uses_system_tables: false.into(),
             is_evicted: false.into(),
             is_reader: false.into(),
             is_busy: false.into(),

@@ -133,7 +133,10 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 if names() == (b"mysql", b"proc") {
                     crate::schema::parsing::note_routines(&thread);
                 }
-                Event::UsingTable { is_servers: matches!(names().0, b"mysql" | b"performance_schema") }
+                Event::UsingTable {
+                    is_servers: matches!(names().0, b"mysql" | b"performance_schema"),
+                    is_system: crate::server::waits::is_system_table(names()),
+                }
             }
             (TABLE, CREATE) if definition::is_rehearsing() => return thread.interrupt(),
             (TABLE, CREATE) => Event::CreatedTable,

@@ -97,6 +97,8 @@ pub enum Event<'a> {
     UsingTable {
         /// It is in one of the server's own databases, such as `mysql`, from which that also reads stored programs and time zones.
         is_servers: bool,
+        /// It is one of those with accounts, stored programs or plugins, which schema changes write.
+        is_system: bool,
     },
     /// The statement has created a table that is not temporary.
     CreatedTable,

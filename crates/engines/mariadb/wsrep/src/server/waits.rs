@@ -3,12 +3,12 @@
 //! That covers every metadata lock, and every table that must be closed first. No SQL shows it, and the state that a thread
 //! shows need not say that it waits.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
-use crate::sys::layout::{CONTEXT_BYTES, TICKET_CONTEXT_WORD};
+use crate::sys::layout::{CONTEXT_BYTES, KEY_NAMES, TICKET_CONTEXT_WORD};
 use crate::sys::structures::{Visitor, VisitorMethods};
 use crate::sys::symbols::symbols;
 
@@ -100,6 +100,40 @@ impl Watched {
 /// open tables it is waiting for.
 pub fn waits() -> Vec<(u64, Vec<u64>)> {
     watched().iter().map(|it| (it.connection, it.visit(false))).collect()
+}
+
+/// Whether the table of this database and name holds accounts, stored programs or plugins.
+pub(crate) fn is_system_table((database, name): (&[u8], &[u8])) -> bool {
+    database == b"mysql"
+        && (name.ends_with(b"_priv")
+            || matches!(
+                name,
+                b"db" | b"event" | b"func" | b"plugin" | b"proc" | b"roles_mapping" | b"servers"
+            ))
+}
+
+/// The connections that have a metadata lock on a table of accounts, stored programs or plugins.
+pub fn holders_of_system_tables() -> Vec<u64> {
+    unsafe extern "C" fn visit(ticket: Opaque, holders: Opaque, is_granted: bool) -> c_int {
+        // SAFETY: the ticket, its key and its session live while the server shows it. `holders` is the list below.
+        unsafe {
+            let names = (symbols().lock_key)(ticket).add(KEY_NAMES);
+            let database = CStr::from_ptr(names).to_bytes();
+            let name = CStr::from_ptr(names.add(database.len() + 1)).to_bytes();
+            if is_granted
+                && is_system_table((database, name))
+                && let Some(&offset) = CONTEXT.get()
+            {
+                let context = ticket.cast::<Opaque>().add(TICKET_CONTEXT_WORD).read();
+                (*holders.cast::<Vec<u64>>()).push(Thread::new(context.byte_sub(offset)).connection());
+            }
+        }
+        0
+    }
+    let mut holders = Vec::new();
+    // SAFETY: the server only passes the second argument on.
+    unsafe { (symbols().each_metadata_lock)(visit, (&raw mut holders).cast()) };
+    holders
 }
 
 /// Fails such a wait of that connection's schema change, as `lock_wait_timeout` would.

@@ -86,6 +86,8 @@ pub(crate) const XID_GTID: usize = 32;
 
 /// An `MDL_ticket` points to its owner's `MDL_context` here. `prove_waits` tries it out.
 pub(crate) const TICKET_CONTEXT_WORD: usize = 7;
+/// An `MDL_key` has a database and a name from this byte on, as two C strings.
+pub(crate) const KEY_NAMES: usize = 9;
 /// The flags of a `sys_var`, which `prove_definitions` tries out.
 pub(crate) const VARIABLE_FLAGS: usize = 176;
 /// The flags of a `CHARSET_INFO`, which `plans::install` tries out.

@@ -166,6 +166,7 @@ symbols! {
     acquire_lock = "_ZN11MDL_context12acquire_lockEP11MDL_requestd": unsafe extern "C" fn(Opaque, Opaque, f64) -> bool,
     find_ticket = "_ZN11MDL_context11find_ticketEP11MDL_requestP17enum_mdl_duration": unsafe extern "C" fn(Opaque, Opaque, &mut c_int) -> Opaque,
     lock_name = "_ZNK10MDL_ticket13get_type_nameE13enum_mdl_type": unsafe extern "C" fn(Opaque, c_int) -> *const *const c_char,
+    lock_key = "_ZNK10MDL_ticket7get_keyEv": unsafe extern "C" fn(Opaque) -> *const c_char,
     end_wait = "_ZN8MDL_wait10set_statusENS_16enum_wait_statusE": unsafe extern "C" fn(Opaque, c_int) -> bool,
     split_comparison = "_Z11simple_predP9Item_funcPP4ItemPb": unsafe extern "C" fn(Opaque, &mut [Opaque; 3], &mut bool) -> bool,
     store_in_column = "_ZN4Item25save_in_field_no_warningsEP5Fieldb": unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int,
