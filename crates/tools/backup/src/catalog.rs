@@ -110,6 +110,18 @@ impl Catalog {
         self.voids.range(..=backup.position).copied().find(|void| !backup.skipped.contains(void))
     }
 
+    /// Takes back each confirmation that may rest on a void record. The record may have removed a wrong row before the members
+    /// were compared, and a restore now passes over it.
+    pub(crate) fn withdraw_confirmations(&mut self) {
+        for backup in self.backups.iter_mut().filter(|it| it.standing == Standing::Confirmed) {
+            let Some(from) = backup.confirmed_from else { continue };
+            if self.voids.iter().any(|&void| backup.position < void && void <= from.position) {
+                // Without its source, no later pass of the comparison confirms it again.
+                (backup.standing, backup.confirmed_from, backup.source) = (Standing::Unconfirmed, None, None);
+            }
+        }
+    }
+
     /// The last position to which the log was archived without a gap after `backup`.
     pub(crate) fn reach_of(&self, backup: &Backup) -> Position {
         let stretch = self.log.iter().find(|stretch| stretch.continues(backup.position));

@@ -55,13 +55,21 @@ async fn attempt(remote: &Remote, archive: &Archive, backup: &Backup, sweep: &mu
             }
         };
         let Some(poll) = poll_unless_confirmed(remote, archive, backup).await? else { return Ok(()) };
-        source_store(backup, &poll)?;
+        let tip = source_store(backup, &poll)?.tip;
         from = standing::after_rewrites(backup, compared, &poll);
+        if let Some(from) = from {
+            follow::archive_through(remote, archive, backup, from.position).await?;
+            // After a forced recovery, the archive may have got other records than those that led to the compared rows.
+            let poll = cluster::poll(remote).await?;
+            cluster::check_history(&poll, [tip].into_iter()).await?;
+            cluster::note_voids(&poll, archive, archive.catalog().await?).await?;
+        }
     }
-    if let Some(from) = from {
-        follow::archive_through(remote, archive, backup, from.position).await?;
+    let catalog = standing::enter(archive, &[(backup.name(), (Standing::Confirmed, from))]).await?;
+    if catalog.backups.iter().any(|it| it.name() == backup.name() && it.standing == Standing::Unconfirmed) {
+        return Err(Error::Refused("a record between its copy and the comparison is void".into()));
     }
-    standing::enter(archive, &[(backup.name(), (Standing::Confirmed, from))]).await.map(drop)
+    Ok(())
 }
 
 /// Fails if the backup has become suspect, as it does once its member's rows are replaced.

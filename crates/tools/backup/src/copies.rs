@@ -77,6 +77,7 @@ impl Archive {
             let old = self.compare(first, self.read_json(COPY).await)?;
             let mut new = old.catalog.clone();
             change(&mut new);
+            new.withdraw_confirmations();
             if new != old.catalog {
                 new.revision += 1;
             }

@@ -58,6 +58,7 @@ impl Inventory {
             Err(error) if error.is_transient() => return Err(error),
             counted => counted.err(),
         };
+        catalog.withdraw_confirmations();
         let listed_end = failure.as_ref().and(by_end.keys().next_back()).map(|(position, _)| *position);
         let unreached = uncounted.max(listed_end).filter(|&it| Some(it) > catalog.archived());
 

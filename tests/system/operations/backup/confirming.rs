@@ -78,6 +78,24 @@ async fn a_table_that_is_emptied_before_the_comparison_is_restored_only_from_the
     assert!(report.archives.iter().all(|it| it.archived.is_none()), "the cluster keeps log for the place");
 }
 
+/// A restore passes over the void record, and so would have the wrong row again.
+#[tokio::test]
+async fn a_backup_is_no_longer_confirmed_once_the_change_that_removed_its_wrong_row_is_void() {
+    let ((cluster, _, [wrong, _]), place) = (ledger(Engine::MARIADB, "0s").await, Place::folder());
+    spoil(&cluster, wrong).await;
+    cluster.wait_until_settled().await;
+    back_up_around(&cluster, &place, "TRUNCATE account; INSERT account VALUES (9, 7)").await.ok();
+    // The confirmation holds from the result of the change, which follows it in the log.
+    let change = place.list().await["backups"][0]["confirmed_from"].as_u64().unwrap() - 1;
+    for member in cluster.members() {
+        assert!(cluster.stop(store(member)).await.success());
+    }
+    let void = format!("dispute void {change} --without-dispute --yes");
+    wait_until("a ruling", async || cluster.synod(&void).await.code == Some(0)).await;
+    place.try_restore(1, "").await.1.fails(1, "--backup");
+    assert_eq!(place.list().await["backups"][0]["standing"], "unconfirmed");
+}
+
 /// The log has no row of a cascade, so no member checks those.
 #[tokio::test]
 async fn a_row_that_a_cascade_removes_before_the_comparison_is_not_restored() {
