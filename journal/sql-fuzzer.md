@@ -161,6 +161,7 @@ All ran on MariaDB with power cuts, two at a time on a very busy machine.
 | 5a3c582e | 120001 to 120049 | 120038 failed on a false alarm: the server logs an interrupted check of a foreign key in a second wording. It is [excused](fault-test-changes.md#the-sql-fuzzer-knows-the-second-wording-of-an-interrupted-foreign-key-check) as the first was |
 | 575cbd70 | 33 from 130001, in 19 minutes | 130032: the primary was stopped during a `CALL` that had committed a `TRUNCATE`, and closed the connection where 1180 was due. Nothing false was said. It is open. By reading, `freshness::before_denying_table` gives its 1040 without looking at what the request has committed |
 | 7aa95c17 | 65 from 140001, in 36 minutes | 140011: an applier lost a deadlock and tried again, as it should, and the server's line about that has no excuse. 140045: a `DELETE IGNORE` was refused with 1213, since InnoDB had undone a statement by itself. That refusal is safe, and its cause was not traced |
+| 6a2f2d63 | 150001 to 150060, in 45 minutes | 150024: the false alarm about a cascade deeper than 15. 150036: a connection was closed after a commit and error 1040, much as in 130032. 150056: four members logged `Incorrect integer value` for one column, and the cause was not traced |
 
 No mark was lost and no members differed. No failed seed was replayed, and there is still no hour without a finding.
 

@@ -40,5 +40,5 @@ A restart there would cost the rows, and let the default user have every replica
 A change that may write those tables now waits for their clients before its marker is written, and keeps new ones out until it ends. After 1 s it closes them. After 4 s, or 2 s in a failover, a primary gives 1205 and a replica restarts with its rows.
 An exclusive metadata lock would have reused more code, but it would abort every session that was just loading a routine.
 
-**Cost.** Logins aside, whatever reads those tables waits for such a change. The change waits for a query on any of them, not only on those that it writes.
+**Cost.** Whatever reads those tables waits for such a change. The change waits for a query on any of them, not only on those that it writes.
 The test is `holdups::such_a_query_on_a_system_table_...`. Without the fix its `DROP PROCEDURE` had not returned after 90 s. With it, two failovers behind such a query took 3.5 and 3.1 s on crowded cores.
