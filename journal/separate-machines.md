@@ -156,3 +156,38 @@ So 3 ms of the median are left for executing, reading from disk and waiting for 
 2. Do real power cuts still lose nothing, now that MariaDB's transactions can run on shared threads, and PostgreSQL no longer fills new WAL segments with zeros?
 
 Each engine again takes three members of 8 cores and a client, with 2 ms on every hop.
+They ran at 85e27797, on AMD EPYCs of family 26, with the same settings as above. Every payment was read back.
+A first set of machines stood idle for half an hour through an interruption of ours, and measured nothing.
+
+### Failures at the top rate
+
+A closed loop on 256 connections met 7 trials of each fault, 30 s apart. That makes 21 for each engine, and not 20 of each fault.
+
+| Longest gap in writes, ms | median second's payments | crash | freeze | cut-off | back at four fifths of that rate after, s |
+|---|--:|--:|--:|--:|--:|
+| MariaDB | 9,500 | 106 to 278 | 611 to 719 | 641 to 737 | 2 to 6 |
+| PostgreSQL | 9,300 | 180 to 286, and 733 | 742 to 932 | 724 to 866 | 2 to 6, and 13, 32, 32 |
+
+All 42 were within the lease period of 1 s, so the mended checkpoint did its job. A crashed MariaDB served again 11 to 33 s after its start, and a crashed PostgreSQL 6 to 26 s.
+
+**The rate was not always back within 5 s.** The three long recoveries on PostgreSQL followed crashes, and two lasted until the next fault moved the lease. We did not trace them.
+That build's `synod load` could leave some of its threads waiting on the old primary, which cc088835 mends. A slower machine would look the same.
+
+Before the faults, each engine had two open loops of 15 s on 1,000 connections. Neither held a p99 of 10 ms. Members of 8 cores use no runners.
+
+| p50, p99 in ms | 3,000 a second | 6,000 a second |
+|---|--:|--:|
+| MariaDB | 7.3, 23 | 6.2, 18 |
+| PostgreSQL | 7.4, 20 | 26, 610 |
+
+### Power cuts
+
+This time the payments ran in a closed loop, beside `synod-faults record`, and MariaDB had `runners = 3`. Ten cuts in four minutes each took all three members. The receipts were deleted each time.
+
+| | payments | recorded commits | lost | rebuilds | a member served again after, s |
+|---|--:|--:|--:|--:|--:|
+| MariaDB | 1,965,683 | 95,171 | 0 | 0 | 2.1 to 5.8 |
+| PostgreSQL | 1,301,574 | 34,971 | 0 | 0 | 7.3 to 19.5 |
+
+Every promise held, and `synod verify` agreed. MariaDB's last primary had run 212,198 transactions on runners. Three or four cuts met each PostgreSQL member while it was still recovering from the one before.
+Its client was left unsure of 50 more payments, of which 33 had committed.
