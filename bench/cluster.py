@@ -4,7 +4,9 @@ import json
 import os
 import signal
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from shell import run
 
@@ -15,7 +17,7 @@ STORE_METRICS_OFFSET = 40
 class Cluster:
     """A folder for `synod up`. Leaving a `with` block stops whatever runs in it."""
 
-    def __init__(self, binary, folder, port):
+    def __init__(self, binary: Path, folder: Path | str, port: int) -> None:
         self.binary, self.folder, self.port = binary, Path(folder), port
         self.frozen = set()
 
@@ -37,14 +39,14 @@ class Cluster:
         if (self.folder / "m1").exists():
             self.synod("down")
 
-    def status(self):
+    def status(self) -> dict[str, Any]:
         return json.loads(self.describe("--json"))
 
     def describe(self, *flags):
         """What `synod status` prints. It exits with 1 about a cluster in trouble, and is believed all the same."""
         return run(self.binary, "status", *flags, "--dir", self.folder, good_exits=(0, 1))
 
-    def load(self, *flags, **limits):
+    def load(self, *flags: object, **limits: Any) -> dict[str, Any]:
         """Returns the report of `synod load`, which fails unless every acknowledged payment is there."""
         return json.loads(self.synod("load", "--json", "--quiet", *flags, **limits))
 
@@ -53,14 +55,14 @@ class Cluster:
         with urllib.request.urlopen(f"http://127.0.0.1:{self.port + STORE_METRICS_OFFSET + member}/metrics") as page:
             return next(float(line.split()[1]) for line in page if line.startswith(f"{name} ".encode()))
 
-    def pids(self, member, processes=BOTH):
+    def pids(self, member: int, processes: Sequence[str] = BOTH) -> list[int]:
         return [int((self.folder / f"m{member}/{process}.pid").read_text()) for process in processes]
 
     def signal(self, member, number, processes=BOTH):
         for pid in self.pids(member, processes):
             os.kill(pid, number)
 
-    def kill(self, member, processes=BOTH):
+    def kill(self, member: int, processes: Sequence[str] = BOTH) -> None:
         self.signal(member, signal.SIGKILL, processes)
 
     def freeze(self, member):

@@ -3,6 +3,7 @@
 import hashlib
 import statistics
 from collections import defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
 
 from systems import SYSTEMS, Synod
@@ -15,7 +16,7 @@ NOT_NUMBERS = {"commit"}
 SPREAD = ["Worst", "Median", "Best", "Connections"]
 
 
-def to_line(result):
+def to_line(result: Mapping[str, object]) -> str:
     return " ".join(
         f"{key}={value:g}" if isinstance(value, float) else f"{key}={value}" for key, value in result.items()
     )

@@ -50,7 +50,7 @@ def wait_until(what, condition):
         time.sleep(0.1)
 
 
-def cpu_seconds(pids):
+def cpu_seconds(pids: list[int]) -> float:
     """What these processes and all their descendants, living or not, have used so far."""
     children, ticks = {}, {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
@@ -75,7 +75,7 @@ def stolen_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
-def resident_megabytes(pids):
+def resident_megabytes(pids: list[int]) -> int:
     pages = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
     return round(pages * os.sysconf("SC_PAGE_SIZE") / 1e6)
 
