@@ -66,6 +66,12 @@ def count(runs):
     return f"{len(runs)}, of which {failed} failed" if failed else len(runs)
 
 
+def searches(groups):
+    """Leaves out the runs that had only a closed loop."""
+    kept = {title: [run for run in runs if "seconds" in run or "failed" in run] for title, runs in groups.items()}
+    return {title: runs for title, runs in kept.items() if runs} if distinct(groups.values(), "seconds") else {}
+
+
 def payment_tables(groups):
     def limited(title, runs):
         rates = [run["rate"] for run in runs]
@@ -74,8 +80,7 @@ def payment_tables(groups):
         stolen = ", ".join(str(run["stolen"]) for run in sorted(runs, key=lambda run: run["rate"]) if "stolen" in run)
         return [title, count(runs), *spread, *details, stolen]
 
-    searches = {title: [run for run in runs if "seconds" in run or "failed" in run] for title, runs in groups.items()}
-    rows = [limited(title, runs) for title, runs in searches.items() if runs]
+    rows = [limited(title, runs) for title, runs in searches(groups).items()]
     details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
     open_loop = [
         f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {distinct(groups.values(), 'seconds')} s.",
@@ -160,7 +165,7 @@ def plot(results, file):
     matplotlib.use("Agg")
     from matplotlib import pyplot
 
-    panels = [(work.title, groups) for row, work in PAYMENTS.items() if (groups := by_system(results, row))]
+    panels = [(work.title, groups) for row, work in PAYMENTS.items() if (groups := searches(by_system(results, row)))]
     heights = [len(groups) + 2 for _, groups in panels]
     figure = pyplot.figure(figsize=(9, 0.6 + 0.22 * sum(heights)), layout="constrained")
     grid = figure.add_gridspec(len(panels), height_ratios=heights) if panels else []
