@@ -2629,6 +2629,7 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
 - **The unit tests of the lanes** call a `Runner` an `Entrant`. *Check: as strict.* With that name replaced in the old file, the two differ by one import.
 - **`statements_that_wait_on_runners_...`** and two tests beside it put the value of `GET_LOCK`, `SLEEP` or `BENCHMARK` in a second column, and no longer in the key. An interrupted `GET_LOCK` gives `NULL`, for which the key sometimes raised 1048 before the 1317, with or without runners.
   *Check: stricter.* It still demands exactly 1317 and no row. The column takes `NULL`, so now only the `KILL` can keep that row out.
+
 ## A cancelled CALL, and three more scenes in the outside check
 
 - **A cancelled `CALL` on PostgreSQL.** The procedure `pay` rolls its payment back, commits a note, and raises an error. A cancel between the last two gives 57014, which the check took to mean that the request had committed nothing.
@@ -2636,4 +2637,10 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
   The note is now allowed only on PostgreSQL, only after 57014 or 57P01, and only if every member says `unclear` at the end. The payment must still be absent.
   `doctor.py` has five more spoiled records, one beyond each edge of that rule. The two verdicts stay in the results. *Check: pending*
 - **The deck has three more faults:** `keyless-tables`, `events-through-failovers` and `streamed-rebuild`. So a seed shuffles a deck with any of them into another order. MariaDB's members now run with `event_scheduler = ON`.
-  One of the four readers on each PostgreSQL member now sets `synod.strong_reads`, and is held to D5. No limit has changed. *Check: pending*
+  One of the four readers on each PostgreSQL member now sets `synod.strong_reads`, and is held to D5. No limit has changed.
+  *Check: as strict for MariaDB.* The three scenes and `event_scheduler = ON` only add demands, and `doctor.py` spoils each new promise. A seed from before the change no longer replays the same order.
+
+## Forcing just after a kill
+
+- **`Cluster::force` first waits until the SQL port of each killed store refuses connections.** At a load average near 100, a PostgreSQL server outlived its killed store, and `synod member force` rightly refused.
+  That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed. *Check: pending*

@@ -25,6 +25,13 @@ impl Cluster {
         if !options.contains("--give-up-rows") {
             wait_until("the stores to answer", have_answered).await;
         }
+        // A database server outlives its killed store for a moment, and the command rightly refuses until it is gone.
+        for member in self.members().into_iter().filter(|&member| self.pid(store(member)).is_none()) {
+            let config = self.config(member);
+            let own = config.peers.iter().find(|peer| peer.id == config.member).unwrap();
+            let is_gone = async || synod_net::connect(&own.sql).await.is_err();
+            wait_until("a killed store's server to exit", is_gone).await;
+        }
         synod(&format!(
             "member force {} {options} --config {}",
             self.fenced(),
