@@ -17,3 +17,21 @@ Each committing process sets a bit and notes where the WAL ended. A request wait
 Its messages are held, since its client may not be reading. A `COMMIT PREPARED` inside a block never sets the bit, because after a savepoint its failure would have left it set. A process that hangs there costs the member its lease.
 
 `the_primary_shows_every_commit_that_a_replica_has_shown` freezes a process between its flush and its visibility. Without the fix the replica counted 1 and the primary then 0.
+
+## A replica can also be the first to learn what is chosen
+
+The outside check then saw a replica report position 28667, and the primary 28666 just after it. We had assumed that whatever a client has heard of is chosen *as the primary's store knows it*.
+But each store hears that from its own log node, and the primary's can be the last.
+
+| Option | Verdict |
+|---|---|
+| Confirm a position with a majority before each snapshot | It adds a round of the log to every request. Not built |
+| Wait for every commit that has begun | Under load there is always one. Not built |
+| Wait for the commits that the store has given to the log | Chosen. No replica can have more, and an ordinary commit is usually visible before it gets that far |
+
+`synod_position()` and `synod_wait()` on the primary now report at least that far too. Their answers waited for that WAL already.
+
+**The cost** was not measured. A request reads one more word, and a batch writes two. A commit that flushes before it shows itself, as a `DROP` or a two-phase commit does, now holds up new requests
+for its round of the log as well as for its flush.
+
+`the_primary_is_never_behind_a_replica_that_has_heard_first_what_is_chosen` freezes the primary's store between giving a commit to the log and hearing of it. It failed without the fix.

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use super::support::{LONG_LEASE, Session, setup, start, start_with};
-use crate::support::wait_until;
+use futures_util::future::join_all;
+
+use super::support::{Frozen, LONG_LEASE, Session, setup, start, start_with, wait_until_blocked};
+use crate::support::{log, store, wait_until};
 
 #[tokio::test]
 async fn the_primary_shows_every_commit_that_a_replica_has_shown() {
@@ -24,6 +26,53 @@ async fn the_primary_shows_every_commit_that_a_replica_has_shown() {
         drop(frozen);
     });
     assert_eq!((shown.as_str(), commit.await.unwrap()), ("1", true));
+}
+
+#[tokio::test]
+async fn the_primary_is_never_behind_a_replica_that_has_heard_first_what_is_chosen() {
+    let cluster = start_with(setup().set("lease=8s"), "autovacuum = off").await;
+    let primary = cluster.primary().await;
+    let followers = cluster.others(primary);
+    let (replica, writer) = (Session::on(&cluster, followers[0]).await, Session::on_primary(&cluster).await);
+    writer.run("CREATE TABLE t (a int); CREATE TABLE dropped ()").await;
+    let mut readers = Vec::new();
+    for sql in ["SELECT count(*) FROM t", "SELECT synod_position()", "SELECT synod_wait(0, 0)"] {
+        readers.push((Session::on_primary(&cluster).await, sql));
+    }
+    cluster.wait_until_settled().await;
+    let pid =
+        writer.run("BEGIN; INSERT INTO t VALUES (1); DROP TABLE dropped; SELECT pg_backend_pid()").await;
+
+    // The store gives the commit to the log, and is frozen before that can choose it.
+    let sequenced = async || cluster.metric(store(primary), "synod_store_batch_transactions_sum").await;
+    let syncs = async || cluster.metric(log(primary), "synod_log_fsync_seconds_count").await;
+    let before = (sequenced().await, syncs().await);
+    followers.iter().for_each(|&member| cluster.freeze(log(member)));
+    let commit = tokio::spawn(async move { writer.run("COMMIT").await });
+    wait_until_blocked(&pid).await;
+    wait_until("the log to have the commit", async || {
+        sequenced().await > before.0 && syncs().await > before.1
+    })
+    .await;
+    let frozen = Frozen::new(&pid);
+    cluster.freeze(store(primary));
+    followers.iter().for_each(|&member| cluster.wake(log(member)));
+    wait_until("the replica to show it", async || replica.run("SELECT count(*) FROM t").await == "1").await;
+    let position: u64 = replica.run("SELECT synod_position()").await.parse().unwrap();
+
+    let reads = readers.iter().map(async |(reader, sql)| reader.run(sql).await.parse::<u64>().unwrap());
+    let (answers, ()) = tokio::join!(join_all(reads), async {
+        // These only give wrong answers the time to come.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.wake(store(primary));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        drop(frozen);
+    });
+    assert!(
+        answers[0] == 1 && answers[1].min(answers[2]) >= position,
+        "{answers:?} after position {position}"
+    );
+    commit.await.unwrap();
 }
 
 #[tokio::test]

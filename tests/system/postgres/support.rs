@@ -75,6 +75,14 @@ fn parse_pid(text: &str) -> Pid {
     Pid::from_raw(text.parse().unwrap()).unwrap()
 }
 
+/// An idle session waits in `epoll_wait`. The barrier and the server's own locks use a futex.
+pub async fn wait_until_blocked(pid: &str) {
+    wait_until("the session to wait", async || {
+        std::fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap().contains("futex")
+    })
+    .await;
+}
+
 /// A server's process that is stopped until this is dropped.
 pub struct Frozen(OwnedFd);
 
@@ -208,11 +216,7 @@ impl Session {
         let (primary, pid) = (cluster.primary().await, self.run("SELECT pg_backend_pid()").await);
         cluster.freeze(store(primary));
         let has_succeeded = tokio::spawn(async move { self.try_run(sql).await.is_ok() });
-        // An idle session waits in `epoll_wait`. The barrier and the server's own locks use a futex.
-        wait_until("the session to wait", async || {
-            std::fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap().contains("futex")
-        })
-        .await;
+        wait_until_blocked(&pid).await;
         let frozen = others.iter().chain([&&*pid]).map(|pid| Frozen::new(pid).unwrap()).collect();
         cluster.wake(store(primary));
         (frozen, has_succeeded)

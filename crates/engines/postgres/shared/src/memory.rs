@@ -23,6 +23,8 @@ pub struct Memory {
     pub fork: SharedLsn,
     /// Every record that ends at or before this is chosen. It may lie inside a record that is still being inserted.
     chosen: SharedLsn,
+    /// Where the last whole record ends that the store has given to the log.
+    proposed: SharedLsn,
     /// Rings when `chosen` moves, on the channels of the pages that it has passed.
     pub chosen_bell: Bell,
     /// The highest LSN that any process waits for. The tap sends WAL only while it is short of this.
@@ -135,6 +137,16 @@ impl Memory {
     /// Every record that ends at or before this is chosen.
     pub fn chosen(&self) -> Lsn {
         self.chosen.get()
+    }
+
+    /// No member shows a record that ends after this. A replica can learn that a record is chosen before the primary does.
+    pub fn proposed(&self) -> Lsn {
+        self.proposed.get().max(self.chosen())
+    }
+
+    /// The store calls this before it gives the log the records up to `lsn`.
+    pub fn publish_proposed(&self, lsn: Lsn) {
+        self.proposed.set(lsn);
     }
 
     /// Moves [`chosen`](Self::chosen) forward, and wakes those who wait for that.

@@ -51,6 +51,8 @@ struct Marks {
     /// The LSN of each recent entry, from the position `first` on.
     lsns: VecDeque<Lsn>,
     first: Position,
+    /// The last entry that this member has given to the log as its primary, or 0.
+    proposed: Position,
     /// The last applied entry that is not a part of a record. Only there can a store begin again.
     last_whole: Mark,
     /// Such entries that are not flushed.
@@ -63,6 +65,7 @@ impl Progress {
         let marks = Marks {
             lsns: [mark.lsn].into(),
             first: mark.tip.position,
+            proposed: Position(0),
             last_whole: mark,
             unflushed: VecDeque::new(),
         };
@@ -79,6 +82,15 @@ impl Progress {
             marks.first = marks.first.next();
         }
         marks.lsns.push_back(lsn);
+    }
+
+    pub fn propose(&self, position: Position) {
+        self.marks.lock().proposed = position;
+    }
+
+    /// While this member is the primary, no other can have come further.
+    pub fn proposed(&self) -> Position {
+        self.marks.lock().proposed
     }
 
     /// The first entry that covers `lsn`. If that is forgotten, a later one stands in.

@@ -163,7 +163,12 @@ async fn take_call(
 ) -> io::Result<()> {
     let mut call = Vec::new();
     (&mut socket).take(MOST_CALL_BYTES).read_to_end(&mut call).await?;
-    let answer = match codec::decode(&call)? {
+    let call = codec::decode(&call)?;
+    if admission.primary().is_some() && matches!(call, Call::PositionBy(_) | Call::Reach(..)) {
+        // A replica may have reported any of these positions already. The gate would hold the answer for as long anyway.
+        instance.progress.wait_applied(instance.progress.proposed()).await.map_err(io::Error::other)?;
+    }
+    let answer = match call {
         Call::Outcome { id, asker } => {
             let asker = asker.map(|role| role.to_string());
             Answer::Outcome(runtime.outcome(id, asker.as_deref(), OUTCOME_WAIT).await)

@@ -34,7 +34,7 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
         unreachable!("the store answers what it is asked")
     };
     if outcome == Outcome::Committed {
-        visibility::wait_for_commits(store::memory().chosen());
+        visibility::wait_for_commits(store::memory().proposed());
     }
     Ok(outcome)
 }
@@ -53,7 +53,7 @@ pub fn last_commit() -> Result<Position, Refusal> {
 /// `synod_position()`: the statement's snapshot shows no commit beyond it, and on a replica every commit up to it.
 pub fn position() -> Result<Position, Refusal> {
     let (memory, is_on_primary) = (store::memory(), is_on_primary()?);
-    let end = if is_on_primary { memory.chosen() } else { wal::replayed() };
+    let end = if is_on_primary { memory.proposed() } else { wal::replayed() };
     if is_on_primary {
         // A commit is added to the recent ones just after it has become visible.
         visibility::wait_for_commits(wal::reserved());
@@ -84,7 +84,7 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
             format!("this member has not reached position {position}"),
         ));
     }
-    visibility::wait_for_commits(store::memory().chosen());
+    visibility::wait_for_commits(store::memory().proposed());
     Ok(reached)
 }
 

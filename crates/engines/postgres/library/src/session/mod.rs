@@ -69,7 +69,7 @@ pub fn after_receiving() {
     HAS_RECEIVED.set(true);
     begin_work();
     gate::note_receiving();
-    visibility::wait_for_commits(store::memory().chosen());
+    visibility::wait_for_commits(store::memory().proposed());
     turns::take();
 }
 

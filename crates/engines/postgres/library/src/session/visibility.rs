@@ -2,7 +2,8 @@
 //!
 //! A commit can be chosen, and a replica can show it, before its own process has made it visible here. The tap cannot hold it
 //! back, because some commits flush their record first. So each request waits for such commits as it arrives, before the
-//! server takes a snapshot for it. There are hardly ever any.
+//! server takes a snapshot for it. A replica can be the first to learn what is chosen, so every commit counts that the log has
+//! been given. Nearly all are visible before that.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -74,7 +74,12 @@ impl Term for WalTerm {
     }
 
     fn take_batch(&self) -> Option<Batch> {
-        self.change(Sequencer::take_batch)
+        self.change(|sequencer| {
+            let batch = sequencer.take_batch()?;
+            self.0.instance.progress.propose(batch.through().position);
+            self.0.instance.server.memory().publish_proposed(sequencer.sequenced_end());
+            Some(batch)
+        })
     }
 
     async fn next_batch(&self) -> Option<Batch> {

@@ -51,6 +51,10 @@ impl Sequencer {
         self.batches.tip().position
     }
 
+    pub fn sequenced_end(&self) -> Lsn {
+        self.sequenced_end
+    }
+
     /// Whether the next piece must wait.
     pub fn is_full(&mut self) -> bool {
         self.was_throttled |= self.throttle.is_holding_back();
