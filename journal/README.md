@@ -132,6 +132,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## Speed and scale
 
 - [baseline](baseline.md): the first version that did the main job, measured
+- [final-figures](final-figures.md): the published searches, what the gains cost, and which aims are met
 - [measurements](measurements.md): every earlier run of the benchmarks and the fault harness
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
 - [sql-cpu](sql-cpu.md): the plan cache, a shorter path for small writes, and the designs for threads that lost
