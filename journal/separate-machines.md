@@ -191,3 +191,10 @@ This time the payments ran in a closed loop, beside `synod-faults record`, and M
 
 Every promise held, and `synod verify` agreed. MariaDB's last primary had run 212,198 transactions on runners. Three or four cuts met each PostgreSQL member while it was still recovering from the one before.
 Its client was left unsure of 50 more payments, of which 33 had committed.
+
+## Questions about standbys, and about servers beyond their memory
+
+1. At the top rate, how far does a standby at 80 ms lag, what does it add to the primary's p99, and how long does its promotion take? On one machine it takes its cores from the primary.
+2. On MariaDB and PostgreSQL with eight times as much data as memory, is a replica ever a second behind, and how fast is a member rebuilt? On one machine all members share a disk and a page cache.
+
+That takes three members and a standby of 8 cores each, and a client.
