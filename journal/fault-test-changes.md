@@ -2635,12 +2635,16 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
 - **A cancelled `CALL` on PostgreSQL.** The procedure `pay` rolls its payment back, commits a note, and raises an error. A cancel between the last two gives 57014, which the check took to mean that the request had committed nothing.
   That broke B4, D20 and D30 in seeds 9603 and 9704. The rule was wrong: the manual says that a request with several transactions can commit one and then fail, as in any PostgreSQL, and that its ID then reads `unclear`.
   The note is now allowed only on PostgreSQL, only after 57014 or 57P01, and only if every member says `unclear` at the end. The payment must still be absent.
-  `doctor.py` has five more spoiled records, one beyond each edge of that rule. The two verdicts stay in the results. *Check: pending*
+  `doctor.py` has five more spoiled records, one beyond each edge of that rule. The two verdicts stay in the results.
+  *Check: as strict as the manual, and weaker only by that one case.* The old rule demanded what no PostgreSQL gives. A record of seed 9801 was spoiled in turn with a note after 40P01, a note after 25006,
+  a payment beside the note, a cancelled second try, and an ID that one member calls `aborted` or `pending` or was not asked about. Each broke B4 and D20. Only 57014 and 57P01 with `unclear` on every member passed.
 - **The deck has three more faults:** `keyless-tables`, `events-through-failovers` and `streamed-rebuild`. So a seed shuffles a deck with any of them into another order. MariaDB's members now run with `event_scheduler = ON`.
   One of the four readers on each PostgreSQL member now sets `synod.strong_reads`, and is held to D5. No limit has changed.
   *Check: as strict for MariaDB.* The three scenes and `event_scheduler = ON` only add demands, and `doctor.py` spoils each new promise. A seed from before the change no longer replays the same order.
+  *Check: stricter on PostgreSQL.* That reader was one of three that read locally, and two still do. In seed 9801 replicas' strong reads gave 74,590 cases, and one stale read planted among them broke D5 and D117.
 
 ## Forcing just after a kill
 
 - **`Cluster::force` first waits until the SQL port of each killed store refuses connections.** At a load average near 100, a PostgreSQL server outlived its killed store, and `synod member force` rightly refused.
-  That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed. *Check: pending*
+  That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed.
+  *Check: as strict,* by reading c39a9f99. A server that never exits now fails the wait, where it failed the command. The test that a force refuses beside a frozen store still does, since that store was not killed.
