@@ -5,7 +5,7 @@ import java.util.*;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Uses the code of docs/using/transaction-ids.md. Pays by every recipe until its input ends, and then prints
+ * Uses examples/Commits.java. Pays by every recipe until its input ends, and then prints
  * how many payments each recipe was asked to make.
  */
 public class Payers {

@@ -1,4 +1,4 @@
-# Follows the code of docs/using/transaction-ids.md. Each payment loses its first answer in another way.
+# Follows examples/commits.py. Each payment loses its first answer in another way.
 import contextlib
 import os
 import signal

@@ -1,4 +1,4 @@
-//! Runs the code of docs/using/transaction-ids.md, as it stands there, while its answers get lost.
+//! Runs the recipes of docs/using/transaction-ids.md, as they stand in `examples/`, while their answers get lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
@@ -9,14 +9,9 @@ use tokio::process::{Child, Command};
 use crate::rowstore::clients::{CONNECTOR_J, PYTHON};
 use crate::support::*;
 
-const GUIDE: &str = include_str!("../../../../../docs/using/transaction-ids.md");
+const IN_PYTHON: &str = include_str!("../../../../../examples/commits.py");
+const IN_JAVA: &str = include_str!("../../../../../examples/Commits.java");
 const RECIPES: [&str; 3] = ["asking", "one_round_trip", "by_key"];
-
-/// All the guide's code in `language`.
-fn code(language: &str) -> String {
-    let blocks = GUIDE.split("```").skip(1).step_by(2);
-    blocks.filter_map(|block| block.strip_prefix(language)).collect()
-}
 
 async fn start(engine: &str) -> Cluster {
     Cluster::of(3).options(&["--engine", engine]).start().await
@@ -33,7 +28,7 @@ async fn on_mariadb_the_guides_code_pays_exactly_once_however_the_answer_is_lost
 }
 
 async fn lose_answers(cluster: Cluster) {
-    let program = code("python") + include_str!("mishaps.py");
+    let program = IN_PYTHON.to_owned() + include_str!("mishaps.py");
     let (port, primary) = (cluster.ports.router().port().to_string(), cluster.primary().await);
     let pid = cluster.pid(store(primary)).unwrap().as_raw_nonzero().to_string();
     let printed = run(PYTHON, &["-c", &program, &port, USER, PASSWORD, DATABASE, &pid]).await.ok();
@@ -54,7 +49,7 @@ impl Payers {
             cluster.write(&format!("CREATE TABLE IF NOT EXISTS {table}")).await;
         }
         let (guide, payers) = (folder.join("Commits.java"), folder.join("Payers.java"));
-        std::fs::write(&guide, code("java")).unwrap();
+        std::fs::write(&guide, IN_JAVA).unwrap();
         std::fs::write(&payers, include_str!("Payers.java")).unwrap();
         run("javac", &[guide.to_str().unwrap(), payers.to_str().unwrap()]).await.ok();
 
@@ -65,7 +60,7 @@ impl Payers {
             command.kill_on_drop(true).spawn().unwrap()
         };
         Self([
-            spawn(PYTHON, &["-c", &(code("python") + include_str!("payers.py"))]),
+            spawn(PYTHON, &["-c", &(IN_PYTHON.to_owned() + include_str!("payers.py"))]),
             spawn("java", &["-Xmx256m", "-cp", &format!("{CONNECTOR_J}:{}", folder.display()), "Payers"]),
         ])
     }

@@ -1,4 +1,4 @@
-# Follows the code of docs/using/transaction-ids.md. Pays by every recipe until its input ends, and then prints
+# Follows examples/commits.py. Pays by every recipe until its input ends, and then prints
 # how many payments each recipe was asked to make.
 import itertools
 import os
