@@ -88,7 +88,8 @@ enum Command {
     Binlog(serve::Args),
     /// Show who is primary, who is behind, and what to do about it
     ///
-    /// Answers within 2 s even if members are frozen. The exit status is 0 whatever it finds.
+    /// Answers within 2 s even if members are frozen. Exits with 1 while writes are held up or refused, the router
+    /// does not answer, no member could take over, a table cannot be read, or members differ.
     Status(status::Args),
     /// Serve a live, read-only web page for a cluster or a fleet
     ///
