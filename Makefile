@@ -85,7 +85,7 @@ fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SE
 lint: ## Check the format and the links, and run clippy, ruff, mypy and shellcheck with warnings denied
 	@scripts/packages build lint postgres
 	scripts/lint-scripts
-	scripts/check-links *.md $$(find docs -name '*.md')
+	scripts/check-links *.md crates/README.md $$(find docs -name '*.md')
 	python3 -m doctest bench/search.py
 	bench/run --check
 	cargo fmt --all --check

@@ -20,7 +20,7 @@ A copy of the disk can be taken after the stop, and started twice. Whatever the 
 | Let a restart with a receipt vote without spending | It commits with C, unseen by A. Its copy then spends the token at A. This is the planted bug `TokenKeptByRestart` |
 | Let a vouched disk do so | The same, though the operator was right: `TokenKeptByVouch` |
 | Take tokens only if the machine is shutting down | A process cannot tell without asking its service manager, and operators stop services first and reboot later |
-| **Take tokens only if a survey could not end, from all peers that answer** | Chosen. [The argument](../docs/internals/old-disks.md#after-an-orderly-stop) is short |
+| **Take tokens only if a survey could not end, from all peers that answer** | Chosen. [The argument](../crates/log/paxos/src/tokens.rs) is short |
 
 ## The price
 

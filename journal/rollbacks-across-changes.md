@@ -16,7 +16,7 @@ reboots first, and ran it on the core as it was. It found those two, and two mor
 | two, and a learner | The learner had got its vote, and decided with the disk that went back | the same as the first |
 | two, by a removal that a deposed leader had only proposed | The member to be removed had decided with the disk that went back | `--members 3 --changes 1 --elections 2` |
 
-Each repair of a disk in a cluster of three passes through the third row. [One page](../docs/internals/old-disks.md) now has the argument.
+Each repair of a disk in a cluster of three passes through the third row. [The survey's module](../crates/log/paxos/src/election/survey.rs) now has the argument.
 
 ## Options
 

@@ -7,7 +7,7 @@ the first one's reach. Now the third disk was lost, and answered too. The first 
 it. No more than two disks were ever forgetful at once.
 
 The cause was that a survey kept its answers for as long as it lasted, while the argument for "everybody" needs them to hold at one moment. Now each disk in doubt must have known the boots of
-all the others when it answered. A request carries the witnesses of those that have answered, and its answer repeats them. [The argument](../../docs/internals/old-disks.md#the-argument) has the rule.
+all the others when it answered. A request carries the witnesses of those that have answered, and its answer repeats them. [The argument](../../crates/log/paxos/src/election/survey.rs) has the rule.
 
 The test is `the_answers_of_everybody_do_not_suffice_if_one_disk_was_repaired_before_another_was_lost`, among the simulator's scripts. Before the fix, the oracle found the payment missing.
 `a_survey_ends_after_a_power_cut_to_all_that_cost_two_disks` shows that the wait ends.

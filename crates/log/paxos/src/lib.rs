@@ -114,7 +114,7 @@
 //! new one. A disk that was rolled back looks healthy, so there are two more defences. Peers remember
 //! how far each disk has got, and pass that on, much like the crash vectors of \[9\]. And after a reboot
 //! a node takes over the highest promise and log of a majority, without itself, before it votes.
-//! `docs/internals/old-disks.md` says why that is enough, also when the voters change.
+//! `election::survey` says why that is enough, also when the voters change.
 //!
 //! # Using the core
 //!

@@ -7,8 +7,14 @@
 //! - No start votes until each issuer has seen it, and so has *spent* its token. A receipt or an operator's word is no excuse.
 //! - An issuer returns the token only to the start that spent it.
 //!
-//! So a start that gets all of its tokens back is the first. An issuer keeps its tokens in memory only, so its own disk
-//! cannot bring a spent one back. `docs/internals/old-disks.md` has the argument.
+//! So a start that gets all of its tokens back is the first, because any earlier start that voted has asked an issuer:
+//!
+//! - A disk with tokens waits for their issuers. An operator can only declare that an issuer's process has ended, and its
+//!   token with it.
+//! - Any other disk is old, and needs a whole survey. That reaches an issuer, since two majorities overlap. An issuer
+//!   cancels its tokens when the voters change.
+//!
+//! An issuer keeps its tokens in memory only, so its own disk cannot bring a spent one back.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,23 +4,80 @@
 //! reboot of its machine, and not after a mere restart of its process.
 //!
 //! Whatever this node helped to decide, it decided with others. So it asks until one of those others
-//! must be among the answers, and takes over the highest promise and the highest log. The voters are
-//! those of that log, but the decision may be one of the voters just before or after them. Three kinds
-//! of answers suffice, and `docs/internals/old-disks.md` has the argument:
+//! must be among the answers, and takes over the highest promise and the highest log.
 //!
-//! - those of a majority of the voters, not counting this node or any other that is surveying;
-//! - those of everybody, as after a power cut to all, unless there is, or may since have been, only one voter;
-//! - those of any majority, once an operator has [vouched](Core::vouch) for this disk.
+//! # Assumptions
+//!
+//! A member is *forgetful* from when its disk is lost or goes back, until it has finished a survey or earned
+//! a new vote.
+//!
+//! 1. **At most half of any set of two or more voters is forgetful,** for every set that the cluster has had or
+//!    a leader has proposed. That is one of two or three, and two of four or five. So each majority that has
+//!    decided anything has a member that remembers.
+//! 2. No disk goes back from after a forced recovery to before it.
+//! 3. A machine's memory does not go back with its disk, and whoever vouches for a disk is right. A disk that was
+//!    moved, and vouched for, does not go back to its former machine until that has rebooted.
+//!
+//! # When it has asked enough
+//!
+//! Let *V* be the voters of the highest log that the node has seen. Suppose that this log lacks a chosen
+//! entry, and take the first such entry. A change of voters moves one vote, and waits until the change
+//! before it and its leader's epoch record are chosen. So the entry was chosen by a majority of *V*, or of
+//! a set one vote away from *V*. **Any such majority includes at least half of *V*.**
+//!
+//! The survey must hear from a member of that majority who remembers. That member has a higher log, and
+//! the count then starts again with that log's voters. Three kinds of answers make sure of it:
+//!
+//! - Those of more than half of *V*, not counting this node or any other that is surveying. More than half
+//!   overlaps any half.
+//! - Those of everybody, as after a power cut to all, unless this node may have been the only voter. One of
+//!   them remembers, by assumption 1. If *V* is odd, "everybody" is *V*. If it is even, half of it can decide
+//!   together with one outsider, who may be the only one to remember. "Everybody" then includes the learners,
+//!   and any voter whose removal is not known to be chosen.
+//! - Those of any majority of *V*, with this node, once an operator has [vouched](Core::vouch) for its disk.
+//!   That has forgotten nothing, by assumption 3.
 //!
 //! After an orderly stop, the [tokens](crate::tokens) that come back with the answers can show that the disk is current.
 //! A disk that has tokens surveys after a mere restart too, but only until it has spent them.
 //!
-//! That leaves decisions still in the making: a leader that has not answered may hold a vote that
-//! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
-//! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
-//! every vote. The later vote then cancels the forgotten one.
+//! # Five rules that close the gaps
+//!
+//! - **"Everybody" must have been in doubt at one moment.** Otherwise one disk could answer and be repaired,
+//!   and another then be lost and answer too. So each member that is surveying or has no vote must have known
+//!   the boots of all other such members when it answered. Requests carry those boots, and answers repeat
+//!   them. This matters only with four or more voters.
+//! - **A log is fetched only from the boot that described it.** A disk that has gone back since may end in
+//!   entries that were never chosen, and taking those would cut chosen ones.
+//! - **Before two voters become one,** both choose a record that drains the one that leaves. A node whose only
+//!   fellow voter is drained may have been alone since, so it counts as a sole voter.
+//! - **Before one voter becomes two,** it syncs that record, and only then sends it. Otherwise it could lose
+//!   the record in a crash and go on alone, while the other's log showed two voters.
+//! - **A forgotten vote is cancelled.** A candidate or leader may still hold one, but its quorum also needs a
+//!   member that answered the survey. If that member had voted already, its answer carried the promise or the
+//!   entry. If not, it saved a *witness* of the new boot before it answered, and sends that with its vote. A
+//!   promise carries every witness, since the member's log may be too old to say who votes. A vouched disk
+//!   still waits for a majority, so that enough peers have a witness of each boot.
 //!
 //! So nothing that the disk forgot before a finished survey can matter, and its witness says when that was.
+//!
+//! # What cannot be done
+//!
+//! - **A sole voter has nobody to ask.** A disk from when the cluster had one member looks exactly like the disk
+//!   of a cluster that still has one. So a sole voter waits after every reboot, until a later member calls it or
+//!   an operator vouches.
+//! - **A bare majority that has lost power cannot go on by itself.** One of its disks may have lost entries that it
+//!   chose with a member that is now down. That looks exactly like a plain power cut. The model checker finds the
+//!   loss with `--vouches-blindly`.
+//!
+//! # What goes with it
+//!
+//! - A receipt in `/dev/shm` skips the survey after a mere restart, by showing that the disk has all that it
+//!   said on this machine.
+//! - Cold boots are numbered above warm ones. So a new boot's witness outranks the forgotten one's, and a disk
+//!   that fits another machine's old receipt is caught.
+//! - A disk that knows that it has lost something takes a new incarnation, and needs no survey.
+//! - The argument needs no witnesses' marks, inodes, running checksums or nonces of epochs. Those often stop a
+//!   cluster that has broken an assumption.
 //!
 //! [verified]: synod_types::Recovered::verified
 

@@ -2,7 +2,16 @@
 //!
 //! A seed is a series of short rounds. In each, clients open connections and send [`script`]s that a [`grammar`]
 //! draws, perhaps through a fault. A [`model`] turns their answers into claims. The cluster then comes to rest, and
-//! [`check`] holds the members' [`contents`] against each other and against every claim so far.
+//! [`check`] holds the members' [`contents`] against each other and against every claim so far. After each round:
+//!
+//! - The cluster takes a write, every member serves, and no request has taken a minute.
+//! - All members have the same rows and definitions, and on MariaDB each index agrees with its rows.
+//! - What was acknowledged is everywhere, what was rolled back is nowhere, and the rest is whole or absent.
+//!   `synod_txn_status` agrees, and no value of a sequence came twice.
+//! - No process ended, and no store warned, unless a fault explains it. So a rebuild is a finding even if the
+//!   members end up equal.
+//!
+//! A seed also needs a quarter of its requests to succeed.
 
 pub mod alarms;
 mod blame;

@@ -1,4 +1,4 @@
-//! Which disks may go back in time. This is the assumption of `docs/internals/old-disks.md`, as code.
+//! Which disks may go back in time. This is the assumption of the core's `election::survey`, as code.
 
 use std::collections::BTreeSet;
 

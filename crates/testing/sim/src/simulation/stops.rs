@@ -33,7 +33,7 @@ impl World {
         }
         let end = pick(&mut self.random, &[Fault::Kill(time), Fault::PowerCut(time), Fault::Move(time)]);
         // A machine that the disk has left keeps its receipt. Without tokens, a copy that returns there looks just like a
-        // restart, to a peer that a vouched survey has not asked. `docs/internals/old-disks.md` assumes that away.
+        // restart, to a peer that a vouched survey has not asked. The survey's proof assumes that away.
         let may_vouch = !matches!(end, Fault::Move(_))
             || self.core(member).is_some_and(|core| core.has_stopped() && !core.token_issuers().is_empty());
         self.inject(member, end)?;
