@@ -1,5 +1,4 @@
-//! After a change of primary, a standby makes a new file for the segment in which the timeline forks, and fills it from the
-//! start. A crash can leave any part of that file blank.
+//! A timeline can begin anywhere in the WAL.
 
 use synod_types::MemberId;
 
@@ -12,6 +11,42 @@ const SEGMENT_BYTES: usize = 16 << 20;
 const CROSS_A_SEGMENT: &str = "SELECT pg_logical_emit_message(true, 'test', \
     repeat('x', (16777216 - (pg_current_wal_insert_lsn() - '0/0') % 16777216)::int + 50000))";
 
+/// The server writes such a record in two steps, and the first cannot be chosen by itself.
+#[tokio::test]
+async fn a_primary_is_promoted_though_its_first_record_wraps_around_the_wal_buffers() {
+    let cluster = start_with(setup(), "wal_buffers = 64kB\nautovacuum = off").await;
+    for (boundary, gap) in [(64 << 10, 32), (SEGMENT_BYTES, 8), (64 << 10, 0)] {
+        // A record of the server's own may come in between.
+        wait_until("a fork at that place", async || {
+            let old = cluster.wait_until_settled().await.primary.map(MemberId::get).unwrap();
+            Session::on(&cluster, old).await.run(&end_the_wal(boundary, gap)).await;
+            cluster.synod("switchover").await;
+            let admin = Session::of_admin(&cluster, cluster.ports.router()).await;
+            let timeline = admin.run("SELECT left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)").await;
+            let history = admin.run(&format!("SELECT pg_read_file('pg_wal/{timeline}.history')")).await;
+            (last_fork(&history) + gap).is_multiple_of(boundary)
+        })
+        .await;
+    }
+}
+
+/// A statement after which the WAL ends `gap` bytes before a multiple of `boundary`. A short message takes 52 bytes more than its text.
+pub fn end_the_wal(boundary: usize, gap: usize) -> String {
+    format!(
+        "DO $$ DECLARE room int; BEGIN LOOP
+            room = {boundary} - (pg_current_wal_insert_lsn() - '0/0') % {boundary};
+            EXIT WHEN room BETWEEN 100 AND 270;
+            PERFORM pg_logical_emit_message(false, 'p', repeat('x', (room - 200) / 2));
+        END LOOP; PERFORM pg_logical_emit_message(false, 'p', repeat('x', room - {gap} - 52)); END $$"
+    )
+}
+
+fn last_fork(history: &str) -> usize {
+    usize::from_str_radix(history.lines().last().unwrap().split(['\t', '/']).nth(2).unwrap(), 16).unwrap()
+}
+
+/// A standby makes a new file for the segment in which the timeline forks, and fills it from the start. A crash can leave any
+/// part of that file blank.
 #[tokio::test]
 async fn a_replica_that_crashes_while_it_begins_a_timeline_keeps_its_rows_wherever_the_fork_lies() {
     let cluster = start_with(setup(), "autovacuum = off").await;
@@ -57,9 +92,7 @@ async fn crash_a_replica_after_a_fork(cluster: &Cluster, primary: u8, kept_bytes
     drop(replay);
     wait_until("the server to quit", async || !data.join("postmaster.pid").exists()).await;
 
-    let history = std::fs::read_to_string(history).unwrap();
-    let fork = history.lines().last().unwrap().split(['\t', '/']).nth(2).unwrap();
-    let segment = usize::from_str_radix(fork, 16).unwrap() / SEGMENT_BYTES;
+    let segment = last_fork(&std::fs::read_to_string(history).unwrap()) / SEGMENT_BYTES;
     let file = |timeline: u32| data.join(format!("pg_wal/{timeline:08X}{segment:016X}"));
     let mut wal = if kept_bytes > 0 { std::fs::read(file(old)).unwrap() } else { vec![0; SEGMENT_BYTES] };
     wal[kept_bytes..].fill(0);

@@ -20,16 +20,17 @@ const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
-    let (mut sent, mut hidden) = (Lsn(0), None);
+    let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
         let mut is_stuck = hidden.is_some() && hidden == was_hidden;
         let rings = memory.tap_bell.count();
         // Nobody wants anything before the promotion, until which the buffers are not in use.
-        if memory.wanted.get() > sent {
+        // A send can stop inside a record. That is always finished: before the first whole one, the store lets nothing be written.
+        if memory.wanted.get().max(to) > sent {
             let from = sent.max(memory.fork.get());
-            let to = wal::finished().max(from);
+            to = wal::finished().max(from);
             // A record stays unfinished, and not because it waits for the log.
             is_stuck |= to == from && memory.chosen() >= from;
             sent = send(&socket, from, to);

@@ -27,7 +27,7 @@ pub struct Memory {
     proposed: SharedLsn,
     /// Rings when `chosen` moves, on the channels of the pages that it has passed.
     pub chosen_bell: Bell,
-    /// The highest LSN that any process waits for. The tap sends WAL only while it is short of this.
+    /// The highest LSN that any process waits for. The tap looks for WAL only while it is short of this.
     pub wanted: SharedLsn,
     /// Wakes the tap.
     pub tap_bell: Bell,
