@@ -2648,3 +2648,11 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
 - **`Cluster::force` first waits until the SQL port of each killed store refuses connections.** At a load average near 100, a PostgreSQL server outlived its killed store, and `synod member force` rightly refused.
   That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed.
   *Check: as strict,* by reading c39a9f99. A server that never exits now fails the wait, where it failed the command. The test that a force refuses beside a frozen store still does, since that store was not killed.
+
+  That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed. *Check: pending*
+
+## A PostgreSQL primary that cannot write its WAL
+
+- **`a_primary_that_cannot_write_its_wal_...` now fills its table before the fault.** The test freezes a session at its first wait for the log, and took that for a write of WAL. With an empty table it was the making of the table's map of free space.
+  The fault then existed only if the WAL writer had happened to reach the barrier too. On crowded cores the test failed in 2 runs of 16. In both, the WAL writer was asleep, the table had one page and no map, and the next `CREATE TABLE` had committed. So `healthy` was true.
+  The session is now frozen in the middle of a record. No limit has changed, and the test also demands that the `CREATE TABLE` is never committed. *Check: pending*

@@ -122,7 +122,9 @@ async fn a_store_renews_no_lease_for_a_frozen_server_or_a_frozen_postmaster() {
 async fn a_primary_that_cannot_write_its_wal_is_not_healthy_and_is_replaced() {
     let cluster = start_with(setup().set(LONG_LEASE), "wal_buffers = 64kB\nautovacuum = off").await;
     let (old, writer) = (cluster.primary().await, Session::on_primary(&cluster).await);
-    writer.run("CREATE TABLE t (a int)").await;
+    // A table gets its map of free space with its second page, and making that file would be the first wait for the log.
+    writer.run("CREATE TABLE t (a int); INSERT INTO t SELECT generate_series(1, 1000)").await;
+    assert_ne!(writer.run("SELECT pg_relation_size('t', 'fsm')").await, "0");
     let admin = Session::of_admin(&cluster, cluster.ports.router()).await;
     let wal_writer = admin.run("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'").await;
     writer.run("BEGIN").await;
@@ -133,7 +135,8 @@ async fn a_primary_that_cannot_write_its_wal_is_not_healthy_and_is_replaced() {
     let report = cluster.wait_for("status to own up", |report| report.health != Health::Healthy).await;
     assert!(report.primary.is_none_or(|primary| primary.get() == old), "{report:?}");
     cluster.primary_other_than(old).await;
-    assert_eq!(Session::on_primary(&cluster).await.run("SELECT count(*) FROM t").await, "0");
+    let left = "SELECT count(*), to_regclass('waiting') FROM t";
+    assert_eq!(Session::on_primary(&cluster).await.run(left).await, "1000|NULL");
 }
 
 /// A checkpoint that is spread out may outlast every term, and each restart would then replay more than the last.
