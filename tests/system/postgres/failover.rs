@@ -4,9 +4,10 @@ use rustix::process::Signal;
 
 use super::payments::Payments;
 use super::support::{
-    Frozen, LONG_LEASE, Session, postmaster, setup, signal_server, sql_address, start, start_with,
+    Frozen, LONG_LEASE, Session, data_directory, postmaster, setup, signal_server, sql_address, start,
+    start_with,
 };
-use crate::support::{Cluster, Health, log, store, wait_until};
+use crate::support::{Cluster, Health, log, run, store, wait_until};
 
 fn assert_nobody_was_rebuilt(cluster: &Cluster) {
     for member in cluster.members() {
@@ -114,6 +115,34 @@ async fn a_store_renews_no_lease_for_a_frozen_server_or_a_frozen_postmaster() {
         payments.wait_for_more(100).await;
         assert!(!cluster.output(store(old)).contains("its engine does not respond"));
     }
+    payments.check(&cluster).await;
+    assert_nobody_was_rebuilt(&cluster);
+}
+
+/// It is not stopped, and its sessions go on, but nobody can log in.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_postmaster_that_hangs_is_started_again_on_a_primary_and_on_a_replica() {
+    let cluster = start().await;
+    let payments = Payments::start(&cluster).await;
+    let old = cluster.primary().await;
+    let hung = [cluster.others(old)[0], old];
+    for member in hung {
+        // It reads this file on SIGHUP, before it passes the signal on. Opening a pipe waits for a writer.
+        let file = data_directory(&cluster, member).join("postgresql.auto.conf");
+        std::fs::remove_file(&file).unwrap();
+        run("mkfifo", &[file.to_str().unwrap()]).await.ok();
+        signal_server(&cluster, member, Signal::HUP);
+        let wait = format!("/proc/{}/wchan", postmaster(&cluster, member));
+        let is_in_open = |name: &str| ["wait_for_partner", "fifo_open"].contains(&name);
+        wait_until("the postmaster to hang", async || is_in_open(&std::fs::read_to_string(&wait).unwrap()))
+            .await;
+        std::fs::remove_file(&file).unwrap();
+    }
+    cluster.primary_other_than(old).await;
+    for member in hung {
+        cluster.wait_for_output(store(member), "the postmaster has not answered").await;
+    }
+    payments.wait_for_more(100).await;
     payments.check(&cluster).await;
     assert_nobody_was_rebuilt(&cluster);
 }

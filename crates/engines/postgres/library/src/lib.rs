@@ -7,7 +7,7 @@
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
 //! - `turns` lets only a few writers run at once. `spinning` and `huge_pages` are also there only for speed.
 //! - `blanks` stops a server whose disk has blanked a page.
-//! - `pulse` shows the store that the server is not frozen.
+//! - `pulse` shows the store that the server is not frozen, and kills a postmaster that hangs.
 //! - `store` is the link to the store process, with the waits that all of these use.
 //! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
 //!

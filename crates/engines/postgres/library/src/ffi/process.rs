@@ -16,6 +16,12 @@ pub fn terminate(pid: u32) {
     }
 }
 
+/// Ends the server process `pid` at once.
+pub fn kill(pid: u32) {
+    // SAFETY: as above.
+    unsafe { libc::kill(pid.cast_signed(), libc::SIGKILL) };
+}
+
 /// Closes an inherited descriptor in every program that the server runs, as for `COPY TO PROGRAM`.
 pub fn keep_from_programs(descriptor: RawFd) -> BorrowedFd<'static> {
     // SAFETY: the call shows that the descriptor is open. The server never closes one that it has not opened.

@@ -187,6 +187,17 @@ pub fn waits_for_lock(index: usize) -> bool {
     unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
+/// Asks the postmaster to look at its own state, which changes nothing. Returns whether it has taken the last such request.
+pub fn ask_postmaster() -> bool {
+    // SAFETY: these only use a flag in shared memory and send a signal, so any thread may call them. Clearing the flag loses
+    // no other process's request, since it is set again.
+    unsafe {
+        let is_pending = pg::CheckPostmasterSignal(pg::PMSIGNAL_ADVANCE_STATE_MACHINE);
+        pg::SendPostmasterSignal(pg::PMSIGNAL_ADVANCE_STATE_MACHINE);
+        !is_pending
+    }
+}
+
 /// Has [`crate::session::leave`] called when this process exits.
 pub fn call_at_exit() {
     // SAFETY: the callback takes no argument.
