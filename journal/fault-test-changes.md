@@ -2649,8 +2649,6 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
   That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed.
   *Check: as strict,* by reading c39a9f99. A server that never exits now fails the wait, where it failed the command. The test that a force refuses beside a frozen store still does, since that store was not killed.
 
-  That failed `a_survivor_whose_store_was_catching_up_...` once. No assertion has changed. *Check: pending*
-
 ## A PostgreSQL primary that cannot write its WAL
 
 - **`a_primary_that_cannot_write_its_wal_...` now fills its table before the fault.** The test freezes a session at its first wait for the log, and took that for a write of WAL. With an empty table it was the making of the table's map of free space.
