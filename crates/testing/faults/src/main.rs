@@ -197,6 +197,9 @@ struct Sql {
     // Use it wherever you have that. The gain was not measured. See journal/fault-harness.md.
     #[arg(long)]
     privileged: bool,
+    /// A setting for all members, such as mariadb.runners=2
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
 }
 
 #[derive(Args)]
@@ -336,12 +339,13 @@ fn play_stories(subject: &Subject, out: &Path, options: Stories) -> Result<bool>
 
 /// Runs one seed in this process, and each of several in a process of its own.
 fn fuzz_sql(subject: &Subject, out: &Path, options: &Sql) -> Result<bool> {
-    let &Sql { jobs, rounds, privileged, .. } = options;
+    let &Sql { jobs, rounds, privileged, ref settings, .. } = options;
     let seeds: Vec<u64> = options.seeds.iter().cloned().flatten().collect();
     let command = |seed: u64, out: &Path| {
         let mut command = own_command(subject, out);
         command.args(["sql", "--seeds", &seed.to_string(), "--rounds", &rounds.to_string()]);
         command.args(privileged.then_some("--privileged"));
+        command.args(settings.iter().flat_map(|it| ["--set", it]));
         command
     };
     let folder = out.join(format!("sql-{}", subject.engine.name()));
@@ -350,7 +354,8 @@ fn fuzz_sql(subject: &Subject, out: &Path, options: &Sql) -> Result<bool> {
             enter_namespaces()?;
         }
         let fuzz = Fuzz { seed, rounds, images: privileged };
-        let passed = fuzz.run(subject.setup(fuzz.members()), &folder.join(format!("seed-{seed}")));
+        let setup = settings.iter().fold(subject.setup(fuzz.members()), |setup, setting| setup.set(setting));
+        let passed = fuzz.run(setup, &folder.join(format!("seed-{seed}")));
         if !matches!(passed, Ok(true)) {
             print_replay(&command(seed, &out.join("replay")));
         }
