@@ -25,3 +25,6 @@ An `ALTER` on the primary still reached the reserve and moved the lease. The che
 
 **A copy of a table** is now stopped in the same way, during the pass in which an interruption undoes the whole change. A check of the table's size beforehand would miss a copy that is larger than its original.
 The test is `scratch_files::a_copy_of_a_table_...`. Without the fix the copy ran until the disk was full, and got 1030. A replica's copy is not stopped.
+
+**A try to break that,** by somebody else, on three real members with 200 MiB free on the primary and tables of about 80 MB. Twelve changes ran beside inserts. `FORCE`, `OPTIMIZE`, new ordinary and `FULLTEXT` indexes and a handler that tried twice were all stopped.
+But `REBUILD PARTITION` and `ADD PARTITION` reached the reserve, so that an insert got 1040 and the lease moved. They move rows in the other kind of pass, which an interruption undoes just as well. Both kinds now count, and the test has three such changes.

@@ -51,10 +51,22 @@ async fn a_copy_of_a_table_is_undone_before_it_reaches_the_reserve() {
     cluster
         .write("CREATE TABLE notes (id INT PRIMARY KEY); INSERT notes SELECT seq FROM seq_1_to_60000")
         .await;
+    cluster
+        .write(
+            "CREATE TABLE parts (id INT PRIMARY KEY, body VARCHAR(1900)) PARTITION BY HASH (id) PARTITIONS 2;
+             INSERT parts SELECT seq, REPEAT(MD5(seq), 59) FROM seq_1_to_20000;
+             INSERT parts SELECT seq, REPEAT(MD5(seq), 59) FROM seq_20001_to_40000",
+        )
+        .await;
     disk.leave_free(300 * MIB);
 
     let mut session = cluster.connect_primary().await;
     session.query("SET max_statement_time = 600").await.unwrap();
+    for change in ["REBUILD PARTITION ALL", "ADD PARTITION PARTITIONS 1", "COALESCE PARTITION 1"] {
+        let error = session.query(format!("ALTER TABLE parts {change}")).await.unwrap_err();
+        assert_eq!(error.code(), Some(1041), "{change}: {error}");
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM parts").await, "40000");
+    }
     // The first is built beside the log, and the second holds it up.
     for lock in ["SHARED", "EXCLUSIVE"] {
         let change =

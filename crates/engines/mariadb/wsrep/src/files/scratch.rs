@@ -1,5 +1,5 @@
 //! Stops a client's statement before its *scratch files* fill the disk: those of a sort, a temporary table, a large
-//! transaction's changes, or an `INTO OUTFILE`. The server has no limit for most of them. The new table or index of an
+//! transaction's changes, or an `INTO OUTFILE`. The server has no limit for most of them. The new table, index or partition of an
 //! `ALTER TABLE` counts too, for as long as an interruption undoes the whole change.
 //!
 //! The write itself goes through, and the statement is interrupted. A failed write could hit another session, since all share
@@ -50,7 +50,7 @@ pub(crate) fn before_write(file: c_int, bytes: u64, is_export: bool) {
     {
         return;
     }
-    let is_rebuilding = alarm::is_rebuilding() || build::is_yielding();
+    let is_rebuilding = alarm::is_in_pass() || build::is_yielding();
     if !is_rebuilding && (thread.commits_first() || thread.is_changing_schema() || thread.is_committing()) {
         return;
     }

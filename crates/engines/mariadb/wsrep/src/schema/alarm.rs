@@ -197,9 +197,9 @@ impl Thread {
     }
 }
 
-/// Whether the current thread is in a [`Pass::Rebuild`] that its alarm may interrupt.
-pub(crate) fn is_rebuilding() -> bool {
-    LIMIT.with(|limit| Some(limit.try_borrow().ok()?.as_ref()?.alarm.as_ref()?.pass)) == Some(Pass::Rebuild)
+/// Whether the current thread is in a [`Pass`] that its alarm may interrupt.
+pub(crate) fn is_in_pass() -> bool {
+    LIMIT.with(|limit| limit.try_borrow().is_ok_and(|it| it.as_ref().is_some_and(|it| it.alarm.is_some())))
 }
 
 /// The current thread interrupts its pass itself, which counts as the alarm's doing.
