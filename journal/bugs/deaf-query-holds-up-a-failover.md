@@ -42,3 +42,8 @@ An exclusive metadata lock would have reused more code, but it would abort every
 
 **Cost.** Whatever reads those tables waits for such a change. The change waits for a query on any of them, not only on those that it writes.
 The test is `holdups::such_a_query_on_a_system_table_...`. Without the fix its `DROP PROCEDURE` had not returned after 90 s. With it, two failovers behind such a query took 3.5 and 3.1 s on crowded cores.
+
+**A try to break it,** by somebody else, on three real members. For 10 s, routines and databases were made and dropped beside new sessions that loaded routines, in transactions too, and beside joins of `mysql.proc`, on the primary and both replicas.
+None of 1,053 requests failed, and none took over 0.31 s. A query of 2.5 s that had only loaded a routine held nothing up.
+A deaf query reached `mysql.proc` through a function and through `HANDLER`: its replica restarted with its rows, and had the change after 5.5 and 6.4 s. One on `information_schema.routines` or in `SHOW PROCEDURE STATUS` held nothing up.
+One session was closed without need: its transaction had read `mysql.proc` earlier, and a query of 2.5 s then loaded a routine. That looks the same as a query on the table, and was left so.
