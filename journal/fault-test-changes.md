@@ -2655,3 +2655,9 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
   The fault then existed only if the WAL writer had happened to reach the barrier too. On crowded cores the test failed in 2 runs of 16. In both, the WAL writer was asleep, the table had one page and no map, and the next `CREATE TABLE` had committed. So `healthy` was true.
   The session is now frozen in the middle of a record. No limit has changed, and the test also demands that the `CREATE TABLE` is never committed.
   *Check: stricter,* by reading 0293b6b7. The count of 1,000 still shows that none of the frozen session's rows is committed, and the waits are the same.
+
+## A cut-over begins by ending all sessions
+
+- **The tests in `mariadb::server::following`** held a cut-over up with a lock on the old server, which they took before it began. It now [ends that session](bugs/cut-over-misses-an-unlogged-write.md#sessions-that-are-older-than-the-watch).
+  So `cut_over_behind` first holds it at an empty table on the cluster, takes the same lock, and lets it go on. The faults and the answers that they demand are the same.
+- **A `DELETE` by the cut-over's account on the closed server** must get 1142 in place of 1792, and now after a restart too. *Check: pending*

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use synod_mysql_protocol::client::{Connection, Options};
 use tokio::process::{Child, Command};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::mariadb::schema::provisional::{position, status_of};
 use crate::mariadb::{as_owner, ask, error_of, mariadb};
@@ -14,7 +14,7 @@ use crate::support::*;
 
 /// The application's account ignores `read_only`. A payment that is applied twice, or whose trigger fires again, leaves a trace.
 const LEDGER: &str = "CREATE USER app, mover; GRANT ALL ON *.* TO app, mover WITH GRANT OPTION;
-    CREATE DATABASE synod; USE synod;
+    CREATE DATABASE synod; USE synod; CREATE TABLE 0gate (id INT KEY);
     CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT accounts SELECT seq, 0 FROM seq_0_to_9;
     CREATE TABLE payments (id INT PRIMARY KEY, account INT REFERENCES accounts (id) ON DELETE CASCADE);
     CREATE TABLE trail (id SERIAL PRIMARY KEY, payment INT);
@@ -53,6 +53,36 @@ fn line(command: &str, cluster: &Cluster, old: &OrdinaryServer) -> String {
 
 fn spawn(line: String) -> Child {
     Command::new(BINARY).args(line.split(' ')).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn session_of(user: &str, old: &OrdinaryServer) -> Connection {
+    Connection::open(&Options::new(old.options().address, user, "").database(DATABASE)).await.unwrap()
+}
+
+async fn wait_for_waiters(server: &mut Connection, count: &str) {
+    let query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+    wait_until("a wait for a table", async || ask(server, query).await == count).await;
+}
+
+/// A cut-over begins by ending all sessions. This has `start` run one, and gives it with a later session that has sent `lock`
+/// before any row was compared.
+async fn cut_over_behind<T>(
+    cluster: &Cluster,
+    old: &OrdinaryServer,
+    lock: &str,
+    start: impl FnOnce(String) -> T,
+) -> (T, Connection) {
+    let mut gate = as_follower(cluster).await;
+    gate.query("LOCK TABLES synod.0gate WRITE").await.unwrap();
+    let cut_over = start(line("cut-over", cluster, old));
+    wait_for_waiters(&mut gate, "1").await;
+    let mut holder = session_of("app", old).await;
+    holder.query(lock).await.unwrap();
+    (cut_over, holder)
+}
+
+fn in_background(line: String) -> JoinHandle<Run> {
+    tokio::spawn(async move { synod(&line).await })
 }
 
 /// Pays until its account is locked, and returns the payments that were acknowledged.
@@ -130,7 +160,7 @@ async fn every_payment_moves_once_through_failovers_and_the_old_server_is_a_way_
 
     let mut session = session_on(&old).await;
     assert_eq!(ask(&mut session, books).await, format!("{0} {0}", moved.len()));
-    assert_eq!(error_of(&mut session, "DELETE FROM trail").await, Some(1792));
+    assert_eq!(error_of(&mut session, "DELETE FROM trail").await, Some(1142));
     cluster.write("INSERT IGNORE payments VALUES (-1, 1)").await;
     let way_back = format!(
         "SET GLOBAL tx_read_only = OFF; SET tx_read_only = OFF;
@@ -144,11 +174,15 @@ async fn every_payment_moves_once_through_failovers_and_the_old_server_is_a_way_
     old.restart().await;
     let (mut session, app) = (session_on(&old).await, Options::new(old.options().address, "app", ""));
     assert_eq!(Connection::open(&app).await.unwrap_err().code(), Some(4151));
+    for write in ["INSERT accounts VALUES (77, 1)", "DELETE FROM trail", "TRUNCATE trail"] {
+        assert_eq!(error_of(&mut session, write).await, Some(1142), "{write}");
+    }
     cluster.write("INSERT IGNORE payments VALUES (-2, 1)").await;
     wait_until_same(&cluster, &mut session, books).await;
     let reopening = std::fs::read_to_string(cluster.folder.path().join("reopen-old-server.sql")).unwrap();
     session.query(format!("STOP SLAVE; {reopening}")).await.unwrap();
     Connection::open(&app).await.unwrap().query("INSERT synod.payments VALUES (-3, 1)").await.unwrap();
+    session_on(&old).await.query("INSERT payments VALUES (-4, 1)").await.unwrap();
     cluster.wait_until_settled().await;
     cluster.synod("verify").await.ok();
 }
@@ -263,14 +297,14 @@ async fn what_cannot_be_followed_stops_the_move_and_the_old_server_stays_open() 
 
     as_app("FLUSH BINARY LOGS").await;
     // A table lock holds the command up just as it closes the old server.
-    let mut holder = Connection::open(&app).await.unwrap();
-    holder.query("LOCK TABLES mysql.global_priv READ").await.unwrap();
-    let mut killed = spawn(cut_over.clone());
+    let (mut killed, holder) =
+        cut_over_behind(&cluster, &old, "LOCK TABLES mysql.global_priv READ", spawn).await;
     wait_until("the closing", async || cluster.folder.path().join("reopen-old-server.sql").exists()).await;
     killed.kill().await.unwrap();
     drop(holder);
     synod(&cut_over).await.ok();
     cluster.write("REPLACE accounts VALUES (77, 1)").await;
+    assert_eq!(ask(&mut session_on(&old).await, "SELECT @@userstat").await, "0");
 }
 
 #[tokio::test]
@@ -359,34 +393,27 @@ async fn all_members_tell_a_follower_what_became_of_a_change_that_was_taken_over
 #[tokio::test]
 async fn a_comparison_outlasts_a_frozen_primary_and_misses_no_schema_change() {
     let old = old_server().await;
-    let app = Options::new(old.options().address, "app", "").database(DATABASE);
-    let (mut holder, mut other) =
-        (Connection::open(&app).await.unwrap(), Connection::open(&app).await.unwrap());
-    other.query("CREATE TABLE a (id INT KEY); CREATE TABLE z LIKE a").await.unwrap();
+    let as_app = |sql| send_as("app", &old, sql);
+    as_app("CREATE TABLE a (id INT KEY); CREATE TABLE z LIKE a").await;
     let cluster = adopt(&old, 3).await;
-    let wait_for_waiters = async |count: &str| {
-        let query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
-        wait_until("a wait for a table", async || ask(&mut old.connect().await, query).await == count).await;
-    };
-    let cut_over = line("cut-over", &cluster, &old);
+    let cut_over_behind = async |lock| cut_over_behind(&cluster, &old, lock, in_background).await;
 
     // The comparison has passed `a` when it waits for `accounts`. The table that differs then gets that name.
-    other.query("SET sql_log_bin = 0; INSERT z VALUES (1); SET sql_log_bin = 1").await.unwrap();
-    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
-    let swap = async {
-        wait_for_waiters("1").await;
-        other.query("RENAME TABLE a TO b, z TO a, b TO z").await.unwrap();
-    };
+    as_app("SET sql_log_bin = 0; INSERT z VALUES (1)").await;
+    let (cut_over, mut holder) = cut_over_behind("LOCK TABLES accounts WRITE").await;
+    wait_for_waiters(&mut holder, "1").await;
     let release = async {
-        wait_for_waiters("2").await;
+        wait_for_waiters(&mut holder, "2").await;
         holder.query("UNLOCK TABLES").await.unwrap();
     };
-    tokio::join!(synod(&cut_over), swap, release).0.fails(1, "differ in the rows");
+    tokio::join!(as_app("RENAME TABLE a TO b, z TO a, b TO z"), release);
+    cut_over.await.unwrap().fails(1, "differ in the rows");
 
     // A schema change slips in while this lock holds up the closing. The command gives up too if it waits for 2 s.
-    holder.query("SET sql_log_bin = 0; DELETE FROM a; LOCK TABLES mysql.global_priv READ").await.unwrap();
+    as_app("SET sql_log_bin = 0; DELETE FROM a").await;
+    let (cut_over, holder) = cut_over_behind("LOCK TABLES mysql.global_priv READ").await;
+    let mut other = session_of("app", &old).await;
     let change_late = async {
-        let (mut other, holder) = (other, holder);
         let script = cluster.folder.path().join("reopen-old-server.sql");
         wait_until("the closing", async || script.exists()).await;
         other.query("ALTER TABLE accounts ADD since DATETIME DEFAULT NOW()").await.unwrap();
@@ -394,47 +421,36 @@ async fn a_comparison_outlasts_a_frozen_primary_and_misses_no_schema_change() {
         std::future::pending().await
     };
     tokio::select! {
-        run = synod(&cut_over) => run.fails(1, "takes writes again"),
+        run = cut_over => run.unwrap().fails(1, "takes writes again"),
         never = change_late => never,
     };
 
-    let mut holder = Connection::open(&app).await.unwrap();
-    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
-    let freeze = async {
-        wait_for_waiters("1").await;
-        cluster.freeze(store(cluster.primary().await));
-        holder.query("UNLOCK TABLES").await.unwrap();
-    };
-    tokio::join!(synod(&cut_over), freeze).0.ok();
+    let (cut_over, mut holder) = cut_over_behind("LOCK TABLES accounts WRITE").await;
+    wait_for_waiters(&mut holder, "1").await;
+    cluster.freeze(store(cluster.primary().await));
+    holder.query("UNLOCK TABLES").await.unwrap();
+    cut_over.await.unwrap().ok();
 }
 
-/// Runs a cut-over, and has `app` send `change` once the table `a` has been compared.
-async fn cut_over_around(cluster: &Cluster, old: &OrdinaryServer, change: &str) -> Run {
-    let app = Options::new(old.options().address, "app", "").database(DATABASE);
-    let mut holder = Connection::open(&app).await.unwrap();
-    holder.query("LOCK TABLES accounts WRITE").await.unwrap();
-    let wait_for_waiters = async |count: &str| {
-        let query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
-        wait_until("a wait for a table", async || ask(&mut old.connect().await, query).await == count).await;
-    };
-    let interfere = async {
-        wait_for_waiters("1").await;
-        let mut other = Connection::open(&app).await.unwrap();
-        let mut changed = std::pin::pin!(other.query(change));
-        // A schema change waits for the comparison's snapshot.
-        tokio::select! {
-            result = &mut changed => {
-                drop(holder);
-                result.unwrap()
-            }
-            () = wait_for_waiters("2") => {
-                drop(holder);
-                changed.await.unwrap()
-            }
+/// Runs a cut-over, and awaits `change` once the table `a` has been compared.
+async fn cut_over_around(cluster: &Cluster, old: &OrdinaryServer, change: impl Future<Output = ()>) -> Run {
+    let (cut_over, mut holder) =
+        cut_over_behind(cluster, old, "LOCK TABLES accounts WRITE", in_background).await;
+    wait_for_waiters(&mut holder, "1").await;
+    let (mut change, mut watcher) = (std::pin::pin!(change), old.connect().await);
+    // A schema change waits for the comparison's snapshot.
+    tokio::select! {
+        () = &mut change => drop(holder),
+        () = wait_for_waiters(&mut watcher, "2") => {
+            drop(holder);
+            change.await
         }
-    };
-    let cut_over = line("cut-over", cluster, old);
-    tokio::join!(synod(&cut_over), interfere).0
+    }
+    cut_over.await.unwrap()
+}
+
+async fn send_as(user: &str, old: &OrdinaryServer, sql: &str) {
+    session_of(user, old).await.query(sql).await.unwrap();
 }
 
 #[tokio::test]
@@ -444,18 +460,57 @@ async fn a_write_that_bypasses_the_binlog_behind_the_comparison_stops_the_cut_ov
     session_on(&old).await.query(tables).await.unwrap();
     let cluster = adopt(&old, 1).await;
     let unlogged = "SET sql_log_bin = 0; INSERT a VALUES (7); SET sql_log_bin = 1";
-    let said = cut_over_around(&cluster, &old, unlogged).await.fails(1, "takes writes again").stderr;
+    let said = cut_over_around(&cluster, &old, send_as("app", &old, unlogged))
+        .await
+        .fails(1, "takes writes again")
+        .stderr;
     assert!(said.contains("the old server has id = 7"), "{said}");
     session_on(&old).await.query("SET sql_log_bin = 0; DELETE FROM a").await.unwrap();
 
     // An ordinary account's writes need no second comparison.
-    let clerk = Options::new(old.options().address, "clerk", "").database(DATABASE);
-    let (mut clerk, cut_over) = (Connection::open(&clerk).await.unwrap(), line("cut-over", &cluster, &old));
-    let write = async {
-        while clerk.query("UPDATE accounts SET balance = balance + 1; DO SLEEP(0.01)").await.is_ok() {}
-    };
-    let said = tokio::join!(synod(&cut_over), write).0.ok();
+    let (cut_over, _idle) = cut_over_behind(&cluster, &old, "DO 0", in_background).await;
+    let mut clerk = session_of("clerk", &old).await;
+    while clerk.query("UPDATE accounts SET balance = balance + 1; DO SLEEP(0.01)").await.is_ok() {}
+    let said = cut_over.await.unwrap().ok();
     assert!(!said.contains("comparing again"), "{said}");
+}
+
+#[tokio::test]
+async fn a_session_that_has_outlived_its_privilege_cannot_write_behind_the_comparison() {
+    let old = old_server().await;
+    let tables = "CREATE TABLE a (id INT KEY); CREATE USER clerk; GRANT ALL ON synod.* TO clerk; GRANT SUPER ON *.* TO clerk";
+    send_as("app", &old, tables).await;
+    let mut clerk = session_of("clerk", &old).await;
+    send_as("app", &old, "REVOKE SUPER ON *.* FROM clerk").await;
+    let cluster = adopt(&old, 1).await;
+    let write = async { drop(clerk.query("SET sql_log_bin = 0; INSERT a VALUES (7)").await) };
+    cut_over_around(&cluster, &old, write).await.ok();
+    let count = "SELECT COUNT(*) FROM a";
+    assert_eq!(cluster.write(count).await.text(), [[ask(&mut session_on(&old).await, count).await]]);
+}
+
+#[tokio::test]
+async fn a_write_that_is_hidden_from_the_counts_of_accounts_stops_the_cut_over() {
+    let old = old_server().await;
+    send_as("app", &old, "CREATE TABLE a (id INT KEY); CREATE USER clerk; GRANT ALL ON synod.* TO clerk")
+        .await;
+    let cluster = adopt(&old, 1).await;
+    let prepared = "SET sql_log_bin = 0; XA START 'x'; INSERT a VALUES (7); XA END 'x'; XA PREPARE 'x'";
+    let nested =
+        "CREATE PROCEDURE hide() SQL SECURITY INVOKER BEGIN SET sql_log_bin = 0; INSERT a VALUES (7); END;
+        CREATE PROCEDURE p() CALL hide()";
+    let resigning =
+        "SET sql_log_bin = 0; INSERT a VALUES (7); SET sql_log_bin = 1; REVOKE SUPER ON *.* FROM clerk";
+    for (preparation, user, write) in [
+        (prepared, "app", "SET sql_log_bin = 0; XA COMMIT 'x'"),
+        ("GRANT SUPER ON *.* TO clerk WITH GRANT OPTION", "clerk", resigning),
+        (nested, "clerk", "CALL p()"),
+    ] {
+        send_as("app", &old, preparation).await;
+        let run = cut_over_around(&cluster, &old, send_as(user, &old, write)).await;
+        run.fails(1, "the old server has id = 7");
+        send_as("app", &old, "SET sql_log_bin = 0; DELETE FROM a").await;
+    }
 }
 
 #[tokio::test]
@@ -468,7 +523,9 @@ async fn a_column_that_is_dropped_and_added_behind_the_comparison_is_compared_ag
     let change = "SET div_precision_increment = 0; LOCK TABLES a WRITE;
         ALTER TABLE a DROP share, ADD share DECIMAL(9, 8) DEFAULT (CONCAT(1 / 3));
         ALTER TABLE a MODIFY share DECIMAL(9, 8); UNLOCK TABLES";
-    cut_over_around(&cluster, &old, change).await.fails(1, "since the two differ in the rows of synod.a");
+    cut_over_around(&cluster, &old, send_as("app", &old, change))
+        .await
+        .fails(1, "since the two differ in the rows of synod.a");
 }
 
 #[tokio::test]

@@ -13,12 +13,12 @@ use synod_mariadb_server::following::{ACCOUNT, TABLE};
 use synod_mariadb_server::replace_file;
 use synod_types::{ClusterId, Position, TxnId};
 
-use crate::closing::{Closing, check_account, end_of_binlog};
+use crate::closing::{Closing, check_alone, check_grants, end_of_binlog};
 use crate::error::{NO_SUCH_COLUMN, NO_SUCH_TABLE};
 use crate::follower::{Follower, find_primary};
 use crate::mark::{Mark, count_changes};
 use crate::sequences::Sequences;
-use crate::unlogged::Watch;
+use crate::unlogged::{Counting, Watch};
 use crate::{Ends, Error, Place, REPORT_EVERY, connect};
 
 const REOPENING_SCRIPT: &str = "reopen-old-server.sql";
@@ -42,6 +42,7 @@ const SIGHTINGS: u32 = 3;
 /// written into `dir` before that is closed.
 pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error> {
     let reopening = &dir.join(REOPENING_SCRIPT);
+    let counting = Counting { ends, dir };
     let mut follower = Follower::new(ends, &[]);
     follower.is_exclusive = true;
     match follower.persist(OUTAGE, |it| it.primary().map(drop)) {
@@ -49,17 +50,22 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         result => result?,
     }
     // The session of a command that was killed may still be closing the old server.
-    let is_alone = follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?));
+    let is_alone = follower.persist(LINGERING, |_| check_alone(&mut connect(&ends.old)?));
     if reopening.exists() {
         reopen(ends, reopening)?;
         (ends.report)("An earlier cut-over was interrupted. The old server takes writes again.");
     }
     is_alone?;
-    let mut watch = follower.persist(OUTAGE, |_| Watch::begin(ends))?;
+    check_grants(&mut connect(&ends.old)?)?;
+    // This look spares the operator a long wait for bad news, and the clients the end of their sessions.
+    confirm(ends, &mut follower, |sides| compare_catalogs(sides, ACCOUNT, None))?;
+    (ends.report)("ending the old server's sessions, since it does not show which of them bypass the binlog");
+    let mut watch = follower.persist(OUTAGE, |_| Watch::begin(&counting))?;
     let changes = compare_and_catch_up(ends, &mut follower, &mut watch)?;
 
-    follower.persist(LINGERING, |_| check_account(&mut connect(&ends.old)?))?;
+    follower.persist(LINGERING, |_| check_alone(&mut connect(&ends.old)?))?;
     let mut old = connect(&ends.old)?;
+    check_grants(&mut old)?;
     let (closing, sequences) = (Closing::plan(&mut old)?, Sequences::read(&mut old)?);
     come_close(ends, &mut follower)?;
     replace_file(dir, REOPENING_SCRIPT, &closing.reopening)?;
@@ -73,7 +79,8 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         }
         if let Some(doubt) = watch.doubt(&mut old)? {
             (ends.report)(&format!("comparing again while writes are stopped, since {doubt}"));
-            compare_while_closed([connect(&ends.old)?, follower.connect_again()?], deadline, doubt)?;
+            let sides = [connect(&ends.old)?, follower.connect_again()?];
+            compare_while_closed(sides, closing.account.clone(), deadline, doubt)?;
         }
         sequences.compare(&mut old, follower.primary()?)?;
         let start = prepare_way_back(&mut old, follower.primary()?, cluster)?;
@@ -127,8 +134,6 @@ fn compare(
     watch: &mut Watch,
 ) -> Result<(), Error> {
     let mut reported = Instant::now();
-    // The first look spares the operator a long wait for bad news.
-    confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT, false))?;
     loop {
         confirm(ends, follower, |sides| rows.advance(sides, Instant::now() + SNAPSHOT_TIME))?;
         follower.persist(OUTAGE, |_| match watch.doubt(&mut connect(&ends.old)?)? {
@@ -136,7 +141,7 @@ fn compare(
             _ => Ok(()),
         })?;
         if rows.is_finished() {
-            return confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT, false));
+            return confirm(ends, follower, |sides| compare_catalogs(sides, ACCOUNT, None));
         }
         if reported.elapsed() >= REPORT_EVERY {
             (ends.report)(&format!("{} rows are the same so far", rows.rows()));
@@ -146,11 +151,16 @@ fn compare(
 }
 
 /// Compares everything once more, now that neither side takes writes.
-fn compare_while_closed(mut sides: [Client; 2], deadline: Instant, doubt: &str) -> Result<(), Error> {
+fn compare_while_closed(
+    mut sides: [Client; 2],
+    closer: String,
+    deadline: Instant,
+    doubt: &str,
+) -> Result<(), Error> {
     let mut compare = move || -> io::Result<_> {
         let mut rows = Comparison::default();
         sides.iter_mut().try_for_each(Comparison::prepare)?;
-        let difference = match compare_catalogs(&mut sides, ACCOUNT, true)? {
+        let difference = match compare_catalogs(&mut sides, ACCOUNT, Some(&closer))? {
             None => rows.advance(&mut sides, deadline)?,
             found => found,
         };
@@ -169,7 +179,7 @@ fn compare_while_closed(mut sides: [Client; 2], deadline: Instant, doubt: &str) 
 fn too_much_to_compare(doubt: &str) -> Error {
     Error::Refused(format!(
         "the binlog may lack a write, since {doubt}. There is too much to compare again while writes are stopped, so \
-         prevent that and run this again. A session keeps a revoked privilege until it ends"
+         prevent that and run this again"
     ))
 }
 

@@ -2,109 +2,122 @@
 //!
 //! The server counts no such writes. But only an account with `SUPER` or `BINLOG ADMIN` can turn `sql_log_bin` off, and with
 //! `userstat` on the server counts each account's writes. So all is in the binlog if no such account has written anything.
+//!
+//! That holds only for sessions that log in while we watch. An older one may have a privilege that has been revoked since, or a
+//! write that it has yet to commit. The server shows neither, so the watch begins by ending them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use synod_mariadb_audit::{Client, Session, one_row, texts};
+use synod_mariadb_server::replace_file;
 
-use crate::closing::OTHER_SESSIONS;
+use crate::closing::{FLUSH, end_sessions};
 use crate::{Ends, Error, connect};
 
-/// The names whose accounts all lack both privileges, also through their roles and through `PUBLIC`.
+/// The names whose accounts all lack both privileges, also through their roles, as proxies, and through `PUBLIC` or an anonymous
+/// account.
 const UNPRIVILEGED: &str = "WITH RECURSIVE privileged (name) AS (
         SELECT User FROM mysql.global_priv WHERE CAST(JSON_VALUE(Priv, '$.access') AS UNSIGNED) & (1 << 15 | 1 << 36)
+        UNION SELECT User FROM mysql.proxies_priv
         UNION SELECT User FROM mysql.roles_mapping JOIN privileged ON Role = name)
-    SELECT BINARY User FROM mysql.global_priv WHERE NOT EXISTS (SELECT 1 FROM privileged WHERE name IN (User, 'PUBLIC'))";
+    SELECT User FROM mysql.global_priv WHERE NOT EXISTS (SELECT 1 FROM privileged WHERE name IN (User, 'PUBLIC', ''))";
 
-/// A program that may turn the binlog off with its definer's privileges, whoever runs it.
-const PROGRAMS: &str =
-    "SELECT db, name FROM mysql.proc WHERE security_type = 'DEFINER' AND body RLIKE '(?i)sql_log_bin'
+/// A program that may turn the binlog off, with its own definer's privileges or with those of a program that calls it.
+const PROGRAMS: &str = "SELECT db, name FROM mysql.proc WHERE db <> 'sys' AND body RLIKE '(?i)sql_log_bin'
     UNION ALL SELECT db, name FROM mysql.event WHERE status = 'ENABLED' AND body RLIKE '(?i)sql_log_bin'";
 
 /// When the server was started, and whether it counts.
 const COUNTING: &str = "SELECT UNIX_TIMESTAMP() - variable_value, @@userstat + 0
     FROM information_schema.global_status WHERE variable_name = 'UPTIME'";
 
-/// What the asking session has added to its account's count. It closes the server with `UPDATE`s.
-const OWN_WRITES: &str = "SELECT SUM(variable_value) FROM information_schema.session_status
-    WHERE variable_name IN ('COM_UPDATE', 'HANDLER_UPDATE')";
+/// A number for each account that has written, which grows with each row and each statement. It leaves out the asking session,
+/// which closes the server.
+const WRITES: &str = "SELECT user, update_commands + rows_inserted + rows_updated + rows_deleted
+        - IF(BINARY user = SUBSTRING_INDEX(USER(), '@', 1), (SELECT SUM(variable_value) FROM information_schema.session_status
+            WHERE variable_name IN ('COM_INSERT', 'COM_UPDATE', 'HANDLER_WRITE', 'HANDLER_UPDATE')), 0) AS writes
+    FROM information_schema.user_statistics HAVING writes <> 0";
 
-/// Watches the old server for as long as it lives.
-pub struct Watch<'a> {
-    ends: &'a Ends,
-    /// The value that `userstat` gets back.
-    userstat: String,
+/// This file says that we have turned `userstat` on. It outlasts a command that is killed, so the next one turns that off.
+const NOTE: &str = "old-server-had-userstat-off";
+
+/// How long the sessions may take to roll back.
+const ENDING: Duration = Duration::from_secs(60);
+
+/// Gives the old server its own `userstat` back when it is dropped.
+pub struct Counting<'a> {
+    pub ends: &'a Ends,
+    /// The cluster's folder.
+    pub dir: &'a Path,
+}
+
+impl Drop for Counting<'_> {
+    /// If this fails, the server only goes on counting.
+    fn drop(&mut self) {
+        let note = self.dir.join(NOTE);
+        if note.exists()
+            && connect(&self.ends.old).is_ok_and(|mut it| it.query("SET GLOBAL userstat = OFF").is_ok())
+        {
+            let _ = fs::remove_file(note);
+        }
+    }
+}
+
+/// What the old server has been like since the comparison began.
+pub struct Watch {
     counting: [String; 2],
     writes: BTreeMap<String, String>,
+    /// The names that have been unprivileged at every look.
+    trusted: BTreeSet<String>,
     doubt: Option<String>,
 }
 
-impl<'a> Watch<'a> {
+impl Watch {
     /// Call it before any row is compared.
-    pub fn begin(ends: &'a Ends) -> Result<Self, Error> {
+    pub fn begin(Counting { ends, dir }: &Counting) -> Result<Self, Error> {
         let old = &mut connect(&ends.old)?;
-        let [_, userstat] = one_row(old, COUNTING)?;
-        let mut watch =
-            Self { ends, userstat, counting: Default::default(), writes: BTreeMap::new(), doubt: None };
-        old.query("SET GLOBAL userstat = ON")?;
-        (watch.counting, watch.writes) = (one_row(old, COUNTING)?, count_writes(old)?);
-        // A statement that has begun is not counted, and a transaction may commit what it has written before.
-        for is_busy in [
-            "command <> 'Sleep' AND user <> 'unauthenticated user'",
-            "id IN (SELECT trx_mysql_thread_id FROM information_schema.innodb_trx WHERE trx_rows_modified)",
-        ] {
-            let busy = format!(
-                "SELECT user {OTHER_SESSIONS} AND {is_busy} AND user <> SUBSTRING_INDEX(USER(), '@', 1)
-                 AND BINARY user NOT IN ({UNPRIVILEGED})"
-            );
-            watch.note(
-                texts(old, &busy)?.pop().map(|[user]| blame(&user, "was busy when the comparison began")),
-            );
+        if one_row::<2>(old, COUNTING)?[1] == "0" {
+            replace_file(dir, NOTE, "")?;
         }
-        watch.doubt(old)?;
-        Ok(watch)
+        // Logins go by the server's copy of the accounts, and we go by the tables.
+        old.query(&format!("SET GLOBAL userstat = ON; {FLUSH}"))?;
+        let (counting, writes, trusted) = (one_row(old, COUNTING)?, count_writes(old)?, unprivileged(old)?);
+        let [newest] = one_row(old, "SELECT MAX(id) FROM information_schema.processlist")?;
+        end_sessions(old, &format!("id <= {newest}"), Instant::now() + ENDING)?;
+        // It outlives its session.
+        let doubt = old
+            .query("XA RECOVER")?
+            .pop()
+            .map(|_| "an XA transaction was prepared before the comparison".into());
+        Ok(Self { counting, writes, trusted, doubt })
     }
 
     /// Why the binlog may lack a write that has ended since the watch began, if it may.
     pub fn doubt(&mut self, old: &mut Client) -> Result<Option<&str>, Error> {
         let writes = count_writes(old)?;
-        let writer =
-            writes.keys().chain(self.writes.keys()).find(|it| writes.get(*it) != self.writes.get(*it));
-        let written = writer.map(|user| blame(user, "has written during the comparison"));
-        let has_gap = one_row(old, COUNTING)? != self.counting;
-        self.note(has_gap.then(|| "the old server has been restarted, or its userstat turned off".into()));
-        self.note(written);
-        let program = texts(old, PROGRAMS)?.pop();
-        self.note(
-            program.map(|[database, name]| format!("the stored program {database}.{name} uses sql_log_bin")),
-        );
+        self.trusted = &self.trusted & &unprivileged(old)?;
+        let mut privileged = writes.keys().chain(self.writes.keys()).filter(|it| !self.trusted.contains(*it));
+        let written = privileged.find(|it| writes.get(*it) != self.writes.get(*it)).map(|user| {
+            format!(
+                "the account {user} has written during the comparison, and has SUPER or BINLOG ADMIN, with which it can bypass the binlog"
+            )
+        });
+        let gap = (one_row(old, COUNTING)? != self.counting)
+            .then(|| "the old server has been restarted, or its userstat turned off".into());
+        let program = texts(old, PROGRAMS)?
+            .pop()
+            .map(|[database, name]| format!("the stored program {database}.{name} uses sql_log_bin"));
+        self.doubt = self.doubt.take().or(gap).or(written).or(program);
         Ok(self.doubt.as_deref())
     }
-
-    fn note(&mut self, doubt: Option<String>) {
-        self.doubt = self.doubt.take().or(doubt);
-    }
 }
 
-impl Drop for Watch<'_> {
-    /// If this fails, the server only goes on counting.
-    fn drop(&mut self) {
-        if let Ok(mut old) = connect(&self.ends.old) {
-            let _ = old.query(&format!("SET GLOBAL userstat = {}", self.userstat));
-        }
-    }
-}
-
-/// A number for each privileged account that has written, which grows with each row and each statement.
 fn count_writes(old: &mut Client) -> Result<BTreeMap<String, String>, Error> {
-    let query = format!(
-        "SELECT user, update_commands + rows_inserted + rows_updated + rows_deleted
-             - IF(BINARY user = SUBSTRING_INDEX(USER(), '@', 1), ({OWN_WRITES}), 0) AS writes
-         FROM information_schema.user_statistics WHERE BINARY user NOT IN ({UNPRIVILEGED}) HAVING writes <> 0"
-    );
-    Ok(texts(old, &query)?.into_iter().map(|[user, writes]| (user, writes)).collect())
+    Ok(texts(old, WRITES)?.into_iter().map(|[user, writes]| (user, writes)).collect())
 }
 
-fn blame(user: &str, deed: &str) -> String {
-    format!("the account {user} {deed}, and has SUPER or BINLOG ADMIN, with which it can bypass the binlog")
+fn unprivileged(old: &mut Client) -> Result<BTreeSet<String>, Error> {
+    Ok(texts(old, UNPRIVILEGED)?.into_iter().map(|[user]| user).collect())
 }

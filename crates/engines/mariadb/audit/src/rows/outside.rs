@@ -148,20 +148,20 @@ fn describe_first_difference(
 }
 
 /// Describes the first definition, account or grant that differs. Those of the members' own accounts, and of `follower`, may.
-/// If the old server `is_closed`, the cut-over has locked its accounts, so their locks may differ too.
+/// If the old server is closed, so may the account of its `closer`, and the locks of all others.
 pub fn compare_catalogs(
     sides: &mut [Client; 2],
     follower: &str,
-    is_closed: bool,
+    closer: Option<&str>,
 ) -> io::Result<Option<String>> {
     let [old, new] = on_both(sides, |sql| list_tables(sql).and_then(|tables| Catalog::read(sql, &tables)))?;
-    let follower = format!(" {follower}@%");
+    let exempt = [Some(format!(" {follower}@%")), closer.map(|it| format!(" {it}"))];
     // An account keeps this once a cut-over has locked it, and has then been given up.
     let without = |text: &str, lock: bool| text.replace(&format!(r#", "account_locked": {lock}"#), "");
-    let plain = |text: Option<&str>| text.map(|it| without(&without(it, false), is_closed));
-    let found = old
-        .differences(&new)
-        .find(|(name, [old, new])| !name.contains(&follower) && plain(*old) != plain(*new));
+    let plain = |text: Option<&str>| text.map(|it| without(&without(it, false), closer.is_some()));
+    let found = old.differences(&new).find(|(name, [old, new])| {
+        !exempt.iter().flatten().any(|it| name.contains(it)) && plain(*old) != plain(*new)
+    });
     Ok(found.map(|(name, values)| describe(&name, values)))
 }
 
