@@ -92,10 +92,15 @@ impl Term for WalTerm {
     }
 
     fn chosen(&self, through: Position) -> Result<(), Fault> {
-        self.change(|sequencer| {
+        let memory = self.0.instance.server.memory();
+        let safe = self.change(|sequencer| {
             sequencer.choose(through, &self.0.instance.progress);
-            self.0.instance.server.memory().publish_chosen(sequencer.safe());
+            if memory.trial.load(std::sync::atomic::Ordering::Relaxed) & 2048 == 0 {
+                memory.publish_chosen(sequencer.safe());
+            }
+            sequencer.safe()
         });
+        memory.publish_chosen(safe);
         Ok(())
     }
 
