@@ -7,7 +7,7 @@ use std::process::Command;
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/skey.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
-    storage/ipc.h storage/lmgr.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
+    storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h optimizer/optimizer.h storage/sinval.h \
     utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
 
@@ -35,9 +35,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTable ModifyTableState HeapTupleTableSlot \
     TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
     needs_fmgr_hook contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
-    FirstNormalObjectId LockTagType DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
-    SharedInvalidMessageCounter ConditionalLockRelationOid UnlockRelationOid AccessShareLock RelationIdGetRelation RelationClose \
-    RelationGetIndexList RelationGetNumberOfBlocksInFork RELKIND_RELATION RELKIND_INDEX";
+    FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");

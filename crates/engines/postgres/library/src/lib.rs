@@ -5,7 +5,7 @@
 //! - `barrier` lets only chosen WAL reach `pg_wal`. The server's own write-ahead rule then holds back all other files.
 //! - `gate` holds a session's messages until all that they could reveal is chosen.
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
-//! - `turns` lets only a few writers run at once. `spinning`, `reloading` and `huge_pages` are also there only for speed.
+//! - `turns` lets only a few writers run at once. `spinning` and `huge_pages` are also there only for speed.
 //! - `blanks` stops a server whose disk has blanked a page.
 //! - `pulse` shows the store that the server is not frozen, and kills a postmaster that hangs.
 //! - `store` is the link to the store process, with the waits that all of these use.
@@ -27,7 +27,6 @@ mod huge_pages;
 mod planted;
 mod pulse;
 mod refusal;
-mod reloading;
 mod session;
 mod spinning;
 mod store;

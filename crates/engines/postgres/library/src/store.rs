@@ -49,16 +49,6 @@ pub fn wait_chosen(lsn: Lsn) {
     let memory = memory();
     if memory.chosen() < lsn {
         memory.want(lsn);
-        if crate::ffi::trial::is_on(131072) {
-            let (bell, channel) = memory.chosen_bells.of(lsn);
-            let count = std::cell::Cell::new(bell.count());
-            return wait_until(bell, channel, || {
-                if count.replace(bell.count()) != count.get() && crate::ffi::trial::is_on(262144) {
-                    memory.chosen_bells.relay(lsn, memory.chosen());
-                }
-                memory.chosen() >= lsn
-            });
-        }
         wait_until(&memory.chosen_bell, Memory::channel_of(lsn), || memory.chosen() >= lsn);
     }
 }

@@ -17,13 +17,6 @@ const LOOK_WHILE_IDLE_EVERY: Duration = Duration::from_millis(50);
 /// A turn that waits for a lock is kept for so many looks, provided that others end meanwhile. Taking it away sooner would add
 /// to the very crowd that the turns are there to prevent.
 const MOST_LOOKS: u32 = 100;
-/// All who wait for a row are woken each time that it changes hands, and all but one wait again. So a turn that has waited counts
-/// as slow only once it has run for so many looks.
-const LOOKS_AFTER_A_WAIT: u32 = 3;
-/// Requests that have lost their turns are a crowd if they are so many times as many as the turns.
-const CROWD: u64 = 2;
-/// The larger a crowd is, the slower it moves. So nobody is sent to join it, unless none of it has ended for so many looks.
-const LOOKS_UNTIL_STUCK: u32 = 20;
 /// After so many turns of others, little of a session's own memory is left in the processor's caches.
 const TURNS_UNTIL_COLD: u64 = 256;
 /// A request would use too little of a larger heap to pay for loading all of it.
@@ -58,69 +51,30 @@ pub fn take() {
     }
 }
 
-/// Whether the running request was given a turn.
-pub fn has_one() -> bool {
-    HAS_TURN.get()
-}
-
 /// Gives back any turn that the session has.
 pub fn give_back() {
-    let turns = &store::memory().turns;
-    if HAS_TURN.take() && !turns.end(server::process_index(), server::turn_count()) {
-        turns.ended_late.fetch_add(1, SeqCst);
+    if HAS_TURN.take() {
+        store::memory().turns.end(server::process_index(), server::turn_count());
     }
-}
-
-/// The session is about to wait for the transaction `xid`, or with 0 for another lock.
-pub fn note_wait(xid: u32) {
-    session::slot().inspect(|slot| slot.awaited.store(xid, SeqCst));
-}
-
-/// That wait has ended.
-pub fn let_oldest_go_first(xid: u32) {
-    let (memory, Some(own)) = (store::memory(), session::slot()) else { return };
-    let delay = 40 * u64::from(crate::ffi::trial::is_on(16384)) + 80 * u64::from(crate::ffi::trial::is_on(32768));
-    let is_ahead = |index: usize| {
-        let slot = &memory.slots()[index];
-        slot.awaited.load(SeqCst) == xid && slot.ticket.load(SeqCst) < own.ticket.load(SeqCst)
-    };
-    if delay > 0 && xid != 0 && HAS_TURN.get() && memory.turns.holders.iter().any(is_ahead) {
-        crate::spinning::until(Duration::from_micros(delay), || false);
-    }
-}
-
-/// What the keeper has seen of one turn.
-#[derive(Clone, Copy, Default)]
-struct Seen {
-    looks: u32,
-    /// The look at which it is taken away, unless it is seen waiting by then.
-    due: u32,
 }
 
 /// Starts the thread that takes lasting turns away. The server's signals must be blocked.
 pub fn start_keeper() {
     let (memory, count) = (store::memory(), server::turn_count());
-    let (turns, mut ended, mut seen) = (&memory.turns, 0, HashMap::<u64, Seen>::new());
-    let (mut taken, mut ended_late, mut quiet_looks) = (0, 0, 0_u32);
+    let (turns, mut ended, mut looks) = (&memory.turns, 0, HashMap::<u64, u32>::new());
     std::thread::spawn(move || {
         loop {
-            let new = crate::ffi::trial::is_on(512);
             let do_others_end = turns.ended.load(SeqCst) > ended;
-            let late_before = std::mem::replace(&mut ended_late, turns.ended_late.load(SeqCst));
-            quiet_looks = if ended_late > late_before { 0 } else { quiet_looks.saturating_add(1) };
-            let is_crowd_moving = new && taken > ended_late + CROWD * count && quiet_looks < LOOKS_UNTIL_STUCK;
-            crate::ffi::trial::add(11, taken.saturating_sub(ended_late));
-            let earlier = std::mem::take(&mut seen);
-            let mut may_end_one = !do_others_end && !is_crowd_moving;
+            let earlier = std::mem::take(&mut looks);
+            let mut may_end_one = !do_others_end;
             for index in turns.holders.iter() {
                 let ticket = memory.slots()[index].ticket.load(SeqCst);
-                let Seen { looks, due } = earlier.get(&ticket).copied().unwrap_or_default();
-                let waits = server::waits_for_lock(index) || (new && server::waits_for_lightweight_lock(index));
-                let due = if waits && new { looks + LOOKS_AFTER_A_WAIT } else { due };
-                seen.insert(ticket, Seen { looks: looks + 1, due });
-                let is_over = if waits { looks > 0 && std::mem::take(&mut may_end_one) } else { looks >= due.max(1) };
-                if is_over || looks >= MOST_LOOKS {
-                    taken += u64::from(turns.end(index, count));
+                let age = earlier.get(&ticket).copied().unwrap_or(0);
+                looks.insert(ticket, age + 1);
+                if age >= MOST_LOOKS
+                    || (age > 0 && (!server::waits_for_lock(index) || std::mem::take(&mut may_end_one)))
+                {
+                    turns.end(index, count);
                 }
             }
             ended = turns.ended.load(SeqCst);

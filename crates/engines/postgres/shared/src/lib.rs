@@ -15,7 +15,6 @@ mod bell;
 mod call;
 mod inheritance;
 mod lsn;
-mod lsn_bells;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;
@@ -32,7 +31,6 @@ pub use bell::Bell;
 pub use call::{Answer, Call};
 pub use inheritance::Inheritance;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
-pub use lsn_bells::LsnBells;
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, place_for_huge_pages};
 pub use memory::{Door, Memory};
 pub use note::IdNote;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use synod_types::Epoch;
 
 use crate::lsn::SharedLsn;
-use crate::{Bell, Fencing, Lsn, LsnBells, PAGE_BYTES, RecentCommits, Slot, SlotSet, Turns};
+use crate::{Bell, Fencing, Lsn, PAGE_BYTES, RecentCommits, Slot, SlotSet, Turns};
 
 /// PostgreSQL never has more processes than this. Slots that are not used take no memory.
 pub(crate) const SLOTS: usize = 1 << 18;
@@ -27,9 +27,7 @@ pub struct Memory {
     proposed: SharedLsn,
     /// Rings when `chosen` moves, on the channels of the pages that it has passed.
     pub chosen_bell: Bell,
-    /// Temporary.
-    pub chosen_bells: LsnBells,
-    /// The highest LSN that any process waits for. The tap sends WAL only while it is short of this.
+    /// The highest LSN that any process waits for. The tap looks for WAL only while it is short of this.
     pub wanted: SharedLsn,
     /// Wakes the tap.
     pub tap_bell: Bell,
@@ -84,8 +82,6 @@ pub struct Memory {
     pub turns: Turns,
     /// Where the latest commits are in the WAL.
     pub recent_commits: RecentCommits,
-    /// Temporary.
-    pub trial: AtomicU64,
     slots_used: AtomicU32,
     slots: [Slot; SLOTS],
 }
@@ -160,7 +156,6 @@ impl Memory {
         let channels = pages.map(|page| Self::channel_of(Lsn(page))).reduce(|all, one| all | one);
         if let Some(channels) = channels.filter(|_| lsn > before) {
             self.chosen_bell.ring(channels);
-            self.chosen_bells.ring(before, lsn, self.trial.load(SeqCst) & 262144 != 0);
         }
     }
 

@@ -40,8 +40,6 @@ pub struct Slot {
     pub committing_from: SharedLsn,
     /// The last ticket that the session has drawn for a turn.
     pub ticket: AtomicU64,
-    /// The xid for which it has last waited during a turn, or 0.
-    pub awaited: AtomicU32,
     /// What must be chosen before the answer that the session is sending may leave, or 0 if it sends none.
     pub answering: SharedLsn,
 }

@@ -15,8 +15,6 @@ pub struct Turns {
     pub drawn: AtomicU64,
     /// How many turns have ended.
     pub ended: AtomicU64,
-    /// How many requests have ended whose turns were taken away.
-    pub ended_late: AtomicU64,
     /// How many processes spin instead of sleeping, with a turn or without.
     pub spinners: AtomicU32,
     /// The sessions that have a turn.
@@ -30,16 +28,14 @@ impl Turns {
         (&self.bells[(ticket % BELLS) as usize], Bell::channel(ticket / BELLS))
     }
 
-    /// Ends the turn of the session in slot `index`, if it still has one of the `count` turns, and returns whether it had.
-    pub fn end(&self, index: usize, count: u64) -> bool {
-        let had_one = self.holders.remove(index);
-        if had_one {
+    /// Ends the turn of the session in slot `index`, if it still has one of the `count` turns.
+    pub fn end(&self, index: usize, count: u64) {
+        if self.holders.remove(index) {
             let next = self.ended.fetch_add(1, SeqCst) + count;
             if next < self.drawn.load(SeqCst) {
                 let (bell, channel) = self.bell_of(next);
                 bell.ring(channel);
             }
         }
-        had_one
     }
 }

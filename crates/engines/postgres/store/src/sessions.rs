@@ -108,46 +108,29 @@ fn confirm_reads(
 async fn run_rounds(runtime: Runtime<Postgres>, admission: Admission<Postgres>) -> bool {
     let instance = admission.engine().instance().expect("a store without rows serves nothing");
     let memory = instance.server.memory();
-    let wake = |round: u64| {
-        if *HAS_CORES_FOR_RELAYS != (memory.trial.load(SeqCst) & 4096 != 0) {
-            memory.confirmed_bell.ring_in_relay(Bell::channel(round));
-        } else {
-            memory.confirmed_bell.ring(Bell::channel(round));
-        }
-    };
-    let mut unannounced = None;
     loop {
         let asked = memory.asked.load(SeqCst);
         if asked == memory.confirmed.load(SeqCst) {
-            unannounced.map(wake);
             return true;
         }
         // The task of the member's last role may still be ending.
         memory.confirming.fetch_max(asked, SeqCst);
-        let round = async {
-            if admission.primary().is_none() {
-                runtime.wait_latest(&admission, Duration::MAX).await.is_ok()
-            } else {
-                tokio::select! {
-                    (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
-                    () = admission.ended() => false,
-                }
+        let is_confirmed = if admission.primary().is_none() {
+            runtime.wait_latest(&admission, Duration::MAX).await.is_ok()
+        } else {
+            tokio::select! {
+                (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
+                () = admission.ended() => false,
             }
         };
-        let announcement = async {
-            if let Some(last) = unannounced.take() {
-                tokio::task::yield_now().await;
-                wake(last);
-            }
-        };
-        if !tokio::join!(round, announcement).0 {
+        if !is_confirmed {
             return false;
         }
         memory.confirmed.fetch_max(asked, SeqCst);
-        if memory.trial.load(SeqCst) & 1024 != 0 {
-            unannounced = Some(asked);
+        if *HAS_CORES_FOR_RELAYS {
+            memory.confirmed_bell.ring_in_relay(Bell::channel(asked));
         } else {
-            wake(asked);
+            memory.confirmed_bell.ring(Bell::channel(asked));
         }
     }
 }

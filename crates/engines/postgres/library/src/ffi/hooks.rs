@@ -12,7 +12,7 @@ use super::{interposed, keyed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, huge_pages, pulse, reloading, session, spinning, store, tap, turns};
+use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -179,11 +179,12 @@ unsafe extern "C" fn on_utility(
 }
 
 unsafe fn has_option(options: *const pg::List, name: &CStr) -> bool {
-    // SAFETY: the caller passes a list of options, each of which has a name.
+    // SAFETY: the caller passes a list of options, each of which has a name. An empty list is a null pointer.
     unsafe {
-        pg::cells(options)
-            .iter()
-            .any(|cell| CStr::from_ptr((*cell.ptr_value.cast::<pg::DefElem>()).defname) == name)
+        let cells = options
+            .as_ref()
+            .map_or(&[][..], |list| std::slice::from_raw_parts(list.elements, list.length as usize));
+        cells.iter().any(|cell| CStr::from_ptr((*cell.ptr_value.cast::<pg::DefElem>()).defname) == name)
     }
 }
 
@@ -208,12 +209,8 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
     session::before_executing();
     // SAFETY: the arguments are passed on as they came, and the query is then set up.
     unsafe {
-        reloading::before_executing(
-            pg::cells((*(*query).plannedstmt).relationOids).iter().map(|it| it.oid_value),
-        );
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
         keyed::after_start(&*query);
-        crate::ffi::trial::stage(2);
     }
 }
 
@@ -224,7 +221,6 @@ unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
             statement::after_write();
         }
         keyed::before_end(&*query);
-        crate::ffi::trial::stage(3);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
 }

@@ -1,6 +1,6 @@
 //! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
 //!
-//! - `server`, `wal`, `snapshot`, `socket`, `tables`, `memory` and `process` are safe calls into the server and the C library.
+//! - `server`, `wal`, `snapshot`, `socket`, `memory` and `process` are safe calls into the server and the C library.
 //! - `hooks`, `interposed`, `keyed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
@@ -18,19 +18,12 @@ mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
-pub mod tables;
-pub mod trial;
 pub mod wal;
 mod yielding;
 
 #[allow(warnings, clippy::all, clippy::undocumented_unsafe_blocks, unsafe_op_in_unsafe_fn)]
 mod pg {
     include!(concat!(env!("OUT_DIR"), "/bindings.rs"));
-
-    /// The items of a list. An empty one is a null pointer.
-    pub unsafe fn cells<'a>(list: *const List) -> &'a [ListCell] {
-        list.as_ref().map_or(&[], |list| std::slice::from_raw_parts(list.elements, list.length as usize))
-    }
 
     /// The item of a list of pointers, if it has exactly one.
     pub unsafe fn only_item<T>(list: *const List) -> Option<*mut T> {

@@ -3,12 +3,10 @@
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicI32;
-use std::sync::atomic::Ordering::SeqCst;
 
 use super::interposed::next;
 use super::{pg, server};
-use crate::{spinning, turns};
+use crate::spinning;
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn epoll_wait(
@@ -22,31 +20,14 @@ unsafe extern "C" fn epoll_wait(
     // SAFETY: that is the function's signature, and the arguments are the caller's. Whoever grants the lock sets the latch,
     // and so does every signal's handler. After an interruption, the server looks at the latch again.
     unsafe {
-        let latch = &raw mut (*pg::MyProc).procLatch;
-        let field = |at: *mut c_int| AtomicI32::from_ptr(at);
-        if !pg::MyProc.is_null() && server::waits_for_lock(server::process_index()) {
-            let (is_set, wants_signal) = (field(&raw mut (*latch).is_set), field(&raw mut (*latch).maybe_sleeping));
-            let is_woken = || is_set.load(SeqCst) != 0;
-            let lock = (&raw const (*pg::MyProc).waitLock).read_volatile().as_ref();
-            let awaited = lock.filter(|it| u32::from(it.tag.locktag_type) == pg::LOCKTAG_TRANSACTION).map_or(0, |it| it.tag.locktag_field1);
-            turns::note_wait(awaited);
-            let before = wants_signal.load(SeqCst);
-            if super::trial::is_on(8192) {
-                wants_signal.store(0, SeqCst);
-            }
-            spinning::until(spinning::FOR_A_LOCK, is_woken);
-            wants_signal.store(before, SeqCst);
-            let result = if is_woken() {
-                None
-            } else {
-                Some(transmute::<usize, EpollWait>(next(c"epoll_wait", &FOUND))(set, events, most, timeout))
-            };
-            let errno = *libc::__errno_location();
-            if is_woken() {
-                turns::let_oldest_go_first(awaited);
-            }
-            *libc::__errno_location() = if result.is_some() { errno } else { libc::EINTR };
-            return result.unwrap_or(-1);
+        let is_woken = || (&raw const (*pg::MyProc).procLatch.is_set).read_volatile() != 0;
+        if !pg::MyProc.is_null()
+            && server::waits_for_lock(server::process_index())
+            && !is_woken()
+            && spinning::until(spinning::FOR_A_LOCK, is_woken)
+        {
+            *libc::__errno_location() = libc::EINTR;
+            return -1;
         }
         transmute::<usize, EpollWait>(next(c"epoll_wait", &FOUND))(set, events, most, timeout)
     }

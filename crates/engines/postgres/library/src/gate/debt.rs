@@ -103,13 +103,10 @@ impl Debt {
         }
         let confirmation =
             self.freshness.before_answer((self.reveals > Reveals::Nothing).then_some(rests_on));
-        let began = crate::ffi::trial::now();
         store::wait_chosen(rests_on);
         if let Some(confirmation) = confirmation.filter(|_| !planted::is_on("no-confirmation")) {
             confirmation.wait();
         }
-        let kind = if self.commit > Lsn(0) { 7 } else { 8 + self.reveals as usize };
-        crate::ffi::trial::add(kind, crate::ffi::trial::now() - began);
         Self { commit: Lsn(0), reveals: Reveals::Nothing, ..self }
     }
 }

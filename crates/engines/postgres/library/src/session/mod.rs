@@ -67,15 +67,10 @@ pub fn take_mark(first: u8) -> bool {
 /// Bytes have come from the client, and the server has not seen them yet.
 pub fn after_receiving() {
     HAS_RECEIVED.set(true);
-    crate::ffi::trial::stage(0);
-    crate::ffi::trial::on_request();
     begin_work();
     gate::note_receiving();
-    let began = crate::ffi::trial::now();
-    visibility::wait_for_commits(if crate::ffi::trial::is_on(65536) { store::memory().chosen() } else { store::memory().proposed() });
-    crate::ffi::trial::add(6, crate::ffi::trial::now() - began);
+    visibility::wait_for_commits(store::memory().proposed());
     turns::take();
-    crate::ffi::trial::stage(1);
 }
 
 /// A primary that is about to hand over ends a session rather than let it begin a transaction. The server looks for that

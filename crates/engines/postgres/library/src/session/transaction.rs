@@ -120,13 +120,7 @@ pub fn after(end: End) {
         // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
         store::memory().recent_commits.push(server::xid(), lsn);
         // The next holder of its rows will wait for this, so the round begins before the locks are released.
-        if crate::ffi::trial::is_on(16) {
-            visibility::end_commit();
-        }
-        if !(crate::ffi::trial::is_on(8) && turns::has_one()) {
-            store::memory().want(lsn);
-        }
-        crate::ffi::trial::stage(4);
+        store::memory().want(lsn);
         turns::note_commit();
     }
     visibility::end_commit();

@@ -92,15 +92,10 @@ impl Term for WalTerm {
     }
 
     fn chosen(&self, through: Position) -> Result<(), Fault> {
-        let memory = self.0.instance.server.memory();
-        let safe = self.change(|sequencer| {
+        self.change(|sequencer| {
             sequencer.choose(through, &self.0.instance.progress);
-            if memory.trial.load(std::sync::atomic::Ordering::Relaxed) & 2048 == 0 {
-                memory.publish_chosen(sequencer.safe());
-            }
-            sequencer.safe()
+            self.0.instance.server.memory().publish_chosen(sequencer.safe());
         });
-        memory.publish_chosen(safe);
         Ok(())
     }
 
