@@ -49,7 +49,8 @@ pub fn wait_chosen(lsn: Lsn) {
     let memory = memory();
     if memory.chosen() < lsn {
         memory.want(lsn);
-        wait_until(&memory.chosen_bell, Memory::channel_of(lsn), || memory.chosen() >= lsn);
+        let (bell, channel) = memory.chosen_bells.of(lsn);
+        wait_until(bell, channel, || memory.chosen() >= lsn);
     }
 }
 

@@ -15,6 +15,7 @@ mod bell;
 mod call;
 mod inheritance;
 mod lsn;
+mod lsn_bells;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;
@@ -31,6 +32,7 @@ pub use bell::Bell;
 pub use call::{Answer, Call};
 pub use inheritance::Inheritance;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
+pub use lsn_bells::LsnBells;
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, place_for_huge_pages};
 pub use memory::{Door, Memory};
 pub use note::IdNote;
@@ -43,4 +45,4 @@ pub use turns::Turns;
 pub const STORE_ROLE: &str = "synod_store";
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 4;
+pub const PROTOCOL: u32 = 5;

@@ -2,14 +2,13 @@
 //!
 //! A run begins as a standby, and is promoted at most once. So nothing here is ever reset for another term.
 
-use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use synod_types::Epoch;
 
 use crate::lsn::SharedLsn;
-use crate::{Bell, Fencing, Lsn, PAGE_BYTES, RecentCommits, Slot, SlotSet, Turns};
+use crate::{Bell, Fencing, Lsn, LsnBells, RecentCommits, Slot, SlotSet, Turns};
 
 /// PostgreSQL never has more processes than this. Slots that are not used take no memory.
 pub(crate) const SLOTS: usize = 1 << 18;
@@ -25,8 +24,8 @@ pub struct Memory {
     chosen: SharedLsn,
     /// Where the last whole record ends that the store has given to the log.
     proposed: SharedLsn,
-    /// Rings when `chosen` moves, on the channels of the pages that it has passed.
-    pub chosen_bell: Bell,
+    /// These ring for the LSNs that `chosen` passes.
+    pub chosen_bells: LsnBells,
     /// The highest LSN that any process waits for. The tap looks for WAL only while it is short of this.
     pub wanted: SharedLsn,
     /// Wakes the tap.
@@ -152,16 +151,9 @@ impl Memory {
     /// Moves [`chosen`](Self::chosen) forward, and wakes those who wait for that.
     pub fn publish_chosen(&self, lsn: Lsn) {
         let before = self.chosen.raise(lsn);
-        let pages = (before.page_start().0..=lsn.0).step_by(PAGE_BYTES as usize).take(32);
-        let channels = pages.map(|page| Self::channel_of(Lsn(page))).reduce(|all, one| all | one);
-        if let Some(channels) = channels.filter(|_| lsn > before) {
-            self.chosen_bell.ring(channels);
+        if lsn > before {
+            self.chosen_bells.ring(before, lsn);
         }
-    }
-
-    /// The channel of [`chosen_bell`](Self::chosen_bell) that rings when `lsn` is reached.
-    pub fn channel_of(lsn: Lsn) -> NonZeroU32 {
-        Bell::channel(lsn.0 / PAGE_BYTES)
     }
 
     /// Has the tap send the WAL up to `lsn`.
@@ -181,7 +173,8 @@ impl Memory {
     /// Says that nothing more will be chosen or confirmed. Any process that waits for that must exit without a word.
     pub fn end(&self) {
         self.is_over.store(1, SeqCst);
-        for bell in [&self.chosen_bell, &self.tap_bell, &self.asked_bell, &self.confirmed_bell] {
+        self.chosen_bells.ring_all();
+        for bell in [&self.tap_bell, &self.asked_bell, &self.confirmed_bell] {
             bell.ring(Bell::ALL);
         }
     }

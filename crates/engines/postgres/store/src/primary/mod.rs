@@ -92,10 +92,12 @@ impl Term for WalTerm {
     }
 
     fn chosen(&self, through: Position) -> Result<(), Fault> {
-        self.change(|sequencer| {
+        let safe = self.change(|sequencer| {
             sequencer.choose(through, &self.0.instance.progress);
-            self.0.instance.server.memory().publish_chosen(sequencer.safe());
+            sequencer.safe()
         });
+        // Waking the sessions takes long, and the intake must not wait for the lock meanwhile.
+        self.0.instance.server.memory().publish_chosen(safe);
         Ok(())
     }
 
