@@ -51,6 +51,11 @@ pub fn take() {
     }
 }
 
+/// Whether the running request was given a turn. Its transaction has then not waited for its client.
+pub fn has_one() -> bool {
+    HAS_TURN.get()
+}
+
 /// Gives back any turn that the session has.
 pub fn give_back() {
     if HAS_TURN.take() {

@@ -116,14 +116,18 @@ pub fn after(end: End) {
     }
     // The server does not say where the records of a prepared transaction end, so a later LSN stands in.
     let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
-    if let (Some(lsn), End::Committed) = (written, end) {
+    let committed = written.filter(|_| end == End::Committed);
+    if let Some(lsn) = committed {
         // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
         store::memory().recent_commits.push(server::xid(), lsn);
-        // The next holder of its rows will wait for this, so the round begins before the locks are released.
-        store::memory().want(lsn);
         turns::note_commit();
     }
     visibility::end_commit();
+    // Where transactions take many requests, the next holder of these rows will wait for this commit, so its round begins before
+    // the locks are released. Otherwise the gate begins it, since the tap that is woken here may take the core.
+    if let Some(lsn) = committed.filter(|_| !turns::has_one()) {
+        store::memory().want(lsn);
+    }
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));
     id::after_commit(LAST_COMMIT.get(), spends_id);
 }
