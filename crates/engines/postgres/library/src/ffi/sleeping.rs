@@ -3,6 +3,8 @@
 use std::ffi::c_int;
 use std::mem::transmute;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::interposed::next;
 use super::{pg, server};
@@ -17,20 +19,33 @@ unsafe extern "C" fn epoll_wait(
 ) -> c_int {
     type EpollWait = unsafe extern "C" fn(c_int, *mut libc::epoll_event, c_int, c_int) -> c_int;
     static FOUND: OnceLock<usize> = OnceLock::new();
-    // SAFETY: that is the function's signature, and the arguments are the caller's. Whoever grants the lock sets the latch,
-    // and so does every signal's handler. After an interruption, the server looks at the latch again.
+    // SAFETY: that is the function's signature, and the arguments are the caller's. After an interruption, the server looks at
+    // its latch again.
     unsafe {
-        let is_woken = || (&raw const (*pg::MyProc).procLatch.is_set).read_volatile() != 0;
-        if !pg::MyProc.is_null()
-            && server::waits_for_lock(server::process_index())
-            && !is_woken()
-            && spinning::until(spinning::FOR_A_LOCK, is_woken)
-        {
+        if !pg::MyProc.is_null() && server::waits_for_lock(server::process_index()) && spin_for_latch() {
             *libc::__errno_location() = libc::EINTR;
             return -1;
         }
         transmute::<usize, EpollWait>(next(c"epoll_wait", &FOUND))(set, events, most, timeout)
     }
+}
+
+/// Returns whether the process's latch is set. Whoever grants a lock sets that, and so does every signal's handler.
+fn spin_for_latch() -> bool {
+    // SAFETY: the caller has seen that the process has a latch, of which both fields are integers that other processes use.
+    let [is_set, wants_signal] = unsafe {
+        let latch = &raw mut (*pg::MyProc).procLatch;
+        [&raw mut (*latch).is_set, &raw mut (*latch).maybe_sleeping].map(|field| AtomicI32::from_ptr(field))
+    };
+    // The releaser would signal each waiter, and none of them could go on until it had signalled the last. It sets the latch
+    // before it reads this, so a signal is left out only if the latch is found set below.
+    if wants_signal.swap(0, SeqCst) == 0 {
+        // This wait is not for the latch.
+        return false;
+    }
+    spinning::until(spinning::FOR_A_LOCK, || is_set.load(SeqCst) != 0);
+    wants_signal.store(1, SeqCst);
+    is_set.load(SeqCst) != 0
 }
 
 #[unsafe(no_mangle)]
