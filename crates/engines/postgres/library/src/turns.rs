@@ -5,18 +5,16 @@
 //! A turn that lasts is taken away and its request runs on, so slow or blocked requests keep nobody out.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
+
+use synod_postgres_shared::Keeper;
 
 use crate::ffi::{memory, server};
 use crate::{session, store};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const LOOK_WHILE_IDLE_EVERY: Duration = Duration::from_millis(50);
-/// A turn that waits for a lock is kept for so many looks, provided that others end meanwhile. Taking it away sooner would add
-/// to the very crowd that the turns are there to prevent.
-const MOST_LOOKS: u32 = 100;
 /// After so many turns of others, little of a session's own memory is left in the processor's caches.
 const TURNS_UNTIL_COLD: u64 = 256;
 /// A request would use too little of a larger heap to pay for loading all of it.
@@ -59,35 +57,18 @@ pub fn has_one() -> bool {
 /// Gives back any turn that the session has.
 pub fn give_back() {
     if HAS_TURN.take() {
-        store::memory().turns.end(server::process_index(), server::turn_count());
+        store::memory().turns.give_back(server::process_index(), server::turn_count());
     }
 }
 
 /// Starts the thread that takes lasting turns away. The server's signals must be blocked.
 pub fn start_keeper() {
-    let (memory, count) = (store::memory(), server::turn_count());
-    let (turns, mut ended, mut looks) = (&memory.turns, 0, HashMap::<u64, u32>::new());
+    let (memory, count, mut keeper) = (store::memory(), server::turn_count(), Keeper::default());
+    let waits = |index| server::waits_for_lock(index) || server::waits_for_lightweight_lock(index);
     std::thread::spawn(move || {
         loop {
-            let do_others_end = turns.ended.load(SeqCst) > ended;
-            let earlier = std::mem::take(&mut looks);
-            let mut may_end_one = !do_others_end;
-            for index in turns.holders.iter() {
-                let ticket = memory.slots()[index].ticket.load(SeqCst);
-                let age = earlier.get(&ticket).copied().unwrap_or(0);
-                looks.insert(ticket, age + 1);
-                if age >= MOST_LOOKS
-                    || (age > 0 && (!server::waits_for_lock(index) || std::mem::take(&mut may_end_one)))
-                {
-                    turns.end(index, count);
-                }
-            }
-            ended = turns.ended.load(SeqCst);
-            std::thread::sleep(if do_others_end || turns.drawn.load(SeqCst) > ended {
-                LOOK_EVERY
-            } else {
-                LOOK_WHILE_IDLE_EVERY
-            });
+            let are_in_use = keeper.look(memory, count, waits);
+            std::thread::sleep(if are_in_use { LOOK_EVERY } else { LOOK_WHILE_IDLE_EVERY });
         }
     });
 }

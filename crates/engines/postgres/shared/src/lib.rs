@@ -14,6 +14,7 @@
 mod bell;
 mod call;
 mod inheritance;
+mod keeper;
 mod lsn;
 mod lsn_bells;
 #[allow(unsafe_code)]
@@ -31,6 +32,7 @@ pub mod written;
 pub use bell::Bell;
 pub use call::{Answer, Call};
 pub use inheritance::Inheritance;
+pub use keeper::Keeper;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
 pub use lsn_bells::LsnBells;
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, place_for_huge_pages};

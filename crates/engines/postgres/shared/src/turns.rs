@@ -15,6 +15,8 @@ pub struct Turns {
     pub drawn: AtomicU64,
     /// How many turns have ended.
     pub ended: AtomicU64,
+    /// How many requests have ended whose turns had been taken away.
+    pub(crate) ended_late: AtomicU64,
     /// How many processes spin instead of sleeping, with a turn or without.
     pub spinners: AtomicU32,
     /// The sessions that have a turn.
@@ -28,14 +30,23 @@ impl Turns {
         (&self.bells[(ticket % BELLS) as usize], Bell::channel(ticket / BELLS))
     }
 
-    /// Ends the turn of the session in slot `index`, if it still has one of the `count` turns.
-    pub fn end(&self, index: usize, count: u64) {
-        if self.holders.remove(index) {
+    /// Ends the request of the session in slot `index`, which was given one of the `count` turns.
+    pub fn give_back(&self, index: usize, count: u64) {
+        if !self.end(index, count) {
+            self.ended_late.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// Ends its turn, and returns whether it still had one.
+    pub(crate) fn end(&self, index: usize, count: u64) -> bool {
+        let had_one = self.holders.remove(index);
+        if had_one {
             let next = self.ended.fetch_add(1, SeqCst) + count;
             if next < self.drawn.load(SeqCst) {
                 let (bell, channel) = self.bell_of(next);
                 bell.ring(channel);
             }
         }
+        had_one
     }
 }

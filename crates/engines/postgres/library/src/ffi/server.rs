@@ -198,6 +198,14 @@ pub fn ask_postmaster() -> bool {
     }
 }
 
+/// Whether it sleeps for a lightweight lock, as on a page or on the table of locks.
+pub fn waits_for_lightweight_lock(index: usize) -> bool {
+    // SAFETY: the entry exists for as long as the server does, and the field is one byte in every version.
+    unsafe {
+        (&raw const (*(*pg::ProcGlobal).allProcs.add(index)).lwWaiting).cast::<u8>().read_volatile() != 0
+    }
+}
+
 /// Has [`crate::session::leave`] called when this process exits.
 pub fn call_at_exit() {
     // SAFETY: the callback takes no argument.
