@@ -15,7 +15,7 @@ use synod_postgres_shared::{Door, Inheritance, Lsn};
 use synod_runtime::Fault;
 use tokio::sync::SetOnce;
 
-use crate::damage::Census;
+use crate::damage::{Census, Checksums};
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
@@ -44,6 +44,8 @@ pub struct Instance {
     pub sockets: Sockets,
     /// The number that all copies of the database share.
     pub system: u64,
+    /// How its pages are checked, unless they have no checksums.
+    pub checksums: Option<Checksums>,
     /// The bytes that are to stay free on its disk.
     pub disk_reserve: u64,
     pub progress: Progress,
@@ -106,6 +108,7 @@ impl Instance {
             server: Arc::new(server),
             sockets,
             system: control.system,
+            checksums: control.checksums,
             progress: Progress::new(dir.into(), saved),
             feed: Feed::new(backlog),
             census: Mutex::new(Some(census)),

@@ -14,7 +14,6 @@ use super::checksum::{self, Checksums};
 use crate::Error;
 use crate::folder::open_folder::{OpenFolder, unless_missing};
 use crate::instance::Instance;
-use crate::server::tools;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A read can meet half of a write. So a page is damaged only if it fails so many looks in a row.
@@ -28,9 +27,7 @@ pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result
     while !(instance.has_whole_pages() && instance.admits_sessions()) {
         pause(pace)?;
     }
-    let data = &instance.server.data;
-    let checksums = tools::control_data(&instance.programs, data).map_err(io::Error::other)?.checksums;
-    let result = Pass { data, checksums, pace }.read_folder("");
+    let result = Pass { data: &instance.server.data, checksums: instance.checksums, pace }.read_folder("");
     if let Err(Error::Damaged(why)) = &result {
         instance.fail(Error::Damaged(why.clone()).into());
     }
