@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tempfile::TempDir;
 
-use super::support::{Session, read_everywhere};
+use super::support::{MANY_SUBTRANSACTIONS, Session, read_everywhere};
 use crate::support::{BINARY, Cluster, DATABASE, Home, PASSWORD, USER, eventually, run, wait_until};
 
 /// A stock server without checksums, on its second timeline. It is stopped when this is dropped.
@@ -65,10 +65,13 @@ async fn a_running_server_is_adopted_with_every_row_that_it_has_acknowledged() {
     let url = format!("postgresql://postgres@{address}/postgres");
     adopt("/nonexistent", DATABASE).await.fails(1, "takes a running primary");
     adopt(&url, "other").await.fails(1, "no such database");
-    adopt(&url, DATABASE).await.ok();
-
     let open = async || Session::open_as(address, "postgres", "secret").await.unwrap();
     let (writer, watcher) = (open().await, open().await);
+    watcher.run("CREATE TABLE t (id int)").await;
+    watcher.run(MANY_SUBTRANSACTIONS).await;
+    adopt(&url, DATABASE).await.ok();
+    watcher.run("ROLLBACK; DROP TABLE t").await;
+
     writer.run("CREATE TABLE t (id int PRIMARY KEY); GRANT ALL ON t TO PUBLIC").await;
     let writing = tokio::spawn(async move {
         let mut acknowledged = 0;

@@ -18,6 +18,11 @@ use crate::support::{Cluster, DATABASE, PASSWORD, Setup, USER, eventually, store
 /// Lets a test freeze the primary's store for a moment without a failover, even on a busy machine.
 pub const LONG_LEASE: &str = "lease=3s";
 
+/// Leaves a transaction open that has written to `t` in more subtransactions than a checkpoint can list. A standby that starts
+/// from that checkpoint admits no session until it has replayed a later list.
+pub const MANY_SUBTRANSACTIONS: &str = "BEGIN; DO $$ BEGIN FOR id IN 1..100 LOOP
+    BEGIN INSERT INTO t VALUES (-id); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$";
+
 /// Three members, with few connections so that they start quickly.
 pub fn setup() -> Setup {
     Cluster::of(3).options(&["--engine", "postgres"]).set("store.max_connections=60")

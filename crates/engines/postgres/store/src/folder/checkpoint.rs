@@ -17,6 +17,7 @@ use crate::instance::Instance;
 use crate::server::tools;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+pub const NO_END: &str = "the base backup does not say where it ends";
 const MANIFEST: &str = "backup_manifest";
 
 /// Makes the new folder `dir`, and returns the position from which the log must go on.
@@ -38,14 +39,13 @@ pub fn make(instance: &Instance, dir: &Path) -> Result<Position, Error> {
 /// Runs `base_backup`, which says how far the backup's own WAL goes. Returns that, and the first saved state beyond it.
 pub fn around_base_backup(
     instance: &Instance,
-    base_backup: impl FnOnce() -> Result<Option<Lsn>, Error>,
+    base_backup: impl FnOnce() -> Result<Lsn, Error>,
 ) -> Result<(Lsn, Saved), Error> {
     let mark = instance.progress.last_whole();
     // A standby's backup ends where it has replayed to only if it finds no new checkpoint record to make a restart point
     // of. Otherwise it ends after that record. This uses up the records before the mark.
     instance.server.checkpoint()?;
     let end = scrub::judged(instance, base_backup)?;
-    let end = end.ok_or_else(|| Error::Refused("the base backup does not say where it ends".into()))?;
     // The copy has no census, and so could never tell that a file was short.
     instance.check_files()?;
     if end < mark.lsn {
@@ -69,9 +69,10 @@ fn saved_beyond(instance: &Instance, lsn: Lsn) -> Result<Saved, Error> {
 }
 
 /// How far the backup's own WAL goes.
-fn end_of(copy: &OpenFolder) -> Result<Option<Lsn>, Error> {
+pub fn end_of(copy: &OpenFolder) -> Result<Lsn, Error> {
     let manifest: serde_json::Value =
         serde_json::from_str(&copy.read(MANIFEST)?.unwrap_or_default()).unwrap_or_default();
     let ranges = manifest["WAL-Ranges"].as_array().into_iter().flatten();
-    Ok(ranges.filter_map(|range| range["End-LSN"].as_str()?.parse().ok()).max())
+    let ends = ranges.filter_map(|range| range["End-LSN"].as_str()?.parse().ok());
+    ends.max().ok_or_else(|| Error::Refused(NO_END.into()))
 }

@@ -37,7 +37,7 @@ pub fn send(instance: &Instance, sink: &mut dyn Write) -> Result<(), Error> {
             sink.write_all(bytes)
         })?;
         let end = messages.lines().find_map(|line| line.split_once(END_LABEL)?.1.trim().parse().ok());
-        Ok(end)
+        end.ok_or_else(|| Error::Refused(checkpoint::NO_END.into()))
     })?;
     let mut rest = Builder::new(sink);
     let mut add = |path: &str, content: &[u8]| {

@@ -13,12 +13,12 @@ use synod_config::Config;
 use synod_postgres_shared::{Door, Lsn, STORE_ROLE};
 use synod_types::{MemberId, Tip};
 
-use super::standby::{LOOK_EVERY, Standby};
+use super::standby::{LOOK_EVERY, STUCK_AFTER, Standby};
 use crate::folder::founding::{Role, functions_sql};
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
-use crate::folder::{DATA, major_version, sealed};
+use crate::folder::{DATA, checkpoint, major_version, sealed};
 use crate::instance::Instance;
 use crate::progress::Mark;
 use crate::server::{tools, trial};
@@ -70,7 +70,7 @@ impl Origin {
         }
         // Checksums can be turned on only in files that a server has closed in good order.
         let standby = Standby::start(programs, dir, &without_tls(config), &|_| {})?;
-        standby.wait_for(Lsn(0))?;
+        standby.wait_for_replay(checkpoint::end_of(&data)?)?;
         standby.shut_down();
         if self.ask(programs, "SHOW data_checksums")? == "off" {
             tools::checksums(programs, &data, "--enable")?;
@@ -147,10 +147,10 @@ pub fn follow_origin(dir: &Path, config: &Config) -> Result<(), Error> {
     tracing::info!("following {} until it is restarted with a standby.signal file", origin.url);
     let on_our_timeline = format!("{}|", saved.mark.timeline);
     saved.mark.lsn = loop {
-        standby.wait_for(Lsn(0))?;
+        standby.wait_for_sessions(STUCK_AFTER)?;
         let answer = origin.ask(programs, LAST_LSN).unwrap_or_default();
         let last = answer.strip_prefix(&on_our_timeline).and_then(|lsn| lsn.parse().ok());
-        standby.wait_for(last.unwrap_or(Lsn(0)))?;
+        standby.wait_for_replay(last.unwrap_or(Lsn(0)))?;
         // The next start replays from here, while writes wait.
         standby.server.checkpoint()?;
         match last {

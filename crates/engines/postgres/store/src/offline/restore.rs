@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use synod_config::Config;
@@ -19,6 +20,9 @@ use crate::instance::Instance;
 use crate::pages::Pages;
 use crate::server::tools;
 use crate::{Error, Postgres, Programs};
+
+/// A standby that has replayed all that it has admits sessions at once, or never. The rows then go without their sums.
+const WAIT_FOR_SESSIONS: Duration = Duration::from_secs(10);
 
 /// Applies `batches` to the rows in `dir`, checks all their pages, and returns the tip that they have reached. The rows are
 /// then ready for [`found`](crate::found).
@@ -80,8 +84,11 @@ fn read_out(
     let end = PgWal::of(&data)?
         .keep_chosen(&Saved::load(dir)?, tools::control_data(&programs, &data)?.checkpoint)?;
     let standby = Standby::start(&programs, dir, config, &|_| {})?;
-    standby.wait_for(end)?;
-    let summing = moment.answer(config, async || Ok(Some(Pages::at_rest(standby.server.clone()))));
+    standby.wait_for_replay(end)?;
+    let summing = moment.answer(config, async || {
+        standby.wait_for_sessions(WAIT_FOR_SESSIONS).map_err(std::io::Error::other)?;
+        Ok(Some(Pages::at_rest(standby.server.clone())))
+    });
     summing.now_or_never().expect("it waits only for the snapshot");
     standby.shut_down();
     Ok((programs, end))

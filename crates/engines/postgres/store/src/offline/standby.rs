@@ -18,7 +18,7 @@ use crate::{Error, Programs};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Syncing a large data directory, or replaying the copy of a database, can take minutes.
-const STUCK_AFTER: Duration = Duration::from_secs(30 * 60);
+pub const STUCK_AFTER: Duration = Duration::from_secs(30 * 60);
 
 /// It is stopped when this is dropped. All its methods block.
 pub struct Standby {
@@ -49,26 +49,38 @@ impl Standby {
         Ok(Self { server, exit, _tap })
     }
 
-    /// Waits until it admits sessions, and shows everything up to `lsn`. Fails if it exits, or if its replay is stuck.
-    pub fn wait_for(&self, lsn: Lsn) -> Result<(), Error> {
-        let question = format!("SELECT pg_last_wal_replay_lsn() >= '{lsn}'");
-        let ask = || Ok::<bool, Error>(self.server.any_session()?.query_one(&question, &[])?.get(0));
+    /// Waits until it has replayed everything up to `lsn`. Fails if it exits, or if its replay is stuck.
+    pub fn wait_for_replay(&self, lsn: Lsn) -> Result<(), Error> {
+        let lacks_wal = || format!("it needs the WAL up to {lsn}");
+        self.wait_until(STUCK_AFTER, || (self.replayed() >= lsn).then_some(()).ok_or_else(lacks_wal))
+    }
+
+    /// Waits until it admits sessions. Fails if it exits, or if its replay stands still for `patience`.
+    ///
+    /// Only more WAL may help. An open transaction can have locked a catalog, or have too many subtransactions to be listed.
+    pub fn wait_for_sessions(&self, patience: Duration) -> Result<(), Error> {
+        let refused = |error| format!("it admits no session: {error}");
+        self.wait_until(patience, || self.server.any_session().map(drop).map_err(refused))
+    }
+
+    fn wait_until(&self, patience: Duration, check: impl Fn() -> Result<(), String>) -> Result<(), Error> {
         let (mut reached, mut since) = (Lsn(0), Instant::now());
-        while !ask().unwrap_or(false) {
+        while let Err(why) = check() {
             if let Some(fault) = self.exit.get() {
                 return Err(Error::Refused(fault.to_string()));
             }
-            let replayed = self.server.memory().replayed.get();
-            if replayed != reached {
-                (reached, since) = (replayed, Instant::now());
-            } else if since.elapsed() > STUCK_AFTER {
-                let why =
-                    ask().map_or_else(|error| error.to_string(), |_| format!("it needs the WAL up to {lsn}"));
+            if self.replayed() != reached {
+                (reached, since) = (self.replayed(), Instant::now());
+            } else if since.elapsed() > patience {
                 return Err(Error::Refused(format!("PostgreSQL's recovery is stuck at {reached}: {why}")));
             }
             std::thread::sleep(LOOK_EVERY);
         }
         Ok(())
+    }
+
+    fn replayed(&self) -> Lsn {
+        self.server.memory().replayed.get()
     }
 
     /// Has it write out its pages and note how far it has got, and then stop.
