@@ -21,6 +21,7 @@ use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
 use crate::folder::{DATA, major_version};
 use crate::offline::adoption;
+use crate::pages::Kept;
 use crate::progress::Progress;
 use crate::replica::{self, Backlog, Feed};
 use crate::server::{Lock, RunFolder, Server, tools, trial};
@@ -49,6 +50,8 @@ pub struct Instance {
     /// The bytes that are to stay free on its disk.
     pub disk_reserve: u64,
     pub progress: Progress,
+    /// The sessions that read rows for comparisons.
+    pub(crate) comparing: Arc<Kept>,
     pub feed: Feed,
     /// It is taken away as the folder is let go of.
     census: Mutex<Option<Census>>,
@@ -110,6 +113,7 @@ impl Instance {
             system: control.system,
             checksums: control.checksums,
             progress: Progress::new(dir.into(), saved),
+            comparing: Arc::default(),
             feed: Feed::new(backlog),
             census: Mutex::new(Some(census)),
             disk_reserve: config.store.disk_reserve,

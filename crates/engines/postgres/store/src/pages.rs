@@ -8,7 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use postgres::Client;
+use postgres::types::Type;
+use postgres::{Client, Row};
 use synod_postgres_shared::PAGE_BYTES;
 use synod_runtime::{Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
 use synod_types::codec;
@@ -27,7 +28,7 @@ const TRIES: usize = 10;
 
 /// The last keeps a table's owner from swapping in a view, whose functions would run as the store.
 const SETTINGS: &str =
-    "SET enable_seqscan = off; SET enable_bitmapscan = off; SET idle_session_timeout = '2s';
+    "SET enable_seqscan = off; SET enable_bitmapscan = off; SET idle_session_timeout = '30s';
     SET restrict_nonsystem_relation_kind = 'view, foreign-table'";
 
 const NEXT_DATABASE: &str = "SELECT oid, datname::text FROM pg_database WHERE oid >= $1 AND datallowconn AND datconnlimit <> -2 ORDER BY 1 LIMIT 1";
@@ -38,8 +39,8 @@ const NEXT_TABLE: &str = r#"SELECT oid, oid::regclass::text, pg_relation_size(oi
         ',' ORDER BY attnum)
      FROM pg_attribute
      WHERE attrelid = c.oid AND (attnum > 0 OR attname IN ('ctid', 'xmin')) AND NOT attisdropped AND attgenerated <> 'v')
-    FROM pg_class c WHERE oid >= $1 AND relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND pg_relation_size(oid) > 0
-    ORDER BY 1 LIMIT 1"#;
+    FROM pg_class c WHERE oid <= $1 AND relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND pg_relation_size(oid) > 0
+    ORDER BY 1 DESC LIMIT 1"#;
 
 /// To the runtime, all pages are the rows of one table.
 #[derive(Clone)]
@@ -50,11 +51,24 @@ pub struct Pages {
     kept: Arc<Kept>,
 }
 
-/// The last session, and the OID of its database.
+/// Idle sessions, each with the OID of its database. They outlast a snapshot, since a login costs far more than a range.
+/// There is one for each comparison that has run at the same time.
 #[derive(Default)]
-struct Kept(Mutex<Option<(u32, Client)>>);
+pub(crate) struct Kept(Mutex<Vec<(u32, Client)>>);
 
-/// The OIDs of a database and a table, and the number of a page. In this order they count up as one number.
+impl Kept {
+    /// One in `database`, or else any.
+    fn take(&self, database: u32) -> Option<(u32, Client)> {
+        let mut sessions = self.0.lock();
+        sessions.sort_by_key(|(oid, _)| *oid == database);
+        sessions.pop()
+    }
+}
+
+/// The OID of a database, the complement of a table's OID, and the number of a page. In this order they count up as one number.
+///
+/// So the newest table comes first, and a pass does not chase those that are made meanwhile. They come from the WAL alone.
+/// A new database can be a copy of the member's own files, so the pass does go on to that.
 #[derive(Clone, Copy)]
 struct Place(u32, u32, u32);
 
@@ -71,7 +85,8 @@ impl Place {
 
 impl Pages {
     pub(crate) fn of_member(instance: Arc<Instance>) -> Self {
-        Self { member: Some((instance.clone(), Handle::current())), ..Self::at_rest(instance.server.clone()) }
+        let (server, kept) = (instance.server.clone(), instance.comparing.clone());
+        Self { server, kept, member: Some((instance, Handle::current())) }
     }
 
     pub(crate) fn at_rest(server: Arc<Server>) -> Self {
@@ -80,12 +95,11 @@ impl Pages {
 
     /// Reads the first range at or after `place`.
     fn read(&self, mut place: Place) -> Result<RangeDigest, Error> {
-        let mut kept = self.kept.0.lock();
-        let (mut current, mut session) = match kept.take() {
+        let (mut current, mut session) = match self.kept.take(place.0) {
             Some(kept) => kept,
             None => (0, self.server.any_session()?),
         };
-        while let Some(database) = session.query_opt(NEXT_DATABASE, &[&place.0])? {
+        while let Some(database) = find(&mut session, NEXT_DATABASE, place.0)? {
             let (oid, database): (u32, String) = (database.get(0), database.get(1));
             if oid != place.0 {
                 place = Place(oid, 0, 0);
@@ -93,13 +107,9 @@ impl Pages {
             if std::mem::replace(&mut current, oid) != oid {
                 session = self.server.session(&database)?;
                 session.batch_execute(SETTINGS)?;
-                // On a primary, a commit can be chosen a moment before it shows.
-                if self.server.memory().epoch().is_some() {
-                    session.batch_execute("SELECT synod_wait(0, 0)")?;
-                }
             }
             if let Some(digest) = read_table(&mut session, &database, place)? {
-                *kept = Some((current, session));
+                self.kept.0.lock().push((current, session));
                 return Ok(digest);
             }
             let Some(next) = oid.checked_add(1) else { break };
@@ -109,11 +119,16 @@ impl Pages {
     }
 }
 
+/// The statement is not prepared first, since on a primary each answer waits for a round of the log.
+fn find(session: &mut Client, sql: &str, oid: u32) -> Result<Option<Row>, Error> {
+    Ok(session.query_typed(sql, &[(&oid, Type::OID)])?.pop())
+}
+
 fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Option<RangeDigest>, Error> {
-    let Some(table) = session.query_opt(NEXT_TABLE, &[&from.1])? else { return Ok(None) };
+    let Some(table) = find(session, NEXT_TABLE, !from.1)? else { return Ok(None) };
     let (oid, name, bytes, values): (u32, &str, i64, &str) =
         (table.get(0), table.get(1), table.try_get(2)?, table.try_get(3)?);
-    let first = if oid == from.1 { from.2 } else { 0 };
+    let first = if !oid == from.1 { from.2 } else { 0 };
     let (last, left) = (first | (RANGE_PAGES - 1), (bytes as u64 / PAGE_BYTES).saturating_sub(first.into()));
     let pages = String::from_iter((first..=last).step_by(STATEMENT_PAGES as usize).map(|from| {
         let to = last.min(from.saturating_add(STATEMENT_PAGES - 1));
@@ -123,13 +138,13 @@ fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Optio
         )
     }));
     let parts = Vec::from_iter(numbers(session, &pages)?.into_iter().map(|[page, rows, hash]| {
-        let key = Place(from.0, oid, page as u32).key();
+        let key = Place(from.0, !oid, page as u32).key();
         Part { key, name: format!("{database}.{name}, page {page}"), rows, hash }
     }));
     Ok(Some(RangeDigest {
         rows: parts.iter().map(|part| part.rows).sum(),
         hash: xxh3_64(&codec::encode(&parts)),
-        last: Some(Place(from.0, oid, if left > RANGE_PAGES.into() { last } else { u32::MAX }).key()),
+        last: Some(Place(from.0, !oid, if left > RANGE_PAGES.into() { last } else { u32::MAX }).key()),
         bytes: left.min(RANGE_PAGES.into()) * PAGE_BYTES,
         parts: Some(parts),
     }))
@@ -170,10 +185,9 @@ impl Snapshot for Pages {
 }
 
 impl Drop for Kept {
-    /// Closing a session blocks, and the runtime drops a snapshot on a thread that must not.
+    /// Closing a session blocks, and this can be dropped on a thread that must not.
     fn drop(&mut self) {
-        if let (Some(session), Ok(tasks)) = (self.0.get_mut().take(), Handle::try_current()) {
-            tasks.spawn_blocking(move || drop(session));
-        }
+        let sessions = std::mem::take(self.0.get_mut());
+        std::thread::spawn(move || drop(sessions));
     }
 }
