@@ -23,6 +23,7 @@ first checkpoint since the start, such a backup therefore only fails, as it does
 PostgreSQL 18 can read through `io_uring`, which the library cannot see, so that setting is refused.
 
 **What is left.** A page that is blanked before it has been counted, and an old version of a page, are still found only by the comparison.
+An old version has a valid checksum, so only a record of each page's last LSN could expose it, at the price given above. `a_page_whose_last_write_the_disk_has_lost_is_never_served` is expected to fail.
 
 The test is in `postgres::damage`. It also reads the holes of a hash index, which must raise no alarm.
 

@@ -6,4 +6,5 @@
 
 **The fix.** The buffer has no destructor. We could have checked for a destroyed buffer at each use, but the process is about to end, so freeing it gained nothing.
 
-**How it was checked.** We sent a session SIGTERM, held it at `_exit` with a debugger, and sent SIGQUIT. Without the fix it aborted with that panic, and with it it exited with code 2. No automatic test covers this.
+**How it was checked.** We sent a session SIGTERM, held it at `_exit` with a debugger, and sent SIGQUIT. Without the fix it aborted with that panic, and with it it exited with code 2.
+`postgres::exits` now loads a library whose exit handler raises SIGQUIT, which needs no debugger.

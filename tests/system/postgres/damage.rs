@@ -275,3 +275,23 @@ async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_wh
     cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
     assert_eq!(Session::on(&cluster, member).await.run(ROWS).await, ALL_ROWS);
 }
+
+/// A known issue: an old version of a page has a valid checksum.
+#[tokio::test]
+#[should_panic(expected = "the old page is served")]
+async fn a_page_whose_last_write_the_disk_has_lost_is_never_served() {
+    let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;
+    let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let file = data_directory(&cluster, member).join(file);
+    let before = std::fs::read(&file).unwrap();
+    for sql in ["DELETE FROM t WHERE id = 1", "VACUUM FREEZE t"] {
+        Session::on_primary(&cluster).await.run(sql).await;
+    }
+    checkpoint_everywhere(&cluster).await;
+
+    cluster.stop(store(member)).await;
+    overwrite(&file, 0, &before[..8192]);
+    cluster.restart(store(member)).await;
+    let answer = Session::on(&cluster, member).await.try_run("SELECT min(id) FROM t").await;
+    assert_ne!(answer, Ok(vec!["1".into()]), "the old page is served");
+}

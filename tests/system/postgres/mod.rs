@@ -2,9 +2,11 @@
 
 mod adoption;
 mod backups;
+mod comparison;
 mod damage;
 mod databases;
 mod escapes;
+mod exits;
 mod failover;
 mod forks;
 mod full_disk;
