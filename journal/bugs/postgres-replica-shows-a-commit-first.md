@@ -34,4 +34,5 @@ But each store hears that from its own log node, and the primary's can be the la
 **The cost** was not measured. A request reads one more word, and a batch writes two. A commit that flushes before it shows itself, as a `DROP` or a two-phase commit does, now holds up new requests
 for its round of the log as well as for its flush.
 
-`the_primary_is_never_behind_a_replica_that_has_heard_first_what_is_chosen` freezes the primary's store between giving a commit to the log and hearing of it. It failed without the fix.
+`the_primary_is_never_behind_a_replica_that_has_heard_first_what_is_chosen` freezes the primary's store between giving a commit to the log and hearing of it. Without the fix the replica
+counted 1 row at position 13, and the primary then 0 rows at position 12. So rows could be stale, and not only positions.
