@@ -86,7 +86,7 @@ lint: ## Check the format and the links, and run clippy, ruff, mypy and shellche
 	@scripts/packages build lint postgres
 	scripts/lint-scripts
 	scripts/check-links *.md crates/README.md $$(find docs -name '*.md')
-	python3 -m doctest bench/search.py
+	python3 -m doctest bench/search.py bench/report.py
 	bench/run --check
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings

@@ -6,14 +6,21 @@ from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 
-from systems import SYSTEMS, Synod
+from shell import ROOT
+from systems import SYSTEMS, OtherBuild, Synod
 from work import P99_LIMIT_MS, PAYMENTS, POOL
 
 BEGIN, END = "<!-- bench/run writes from here -->", "<!-- to here -->"
-PAGE, PLOT = "benchmarks.md", "benchmarks.png"
+README, PAGE, PLOT = ROOT / "README.md", ROOT / "docs/reference/benchmarks.md", ROOT / "docs/reference/benchmarks.png"
 # A commit's hash may happen to read as a number.
 NOT_NUMBERS = {"commit"}
-SPREAD = ["Worst", "Median", "Best", "Connections"]
+SHAPES = {row: work.title for row, work in PAYMENTS.items()} | {"oltp": "sysbench's `oltp_read_write`"}
+# Each engine, and the systems that it is compared with.
+FAMILIES = {
+    "synod-mariadb": ["other-mariadb", "galera", "semisync", "semisync-synced", "group", "mariadb"],
+    "synod-postgres": ["postgres"],
+    "synod": ["other"],
+}
 
 
 def to_line(result: Mapping[str, object]) -> str:
@@ -36,15 +43,26 @@ def read(file):
     return [from_line(line) for line in file.read_text().splitlines() if line.strip() and not line.startswith("#")]
 
 
-def by_system(results, row):
-    """Every run of a row counts, and one that failed counts as a rate of 0. Each build of Synod is a system."""
+def by_system(results, row, systems=SYSTEMS):
+    """Every run of a row counts, and one that failed counts as a rate of 0. No two systems or builds are merged.
+
+    >>> runs = [{"system": name, "row": "main", "commit": "5b3795b"} for name in ("other-mariadb", "synod-mariadb")]
+    >>> list(by_system(runs, "main"))
+    ['Synod on MariaDB, 5b3795b', 'Earlier Synod on MariaDB, 5b3795b']
+    """
     groups = defaultdict(list)
-    for result in sorted(results, key=lambda result: list(SYSTEMS).index(result["system"])):
-        if result["row"] == row:
-            kind = SYSTEMS[result["system"]]
-            title = f"{kind.title}, {result['commit']}" if issubclass(kind, Synod) else kind.title
-            groups[title].append({"rate": 0} | result)
+    for system in systems:
+        for result in results:
+            if (result["system"], result["row"]) == (system, row):
+                groups[title_of(result)].append({"rate": 0} | result)
     return groups
+
+
+def title_of(result):
+    kind = SYSTEMS[result["system"]]
+    if not issubclass(kind, Synod):
+        return kind.title
+    return f"{'Earlier ' * issubclass(kind, OtherBuild)}{kind.title}, {result['commit']}"
 
 
 def median_run(runs, figure):
@@ -72,34 +90,54 @@ def searches(groups):
     return {title: runs for title, runs in kept.items() if runs} if distinct(groups.values(), "seconds") else {}
 
 
-def payment_tables(groups):
-    def limited(title, runs):
-        rates = [run["rate"] for run in runs]
-        spread = [f"{min(rates):,}", f"**{statistics.median_low(rates):,}**", f"{max(rates):,}"]
+def spread(runs, figure):
+    """The median, and the worst and best runs unless there is only one.
+
+    >>> spread([{"max": 3000}, {}, {"max": 2000}], "max"), spread([{"max": 3000}], "max")
+    ('**2,000** (0 to 3,000)', '3,000')
+    """
+    rates = [run.get(figure, 0) for run in runs]
+    if len(rates) == 1:
+        return f"{rates[0]:,}"
+    return f"**{statistics.median_low(rates):,}** ({min(rates):,} to {max(rates):,})"
+
+
+def main_table(groups):
+    def line(title, runs):
         details = cells(median_run(runs, "rate"), conns=",", p50=".1f", p99=".1f", cpu=",", bytes=",", lag=".2f")
         stolen = ", ".join(str(run["stolen"]) for run in sorted(runs, key=lambda run: run["rate"]) if "stolen" in run)
-        return [title, count(runs), *spread, *details, stolen]
+        return [title, count(runs), spread(runs, "rate"), *details, stolen]
 
-    rows = [limited(title, runs) for title, runs in searches(groups).items()]
-    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
-    open_loop = [
-        f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {distinct(groups.values(), 'seconds')} s.",
-        table(["Payments a second", "Runs", *SPREAD, *details], rows),
-    ]
-    return (open_loop if rows else []) + closed_loop_table(groups, "Payments")
+    groups = searches(groups)
+    header = ["", "Runs", f"Held for {distinct(groups.values(), 'seconds')} s", "Connections", "p50, ms", "p99, ms"]
+    header += ["CPU, µs", "Log, bytes", "Lag, s", "Stolen, s, from the worst run to the best"]
+    return [table(header, [line(*group) for group in groups.items()])] if groups else []
 
 
-def closed_loop_table(groups, unit="Transactions"):
-    has_pool = bool(distinct(groups.values(), "pool"))
+def shape_tables(results, cell, shapes):
+    """A table for each engine, with a line for each shape and a column for each system."""
+    for engine, others in FAMILIES.items():
+        systems = [engine, *others]
+        lines = {
+            name: {title: cell(runs) for title, runs in by_system(results, row, systems).items()}
+            for row, name in shapes.items()
+        }
+        titles = [title_of(result) for system in systems for result in results if result["system"] == system]
+        columns = [title for title in dict.fromkeys(titles) if any(line.get(title) for line in lines.values())]
+        rows = [[name, *(line.get(title, "") for title in columns)] for name, line in lines.items()]
+        if columns:
+            yield table(["", *columns], [row for row in rows if any(row[1:])])
 
-    def line(title, runs):
-        rates = [run.get("max", 0) for run in runs]
-        spread = [f"{rate:,}" for rate in (min(rates), statistics.median_low(rates), max(rates))]
-        pool = cells(median_run(runs, "pool"), pool=",") * has_pool
-        return [title, *spread, *cells(median_run(runs, "max"), max_conns=",", max_p99=".1f", max_lag=".2f"), *pool]
 
-    header = [f"{unit} a second", *SPREAD, "p99, ms", "Lag, s"] + [f"Median with {POOL} connections"] * has_pool
-    return ["Closed loop: the highest rate at any latency.", table(header, [line(*group) for group in groups.items()])]
+def closed_loop(runs):
+    p99 = median_run(runs, "max").get("max_p99")
+    pool = f"; {spread(runs, 'pool')} on {POOL} connections" if distinct([runs], "pool") else ""
+    return spread(runs, "max") + (f" at {p99:,.0f} ms" if p99 else "") + pool
+
+
+def open_loop(runs):
+    searched = searches({"": runs})
+    return spread(searched[""], "rate") if searched else ""
 
 
 def round_table(groups):
@@ -136,22 +174,39 @@ def distinct(groups, key):
 def markdown(results):
     if not results:
         return "No run by this method has been recorded yet."
-    commits, machines = (distinct([results], key) for key in ("commit", "machine"))
-    dates = sorted(result["date"] for result in results)
-    loads = [result["load"] for result in results]
-    setting = (
-        f"Commits: {commits}. From {dates[0]} to {dates[-1]}. Cores and processor: {machines}."
-        f" The load average before a run was {min(loads)} to {max(loads)}, which includes what was left of the last."
-        " Figures beside the rates are those of the median run."
-    )
-    parts = [setting, f"![The highest rates within the limit]({PLOT})"]
-    sections = [(row, work.title, payment_tables) for row, work in PAYMENTS.items()]
-    sections += [("oltp", "sysbench's oltp_read_write", closed_loop_table)]
-    sections += [("round", "One round of the log", round_table), ("steady", "A steady run", steady_tables)]
-    for row, title, tables in sections:
-        if groups := by_system(results, row):
-            parts += [f"### {title}", *tables(groups)]
+    days = sorted(result["date"].partition("T")[0] for result in results)
+    parts = [f"Measured from {days[0]} to {days[-1]}. Cores and processor: {distinct([results], 'machine')}."]
+    parts += [f"![The highest rates within the limit]({PLOT.name})", *main_table(by_system(results, "main"))]
+    other_shapes = {row: name for row, name in SHAPES.items() if row != "main"}
+    sections = {
+        f"Other shapes, a second at p99 ≤ {P99_LIMIT_MS} ms": shape_tables(results, open_loop, other_shapes),
+        "Closed loops: the most a second, and its p99": shape_tables(results, closed_loop, SHAPES),
+        "One round of the log": round_table(rounds) if (rounds := by_system(results, "round")) else [],
+        "A steady run": steady_tables(by_system(results, "steady")),
+    }
+    for title, tables in sections.items():
+        if tables := list(tables):
+            parts += [f"### {title}", *tables]
     return "\n\n".join(parts)
+
+
+def summary(results):
+    """The README's table: each engine's main number, and that of the best peer for it."""
+
+    def best(systems):
+        groups = searches(by_system(results, "main", systems))
+        return max(groups.items(), key=lambda group: median_run(group[1], "rate")["rate"], default=None)
+
+    def is_peer(kind):
+        return not issubclass(kind, Synod) and len(kind.members) > 1
+
+    rows = []
+    for engine, others in FAMILIES.items():
+        own, peer = best([engine]), best([name for name in others if is_peer(SYSTEMS[name])])
+        if own:
+            compared = f"{peer[0]}: {spread(peer[1], 'rate')}" if peer else ""
+            rows.append([SYSTEMS[engine].title, spread(own[1], "rate"), compared])
+    return table(["", f"Payments a second at p99 ≤ {P99_LIMIT_MS} ms", "The best peer"], rows)
 
 
 def fingerprint(results):
@@ -173,7 +228,7 @@ def plot(results, file):
         axes = figure.add_subplot(cell)
         for name, runs in groups.items():
             rates = [run["rate"] for run in runs]
-            median, colour = statistics.median_low(rates), "C0" if name.startswith(Synod.title) else "silver"
+            median, colour = statistics.median_low(rates), "C0" if name.startswith("Synod") else "silver"
             bars = axes.barh(name, median, xerr=[[median - min(rates)], [max(rates) - median]], color=colour)
             axes.bar_label(bars, [f"{median:,}"], padding=4)
         axes.set_title(title, loc="left", fontsize="medium")
@@ -183,18 +238,24 @@ def plot(results, file):
     figure.savefig(file, dpi=110, metadata={"Description": fingerprint(results)})
 
 
-def page_with(results, folder):
-    text = (folder / PAGE).read_text() if (folder / PAGE).exists() else f"{BEGIN}{END}\n"
-    return text.partition(BEGIN)[0] + "\n\n".join([BEGIN, markdown(results), END]) + text.partition(END)[2]
+def pages(results):
+    """The text that each page should have."""
+
+    def with_marked_part(page, part):
+        text = page.read_text()
+        return text.partition(BEGIN)[0] + f"{BEGIN}\n\n{part}\n\n{END}" + text.partition(END)[2]
+
+    return {PAGE: with_marked_part(PAGE, markdown(results)), README: with_marked_part(README, summary(results))}
 
 
-def write(results, folder):
-    (folder / PAGE).write_text(page_with(results, folder))
+def write(results):
+    for page, text in pages(results).items():
+        page.write_text(text)
     if results:
-        plot(results, folder / PLOT)
+        plot(results, PLOT)
 
 
-def is_current(results, folder):
-    """Whether the page's marked part and the plot are what these results make."""
-    has_plot = (folder / PLOT).exists() and fingerprint(results).encode() in (folder / PLOT).read_bytes()
-    return (has_plot or not results) and (folder / PAGE).read_text() == page_with(results, folder)
+def is_current(results):
+    """Whether the pages' marked parts and the plot are what these results make."""
+    has_plot = PLOT.exists() and fingerprint(results).encode() in PLOT.read_bytes()
+    return (has_plot or not results) and all(page.read_text() == text for page, text in pages(results).items())

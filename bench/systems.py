@@ -68,7 +68,7 @@ class System:
 
 
 class Synod(System):
-    title = "Synod"
+    title = "Synod's row store"
     writers = System.members
     up = []
 

@@ -96,6 +96,25 @@ Three members and the client shared 32 cores. These are three runs each, with `-
 
 The host was busy during the worst runs.
 
+`bench/peak` offers the row store 30,000 a second while things go wrong. On a quiet machine of 8 cores, p99 stayed under 6 ms with five members, through the router, beside large transactions,
+or with a member dead, frozen or slow. It was 17 ms while a member caught up. Offered twice its best rate, it kept 93% of that.
+On busy hosts the same runs missed by up to seconds, and lost nothing.
+
+At 30,000 a second a backup raised the row store's p99 from about 6 ms to 8.
+
+`bench/beyond-memory` gives the row store nine times as much data as its `store.memory`, and keeps that out of the page cache. These are three runs of 4 s each, on a single member:
+
+| | Result |
+|---|---|
+| Zipf payments, as fast as it can | 35,503 to 36,188 a second |
+| Zipf payments, 30,000 a second | p99 12, 20 and 25 ms |
+| uniform payments, as fast as it can | 18,236 to 21,249 a second |
+| rebuilding a second member with 2 GB, from the first byte to serving | 688 to 764 MB/s, or under 50 minutes for 2 TB |
+
+PostgreSQL 15 with a synchronous quorum made 2,530 to 2,770 Zipf transfers a second on such machines, where the row store made 17,100 to 28,400.
+
+In thirty minutes at 30,000 a second there, the row store's stores stayed within 1 GiB, but still grew by up to 64 MB in twenty minutes.
+
 These searches were made when `synod load` sent from fewer threads:
 
 ```text
