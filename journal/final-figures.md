@@ -27,9 +27,27 @@ On the busy host MariaDB's closed loop fell to a sixth, and PostgreSQL's only to
 Polling runners may suffer more when the host takes their cores. That is a guess: no peer and no build without runners ran in that spell.
 We did not record whether a [comparison of members](comparison-and-the-tail.md), which doubles MariaDB's p99 near its peak, fell within any of these minutes.
 
-The row store had one search, in another sitting, at 6a2f2d63. It failed at 109,000, 104,000 and 94,000, and held 81,200, with 112 s stolen.
-5a2f626 once held 104,000 to 120,000. We do not know whether the host or the code makes the difference.
-The [baseline](baseline.md) a32bc37 then failed at 41,000, 39,100 and 35,400, each within 30 s, and its search was cut off. So it has no main number.
+### The row store against the baseline, and two more peers
+
+This sitting was at e839d39a. The [baseline](baseline.md) is a32bc37, under today's `synod load`.
+
+| | Held for 60 s | p99, ms | Rates that failed first (at which second) | Stolen, s |
+|---|--:|--:|---|--:|
+| row store | 4,790 | 2.6 | its probes failed down to 5,030 while the host was busy | **384** |
+| a32bc37 | 16,200 | 5.0 | 45,200 (17), and five more down to 21,800 (30) | 12 |
+| row store | 98,700 | 9.99 | 114,000 (1), 109,000 (1) | 47 |
+| a32bc37 | 22,800 | 6.9 | 47,500 (22), and four more down to 29,200 (47) | 6 |
+| row store | 77,400 | 8.1 | 126,000 (1), 120,000 (4), 109,000 (22), 94,000 (25) | 131 |
+| a32bc37 | 20,700 | 7.1 | 43,100 (32), and four more down to 26,400 (53) | 5 |
+| semi-sync | 1,280 | 5.6 | 1,720 (52), 1,640 (17), 1,490 (45) | 11 |
+| Group Replication | 534 | 6.5 | 715 (26), 681 (19), 618 (53) | 2 |
+| semi-sync | 1,560 | 8.0 | | 4 |
+| Group Replication | cut off for lack of time | | 751 (19), 715 (34) | |
+
+The row store's median is 3.7 times the baseline's, and **misses the aim of 120,000**. The baseline passes probes of 2 s at over 43,000, and then its tail fails late in the minute, so short runs flatter it.
+5a2f626 once held 104,000 to 120,000, and 6a2f2d63 81,200. We do not know whether the host or the code makes the difference.
+
+The search has a weakness: it never climbs again after its probes. So half a minute of a busy host gave 4,790, although the host was quiet for the full run. That run is counted all the same.
 
 ## What the gain costs on MariaDB
 
@@ -115,7 +133,7 @@ PostgreSQL 15 with a synchronous quorum made 2,530 to 2,770 Zipf transfers a sec
 
 In thirty minutes at 30,000 a second there, the row store's stores stayed within 1 GiB, but still grew by up to 64 MB in twenty minutes.
 
-These searches were made when `synod load` sent from fewer threads:
+These runs are of earlier builds. Most were made when `synod load` sent from fewer threads:
 
 ```text
 system=synod row=main commit=5a2f626 date=2027-01-04T21:14Z machine=32-AMD-EPYC load=5.1 rate=104000 seconds=60 conns=1000 probed=120000 p50=2.923 p99=8.303 p999=14.639 cpu=100 bytes=206 lag=0.02 max=134540 max_conns=1000 max_p99=15.167 max_lag=0.02
@@ -134,4 +152,6 @@ system=synod-postgres row=main commit=47005a8a date=2027-01-08T18:09Z machine=32
 system=synod-postgres row=main commit=47005a8a date=2027-01-08T18:16Z machine=32-AMD-EPYC load=5.2 rate=2090 seconds=60 conns=1000 probed=2800 p50=3.439 p99=9.159 p999=20.783 cpu=1207 bytes=1015 lag=0.07 max=9332 max_conns=64 max_p99=27.439 max_lag=0.02 stolen=6
 system=synod-mariadb row=main commit=df44124e date=2027-01-08T20:55Z machine=32-AMD-EPYC load=12.3 rate=9040 seconds=60 conns=1000 probed=12100 p50=2.817 p99=6.351 p999=15.871 cpu=738 bytes=970 lag=0.02 max=15001 max_conns=128 max_p99=19.871 max_lag=0.02 stolen=65
 system=synod-postgres row=main commit=df44124e date=2027-01-08T20:58Z machine=32-AMD-EPYC load=17.3 rate=2540 seconds=60 conns=1000 probed=9970 p50=3.143 p99=8.027 p999=15.991 cpu=1020 bytes=1078 lag=0.02 max=16065 max_conns=64 max_p99=9.391 max_lag=0.02 stolen=3
+system=synod row=steady commit=5a2f626 date=2027-01-04T21:23Z machine=32-AMD-EPYC load=16.3 seconds=308 offered=60000 rate=60000 slowest=67.263 p50=2.231 p99=6.439 p999=10.631 cpu=102 bytes=207 lag=0.02 log_mb=403/403/403/403/403/403/403/403/403/403 store_mb=407/1331/1488/1900/1771/2629/2481/2847/3155/3582 memory_mb=567/732/775/794/831/871/888/902/918/947
+system=synod row=main commit=6a2f2d63 date=2027-01-08T23:38Z machine=32-AMD-EPYC load=12.5 rate=81200 seconds=60 conns=1000 probed=109000 p50=2.339 p99=8.391 p999=13.159 cpu=109 bytes=220 lag=0.02 max=144976 max_conns=1000 max_p99=13.719 max_lag=0.14 stolen=112
 ```
