@@ -29,7 +29,7 @@ One transaction updates 20,000 random rows of a table of about 500 MB. The repli
 | Now | 1.9, 1.7, 2.0 | 23,200 | 22,000 to 23,100 | 2.6, 2.5, 2.6 |
 
 With `bench/beyond-memory large` on the same cores, a failover after 50,000 cold rows took 5.3 and 6.1 s, against 9.8 s in both runs without.
-One run of uniform payments showed a lag of at most 0.1 s, but the primary made only 850 a second there. The gain for payments has not been measured on a quiet machine.
+One run of uniform payments showed a lag of at most 0.1 s, but the primary made only 850 a second there. [Separate machines](separate-machines.md#servers-beyond-their-memory) have the lag at the top rate, though not the gain by itself.
 
 ## What went wrong
 

@@ -198,3 +198,39 @@ Its client was left unsure of 50 more payments, of which 33 had committed.
 2. On MariaDB and PostgreSQL with eight times as much data as memory, is a replica ever a second behind, and how fast is a member rebuilt? On one machine all members share a disk and a page cache.
 
 That takes three members and a standby of 8 cores each, and a client.
+They ran at e839d39a, on AMD EPYCs of family 26, with double-entry Zipf payments unless it says otherwise. Every payment was read back. Each figure is one run.
+
+### A standby at 80 ms
+
+A closed loop on 256 connections ran for 45 s, and `synod status` gave the lag about once a second. Then an open loop on 1,000 connections ran while the standby was stopped and started three times.
+Each p99 is the median of twenty seconds' p99s. Last, all three voters were killed under the closed loop, and the time runs from `synod member force` to the first commit on the standby.
+
+| | top rate | the standby's lag, median and worst, ms | offered | p99 with the standby, ms | without | promotion, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Row store | 31,900 | 90, 124 | 15,000 | 10.7, 11.2, 12.8 | 11.7, 9.3, 12.5 | 5.2 |
+| MariaDB | 9,500 | 92, 107 | 5,000 | 13.1, 13.2, 10.5 | 11.2, 10.5, 7.5 | 5.3 |
+| PostgreSQL | 8,800 | 96, 231 | 3,500 | 16.8, 14.3, 21.3 | 9.3, 8.6, 14.0 | 5.7 |
+
+The lag and the promotion are well within the aims of 1 s and 60 s. **The aim that a standby adds under a tenth to the p99 was missed on MariaDB and PostgreSQL,** and the row store's pairs disagree.
+Much of that is probably the tunnel, which carries and delays a machine's packets on its own cores. Beside PostgreSQL, a bare echo from the client to the primary's machine also slowed while the standby ran:
+its median was 3.0, 2.5 and 2.9 ms against 1.7, 1.8 and 2.4, and a payment crosses that tunnel four times. A real network was not available to show what remains.
+
+### Servers beyond their memory
+
+Each member had 1 GiB, page cache included, and about 10 GB of rows. The closed loops lasted 40 s, on 128 connections for MariaDB and 64 for PostgreSQL. No peer was measured on this data.
+
+| | Zipf payments a second | replicas' worst lag, ms | uniform | replicas' worst lag, ms |
+|---|--:|--:|--:|--:|
+| MariaDB | 5,170 | 113, 66 | 4,420 | 99, **3,098** |
+| PostgreSQL | 2,930 | 151, 50 | 2,040 | 274, 61 |
+
+**On uniform keys one MariaDB replica missed the aim of a second,** with a median lag of 1.8 s, and pacing slowed the primary in 9 samples of 41. The other kept up. We did not find out whether its machine was slower.
+
+| An empty member's rebuild, from its start to serving | GB | seconds | MB/s | 2 TB would take, hours |
+|---|--:|--:|--:|--:|
+| MariaDB, beside 4,000 payments a second for its first 30 s | 10.3 | 57 | 183 | 3.0 |
+| MariaDB, idle | 10.6 | 83 | 127 | 4.4 |
+| PostgreSQL, beside 2,300 payments a second for its first 81 s | 11.8 | 133 | 88 | 6.3 |
+
+A bare TCP stream between two members made 221 MB/s, and a bare writer 1,800. So **only the first reached four fifths of the link.** We did not trace the others. PostgreSQL's time includes the replay of what was written meanwhile.
+The aim of a p99 within 20 ms beside a rebuild was missed too, but these loads missed it without one: on PostgreSQL most seconds had 26 to 71 ms before it began, and ten seconds then had 107 to 959 ms.

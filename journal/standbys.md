@@ -10,7 +10,7 @@ Three things would still have waited for one: the survey of an even number of vo
 in doubt of its accounts. All three leave standbys out. So a standby's rows are compared only by `synod verify`.
 
 In one run of 15 s on a crowded machine, with PostgreSQL at 300 payments a second and a round trip of 80 ms, the standby was 88 to 142 ms behind, and took writes 2.4 s after the command to promote it.
-**Its lag at the peak rate, and what it adds to the primary's p99, have not been measured.**
+[Separate machines](separate-machines.md#a-standby-at-80-ms) have its lag at the top rate, and what it adds to the primary's p99.
 
 **Promotion is a [forced recovery](force.md),** which already gives a vote to every member that it keeps. A separate command would have been the same steps under a name that hides the loss.
 
