@@ -14,7 +14,10 @@ BEGIN, END = "<!-- bench/run writes from here -->", "<!-- to here -->"
 README, PAGE, PLOT = ROOT / "README.md", ROOT / "docs/reference/benchmarks.md", ROOT / "docs/reference/benchmarks.png"
 # A commit's hash may happen to read as a number.
 NOT_NUMBERS = {"commit"}
-SHAPES = {row: work.title for row, work in PAYMENTS.items()} | {"oltp": "sysbench's `oltp_read_write`"}
+SHAPES = {row: work.title for row, work in PAYMENTS.items()} | {
+    "main": "Double-entry Zipf payments",
+    "oltp": "sysbench's `oltp_read_write`",
+}
 # Each engine, and the systems that it is compared with.
 FAMILIES = {
     "synod-mariadb": ["other-mariadb", "galera", "semisync", "semisync-synced", "group", "mariadb"],
@@ -110,7 +113,7 @@ def main_table(groups):
 
     groups = searches(groups)
     header = ["", "Runs", f"Held for {distinct(groups.values(), 'seconds')} s", "Connections", "p50, ms", "p99, ms"]
-    header += ["CPU, µs", "Log, bytes", "Lag, s", "Stolen, s, from the worst run to the best"]
+    header += ["CPU, µs", "Log, bytes", "Lag, s", "Stolen, s"]
     return [table(header, [line(*group) for group in groups.items()])] if groups else []
 
 
