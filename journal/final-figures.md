@@ -133,6 +133,17 @@ PostgreSQL 15 with a synchronous quorum made 2,530 to 2,770 Zipf transfers a sec
 
 In thirty minutes at 30,000 a second there, the row store's stores stayed within 1 GiB, but still grew by up to 64 MB in twenty minutes.
 
+On separate machines with data beyond memory, before early commit:
+
+| | row store | at 2 TB | MariaDB | at 2 TB |
+|---|---|---|---|---|
+| rows, memory | 9 GB, 1 GiB | 64 GB a store | 11 GB, 1.25 GiB | |
+| most Zipf payments a second | 21,200 | the same or less | 2,260 | |
+| failover after a crash | 68 to 117 ms | under 1 s | 58 to 65 ms | under 1 s, if a replica keeps up |
+| restart | 0.4 to 0.7 s | under 1 s | 6 to 8 s | minutes at most |
+| rebuild | 245 MB/s | 2.3 hours | 116 MB/s | 4.8 hours |
+| disk for a member | | about 4 TB | | over 4 TB |
+
 These runs are of earlier builds. Most were made when `synod load` sent from fewer threads:
 
 ```text
