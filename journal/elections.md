@@ -66,3 +66,34 @@ sends a beat at once.
 The leader was to resign when nothing had been *chosen* for half a period. On paper that livelocks with slow disks: every
 new leader needs the same slow majority, and resigns before its epoch record is in. It now resigns only when entries do
 not *arrive* at a majority. Likewise the time a candidate is given doubles with each failed election.
+
+## The floor beside a slow follower
+
+With one of three dead, every majority needs the slow member. At 400 ms a sync and a lease of 1 s, the outside check's B14 breaks in every run.
+We logged each of that member's syncs through five kills under the check's load, on MariaDB and crowded cores. The clients' gaps were 2.36, 2.52, 2.57, 3.00 and 3.32 s.
+
+| in series | syncs | why |
+|---|--:|---|
+| the sync that is under way at the kill | 0 to 1 | It cannot be called back. It lasted another 0.03 to 0.26 s |
+| the entries that have queued behind it | 1, and 0 in one kill | The saved state names a base, which must lie in the durable log |
+| the promise, in `state-a` and then `state-b` | 2 | Either copy alone must hold every promise, and one must be whole at any moment |
+| the epoch record | 1 | It closes the earlier epochs |
+| the first batch | 1 | |
+
+The lease was granted after 1.3 to 1.9 s, and the first batch was sent 0.03 to 0.33 s later. No new file, skip or second promise was among those syncs.
+The rest of each gap was ordinary commits beside that disk: the first batch seldom holds a recording client's, and a commit that follows another's lock, a step of a sequence or a schema change waits for further rounds.
+
+**The floor is three syncs, or 1.2 s, which is above the lease.** Each of these is sent only after the one before it has been answered, and is answered only once it is on the slow disk:
+
+1. The promise. Were the epoch opened on one that is not durable, a crash would free that member to accept more from the old leader, and choose entries that the new epoch's log would then overwrite.
+2. The epoch record, which cannot be made until the promise has said where the log ends.
+3. The first commit. It builds on the inherited rows, which a store may apply only once they are chosen, and that is when the epoch record is.
+
+So no change to the storage can make B14 hold there. It takes a lease of well over six syncs, and guarantee 19 allows for the syncs. None of these was built:
+
+| option | would save | why not |
+|---|--:|---|
+| Save the promise ahead of the queued entries | nothing | Their sync then starts as the promise leaves, and the epoch record waits for it |
+| Sync the queued entries and `state-a` side by side | 1 sync | A power cut could leave a base beyond the log's end, which costs the vote, or a save without the entries before it, which the core's contract with its disk forbids. It needs a new rule of recovery |
+| Send the promise after one copy | 1 sync | Damage to that copy, and a crash, would lose a promise without a trace |
+| Promise from memory, and let the epoch record on the voter's disk be its durable promise. The candidate writes its own record only after that | 4 syncs at most, by escaping the first step | It is another phase 1, and the witnesses and the rule that an epoch is promised once rest on the present one. With the sync under way, 0.8 to 1.2 s would remain, and a round more for most clients |
