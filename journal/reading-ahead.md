@@ -39,7 +39,7 @@ The test had passed, because it asked for too few pages. It now asks for more.
 
 ## What it does not cover
 
-- The rows of a cascade, which the log does not name, and the pages of large `BLOB`s.
+- The pages of large `BLOB`s. [Cascades](bugs/failover-waits-for-a-cold-cascade.md) came later.
 - Tables with history, without a primary key, or with a key on a virtual column.
 - Writing the pages back. At the rate above, 10 s are about 100,000 cold pages, and [the limits](bugs/failover-waits-for-a-large-transaction.md) allow ten times as many entries.
 

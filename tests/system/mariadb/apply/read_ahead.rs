@@ -11,11 +11,11 @@ const COLUMNS: &str = "a VARCHAR(9) CHARSET latin1 DEFAULT 'é''', `b``` CHAR(4)
     d UUID DEFAULT '123e4567-e89b-12d3-a456-426614174000', e DECIMAL(30, 2) DEFAULT -1234567890123456789012.05,
     f TIMESTAMP(3) DEFAULT '2020-01-02 03:04:05.678', g ENUM('y', 'x') DEFAULT 'x', h BIGINT UNSIGNED DEFAULT 18446744073709551614";
 
-#[tokio::test]
-async fn rows_index_entries_and_parents_are_read_ahead_and_schema_changes_go_on() {
+async fn with_little_memory() -> Option<(Home, Cluster)> {
     let home = Home::new(1);
     if rustix::fs::statfs(home.path()).unwrap().f_type == libc::TMPFS_MAGIC {
-        return skip("temporary files are in memory");
+        skip("temporary files are in memory");
+        return None;
     }
     let options = home.path().join("options.cnf");
     std::fs::write(
@@ -24,7 +24,12 @@ async fn rows_index_entries_and_parents_are_read_ahead_and_schema_changes_go_on(
     )
     .unwrap();
     let setup = mariadb(2).not_comparing().set(&format!("mariadb.options_file={}", options.display()));
-    let cluster = setup.options(&["--lease", "5s"]).start().await;
+    Some((home, setup.options(&["--lease", "5s"]).start().await))
+}
+
+#[tokio::test]
+async fn rows_index_entries_and_parents_are_read_ahead_and_schema_changes_go_on() {
+    let Some((_home, cluster)) = with_little_memory().await else { return };
     let replica = cluster.others(cluster.primary().await)[0];
     let tables = format!(
         "SET NAMES utf8mb4;
@@ -59,6 +64,44 @@ async fn rows_index_entries_and_parents_are_read_ahead_and_schema_changes_go_on(
             read_ahead().await - before > 0.6 * MEMORY
         })
         .await;
+    }
+    assert_members_are_unharmed(&cluster).await;
+}
+
+/// The rows of each cascade outgrow the memory several times, and no write set names one of them.
+#[tokio::test]
+async fn the_rows_of_cascades_are_read_ahead() {
+    let Some((_home, cluster)) = with_little_memory().await else { return };
+    let replica = cluster.others(cluster.primary().await)[0];
+    let mut session = cluster.connect_primary().await;
+    let read = async || {
+        cluster.wait_until_settled().await;
+        cluster.metric(store(replica), "synod_mariadb_read_ahead_bytes_total").await
+    };
+    let on_delete = "ON DELETE CASCADE";
+    // The number of parents, the action, the table that has the rows, their long column, and the change.
+    for (parents, action, table, long, change) in [
+        (4000, on_delete, "child", "pad BLOB", "DELETE FROM top"),
+        (1, on_delete, "child", "pad BLOB", "DELETE FROM top"),
+        (40, on_delete, "child", "pad VARBINARY(3000), KEY (pad)", "DELETE FROM top"),
+        (40, on_delete, "`grand-child`", "pad BLOB", "DELETE FROM top"),
+        (40, "ON UPDATE CASCADE", "child", "pad BLOB", "UPDATE top SET id = -1 - id"),
+    ] {
+        let (parent, length) =
+            (if table == "child" { "top" } else { "middle" }, if long.contains("KEY") { 3000 } else { 6000 });
+        let tables = format!(
+            "SET NAMES utf8mb4; DROP TABLE IF EXISTS child, `grand-child`, middle, top; CREATE TABLE top (id INT PRIMARY KEY);
+            CREATE TABLE middle (id INT PRIMARY KEY, up INT REFERENCES top (id) {action});
+            CREATE TABLE {table} ({COLUMNS}, id INT, up INT REFERENCES {parent} (id) {action}, {long},
+                PRIMARY KEY (a, `b```, c, d, e, f, g, h, id));
+            INSERT top SELECT seq - 1 FROM seq_1_to_{parents}; INSERT middle SELECT id, id FROM top;
+            INSERT {table} (id, up, pad) SELECT seq, CRC32(seq) % {parents}, RPAD(MD5(seq), {length}, 'x') FROM seq_1_to_5000"
+        );
+        session.query(tables).await.unwrap();
+        let before = read().await;
+        session.query(change).await.unwrap();
+        let bytes = read().await - before;
+        assert!(bytes > MEMORY, "{change}, with {parents} parents of {table} and {long}: {bytes} bytes");
     }
     assert_members_are_unharmed(&cluster).await;
 }

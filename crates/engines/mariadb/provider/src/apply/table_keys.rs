@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::apply::read_ahead::targets::{Target, Targets};
 use crate::catalog::Catalog;
 use crate::commit::key_graph::LISTED_LENGTH;
-use crate::rules::foreign_keys::{self, Key};
+use crate::rules::foreign_keys::{self, CASCADES, Key};
 
 // The two sides of a foreign key.
 pub const CHILD: usize = 0;
@@ -28,6 +28,8 @@ pub struct KeyCatalog {
     /// The tables that have been asked for.
     tables: Mutex<HashMap<[String; 2], Option<Arc<TableKeys>>>>,
     targets: Mutex<HashMap<[String; 2], Targets>>,
+    children: Mutex<HashMap<[String; 2], Targets>>,
+    pub has_cascades: bool,
 }
 
 impl KeyCatalog {
@@ -42,10 +44,12 @@ impl KeyCatalog {
                 let foreign_keys = Some(keys).filter(|keys| !keys.iter().any(is_cut));
                 Arc::new(Self {
                     version,
+                    has_cascades: foreign_keys.iter().flatten().any(|key| key.actions & CASCADES != 0),
                     foreign_keys,
                     built: catalog.built_table(),
                     tables: Mutex::default(),
                     targets: Mutex::default(),
+                    children: Mutex::default(),
                 })
             });
         }
@@ -62,6 +66,12 @@ impl KeyCatalog {
     pub fn targets_of(&self, names: [&str; 2]) -> Targets {
         let read = || Target::all_of(names, self.foreign_keys.as_deref().unwrap_or_default());
         self.targets.lock().entry(names.map(String::from)).or_insert_with(read).clone()
+    }
+
+    /// The indexes in which it looks for the rows that such a change cascades to.
+    pub fn children_of(&self, names: [&str; 2]) -> Targets {
+        let read = || Target::children_of(names, self.foreign_keys.as_deref().unwrap_or_default());
+        self.children.lock().entry(names.map(String::from)).or_insert_with(read).clone()
     }
 
     fn read(&self, name: &str) -> Option<TableKeys> {

@@ -34,6 +34,9 @@ pub const CASCADES: u8 = 15;
 const SETS_NULL: u8 = 10;
 /// That for `ON UPDATE CASCADE`.
 const UPDATES: u8 = 4;
+/// Those for any action `ON DELETE`, and that for `ON DELETE CASCADE`.
+pub const ON_DELETE: u8 = 3;
+pub const DELETES: u8 = 1;
 
 /// A foreign key in InnoDB's dictionary.
 pub struct Key {

@@ -37,10 +37,19 @@ pub(crate) fn note_change() {
 /// What the current thread has ever read from a disk, without what the page cache had. InnoDB reads a missing page on the
 /// thread that needs it.
 pub fn bytes_read_from_disk() -> u64 {
+    bytes_read_by(libc::RUSAGE_THREAD)
+}
+
+/// The same for all of the server's threads together.
+pub fn bytes_read_by_server() -> u64 {
+    bytes_read_by(libc::RUSAGE_SELF)
+}
+
+fn bytes_read_by(who: libc::c_int) -> u64 {
     let mut usage = MaybeUninit::<libc::rusage>::zeroed();
     // SAFETY: there is room for the answer, and zeros are a valid one.
     let usage = unsafe {
-        libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr());
+        libc::getrusage(who, usage.as_mut_ptr());
         usage.assume_init()
     };
     usage.ru_inblock.cast_unsigned() * BLOCK_BYTES

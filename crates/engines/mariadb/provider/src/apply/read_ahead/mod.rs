@@ -4,17 +4,21 @@
 //! keys up a few hundred rows ahead of it. They take no row lock and no snapshot, and their results are thrown away. A lookup
 //! that fails or goes astray therefore costs only time. `journal/reading-ahead.md` says what this gains.
 
+mod cascades;
 mod readers;
 pub mod targets;
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use synod_mariadb_record::{ChangedRow, ChangedRows};
 use synod_telemetry::Metrics;
 use wsrep::Server;
 
-use self::readers::{Lookup, Readers, Ticket};
+use self::cascades::Cascades;
+use self::readers::{Job, Readers, Ticket};
 use self::targets::Target;
 use crate::apply::table_keys::KeyCatalog;
 use crate::catalog::Catalog;
@@ -45,9 +49,10 @@ impl ReadAhead {
         Self { readers: Arc::new(Readers::new(server, metrics)), step_keys }
     }
 
-    /// Runs `apply`, which applies `events`. While nothing comes from the disk, this does nothing else.
+    /// Runs `apply`, which applies `events`. While nothing comes from the disk, this only looks for cascades.
     pub fn during<T>(&self, catalog: Catalog, events: &[u8], apply: impl FnOnce() -> T) -> T {
-        let (mut read, mut applied, mut walk) = (wsrep::bytes_read_from_disk(), 0, None::<Walk>);
+        let (mut read, mut applied, mut walk) = (wsrep::bytes_read_from_disk(), 0_usize, None::<Walk>);
+        let applying = self.scout(catalog, events);
         let mut look_at_disk = || {
             if std::mem::replace(&mut read, wsrep::bytes_read_from_disk()) < read {
                 self.readers.note_miss();
@@ -63,6 +68,7 @@ impl ReadAhead {
             if let Some(walk) = &mut walk {
                 walk.keep_ahead_of(applied);
             }
+            applying.iter().for_each(|it| it.store(applied.saturating_sub(1), Relaxed));
             applied += 1;
         };
         // The job may wait for an earlier one before its first change.
@@ -73,10 +79,24 @@ impl ReadAhead {
         result
     }
 
+    /// Starts to read ahead for any cascades, and returns where to tell of the applier's progress. This cannot wait for a read from
+    /// the disk, since a single row may take all the time.
+    fn scout(&self, catalog: Catalog, events: &[u8]) -> Option<Arc<AtomicUsize>> {
+        let (catalog, applying) =
+            (KeyCatalog::current(catalog).filter(|it| it.has_cascades)?, Arc::default());
+        let cascades = Cascades::of(catalog, events, &applying)?;
+        self.readers.add(Job::Scouting(cascades), &ticket());
+        Some(applying)
+    }
+
     /// Ends the readers' sessions. No applier may be at work.
     pub fn join(&self) {
         self.readers.join();
     }
+}
+
+fn ticket() -> Ticket {
+    TICKET.with_borrow_mut(|it| it.get_or_insert_default().clone())
 }
 
 /// Ends the reading for this thread's write set. It must come before the commit, so that a schema change which follows finds no
@@ -108,9 +128,7 @@ struct Batch {
 
 impl<'a> Walk<'a> {
     fn begin(read_ahead: &'a ReadAhead, catalog: Catalog, events: &'a [u8]) -> Option<Self> {
-        let (catalog, ticket, rows) =
-            (KeyCatalog::current(catalog)?, Ticket::default(), ChangedRows::of(events));
-        TICKET.set(Some(ticket.clone()));
+        let (catalog, ticket, rows) = (KeyCatalog::current(catalog)?, ticket(), ChangedRows::of(events));
         Some(Self { read_ahead, catalog, ticket, rows, passed: 0, next_step_at: 0, tables: Vec::new() })
     }
 
@@ -164,7 +182,7 @@ impl Batch {
     fn send(&mut self, readers: &Arc<Readers>, ticket: &Ticket) {
         if !self.conditions.is_empty() {
             let conditions = std::mem::take(&mut self.conditions);
-            readers.add(Lookup { target: self.target.clone(), conditions, ticket: ticket.clone() });
+            readers.add(Job::Lookup { target: self.target.clone(), conditions }, ticket);
         }
     }
 }

@@ -9,10 +9,11 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use synod_telemetry::{Counter, Metrics};
 use wsrep::{Server, Sql};
 
+use super::cascades::Cascades;
 use super::targets::Target;
 
 /// This many reads at once make 32,000 a second on a disk that takes a millisecond.
-const MAX_READERS: usize = 32;
+pub const MAX_READERS: usize = 32;
 /// Reading ahead stops when nothing has come from the disk for this long, and a reader ends when it has been idle as long.
 const LINGER: Duration = Duration::from_secs(2);
 /// The server frees the memory of a reader's statements only when its session ends.
@@ -36,13 +37,17 @@ impl Ticket {
     pub fn cancel(&self) {
         *self.is_cancelled.write() = true;
     }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.try_read().is_none_or(|is_cancelled| *is_cancelled)
+    }
 }
 
-/// Some keys of one index.
-pub struct Lookup {
-    pub target: Arc<Target>,
-    pub conditions: Vec<String>,
-    pub ticket: Ticket,
+pub enum Job {
+    /// Some keys of one index.
+    Lookup { target: Arc<Target>, conditions: Vec<String> },
+    /// Lasts until it has been through these.
+    Scouting(Cascades),
 }
 
 pub struct Readers {
@@ -56,7 +61,7 @@ pub struct Readers {
 
 #[derive(Default)]
 struct State {
-    waiting: VecDeque<Lookup>,
+    waiting: VecDeque<(Job, Ticket)>,
     threads: Vec<JoinHandle<()>>,
     is_closed: bool,
 }
@@ -81,9 +86,9 @@ impl Readers {
         self.last_miss.lock().is_some_and(|then| then.elapsed() < LINGER)
     }
 
-    pub fn add(self: &Arc<Self>, lookup: Lookup) {
+    pub fn add(self: &Arc<Self>, job: Job, ticket: &Ticket) {
         let mut state = self.state.lock();
-        state.waiting.push_back(lookup);
+        state.waiting.push_back((job, ticket.clone()));
         if self.has_work.notify_one() {
             return;
         }
@@ -104,32 +109,28 @@ impl Readers {
         threads.into_iter().for_each(|thread| thread.join().expect("a panic ends the process"));
     }
 
-    fn run(&self, sql: &mut Sql) {
-        loop {
-            let prepared = sql.query(SETTINGS);
-            for number in 1..=LOOKUPS_PER_SESSION {
-                let Some(lookup) = self.next() else { return };
-                if prepared.is_ok() {
-                    self.look_up(sql, &lookup, number * ROWS_EXAMINED_PER_LOOKUP);
+    fn run(self: &Arc<Self>, sql: &mut Sql) {
+        let mut session = Session { is_prepared: sql.query(SETTINGS).is_ok(), sql, allowed: 0 };
+        while let Some((job, ticket)) = self.next() {
+            match job {
+                Job::Lookup { target, conditions } => {
+                    self.look_up(&mut session, &ticket, &target, &conditions)
                 }
+                Job::Scouting(cascades) => _ = cascades.scout(self, &mut session, &ticket),
             }
-            sql.reopen();
         }
     }
 
-    fn next(&self) -> Option<Lookup> {
+    fn next(&self) -> Option<(Job, Ticket)> {
         let mut state = self.state.lock();
         self.has_work.wait_while_for(&mut state, |it| it.waiting.is_empty() && !it.is_closed, LINGER);
         state.waiting.pop_front()
     }
 
-    fn look_up(&self, sql: &mut Sql, Lookup { target, conditions, ticket }: &Lookup, most_rows: usize) {
-        let Some(_running) = ticket.is_cancelled.try_read().filter(|is_cancelled| !**is_cancelled) else {
-            return;
-        };
+    fn look_up(&self, session: &mut Session, ticket: &Ticket, target: &Target, conditions: &[String]) {
         let before = wsrep::bytes_read_from_disk();
-        if let Err(error) = sql.query(&target.statement(conditions, most_rows)) {
-            tracing::debug!("cannot read ahead: error {}", error.code);
+        if session.query(ticket, &target.statement(conditions), ROWS_EXAMINED_PER_LOOKUP).is_none() {
+            return;
         }
         let read = wsrep::bytes_read_from_disk() - before;
         target.note_lookup(conditions.len(), read > 0);
@@ -137,5 +138,34 @@ impl Readers {
             self.bytes_read.add(read);
             self.note_miss();
         }
+    }
+}
+
+/// A reader's session.
+pub struct Session<'a> {
+    sql: &'a mut Sql,
+    is_prepared: bool,
+    /// How many rows its statements were allowed to examine.
+    allowed: usize,
+}
+
+impl Session<'_> {
+    /// Runs a statement whose `LIMIT` lets it examine so many `rows`, unless the ticket is cancelled. One that fails gives no rows.
+    pub fn query(
+        &mut self,
+        ticket: &Ticket,
+        statement: &str,
+        rows: usize,
+    ) -> Option<Vec<Vec<Option<Vec<u8>>>>> {
+        if self.allowed >= LOOKUPS_PER_SESSION * ROWS_EXAMINED_PER_LOOKUP {
+            self.sql.reopen();
+            (self.is_prepared, self.allowed) = (self.sql.query(SETTINGS).is_ok(), 0);
+        }
+        let _running = ticket.is_cancelled.try_read().filter(|is_cancelled| !**is_cancelled)?;
+        self.allowed += rows.max(ROWS_EXAMINED_PER_LOOKUP);
+        let result =
+            self.is_prepared.then(|| self.sql.query(&format!("{statement} ROWS EXAMINED {}", self.allowed)));
+        let result = result?.inspect_err(|error| tracing::debug!("cannot read ahead: error {}", error.code));
+        Some(result.unwrap_or_default())
     }
 }
