@@ -30,4 +30,4 @@ Whether the next write to that table succeeds can depend on all of the work, as 
 - *Writes to other tables* could go first only if members committed out of the log's order. InnoDB stores one position, so a crash would leave rows that none describes.
 - *The old primary's return* does serve, as it is: it holds the change, so it is the first that is ready. Restarted at once after a change of 27 s, it took writes after 7.0 s, in one run.
 
-The same wait follows a change that cannot be undone halfway, such as a `DROP DATABASE` of very many tables. `pt-online-schema-change` avoids it for large tables.
+The same wait follows a change that cannot be undone halfway, such as a `DROP DATABASE` of very many tables, which [is now refused](failover-waits-for-a-large-drop.md). `pt-online-schema-change` avoids it for large tables.

@@ -1,9 +1,11 @@
 //! What a replica must finish before it can take over.
 
-use std::fs::Permissions;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::time::Instant;
+
+use synod_cluster::{Knob, Process, Shim};
 
 use crate::mariadb::rules::definitions::assert_members_are_unharmed;
 use crate::mariadb::server::copies::outgrow_the_log;
@@ -124,6 +126,65 @@ async fn few_entries_are_refused_only_if_their_keys_are_long_and_they_have_taken
     if let Err(error) = holder.query(insert(0, 3000, 280)).await {
         assert!(error.code() == Some(1041) && began.elapsed().as_secs() >= 6, "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_statement_on_more_tables_than_the_disk_has_time_for_is_refused() {
+    let cluster = mariadb(2).options(&["--lease", "5s"]).not_comparing().start().await;
+    let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+    for member in 1..=2 {
+        cluster.kill(store(member));
+        cluster.spawn_with(store(member), |command| shim.preload(Process::Store(1), command).unwrap());
+    }
+    cluster.wait_until_settled().await;
+    let mut session = cluster.connect_primary().await;
+    let list =
+        |tables, item: &str| Vec::from_iter((0..tables).map(|it: u32| item.replace('#', &it.to_string())));
+    let creations = list(60, "CREATE TABLE many.t# (id INT PRIMARY KEY)").join("; ");
+    let parted = "CREATE TABLE parted (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 120";
+    session.query(format!("CREATE DATABASE many; {creations}; {parted}")).await.unwrap();
+
+    shim.set(Process::Store(1), Knob::SyncDelayMs, 20).unwrap();
+    for statement in [
+        "DROP DATABASE many",
+        "CREATE OR REPLACE DATABASE many",
+        &format!("DROP TABLE {}", list(51, "many.t#").join(", ")),
+        &format!("RENAME TABLE {}", list(51, "many.t# TO many.u#").join(", ")),
+        "DROP TABLE parted",
+        "TRUNCATE parted",
+    ] {
+        assert_eq!(error_of(&mut session, statement).await, Some(1041), "{statement}");
+    }
+    let count = "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = 'many'";
+    assert_eq!(ask(&mut session, count).await, "60");
+    // Names without a table cost nothing, and a few tables are allowed however long they take.
+    let names = [list(50, "many.t#"), list(50, "many.missing#")].concat().join(", ");
+    session.query(format!("DROP TABLE IF EXISTS {names}; DROP DATABASE many")).await.unwrap();
+
+    shim.set(Process::Store(1), Knob::SyncDelayMs, 0).unwrap();
+    shim.set(Process::Store(1), Knob::SyncSkipped, 1).unwrap();
+    session.query("DROP TABLE parted").await.unwrap();
+    cluster.synod("verify").await.ok();
+}
+
+/// A descriptor of this kind shows the size of a file, but does not count as having it open. The file would stay whole beneath it,
+/// were it left to the change to close.
+#[tokio::test]
+async fn the_large_file_of_a_dropped_table_is_freed_in_the_background_unless_it_is_open() {
+    let cluster = mariadb(2).options(&["--lease", "5s"]).not_comparing().start().await;
+    let mut session = cluster.connect_primary().await;
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, v BLOB); INSERT t SELECT seq, REPEAT('x', 8200) FROM seq_1_to_4200";
+    session.query(table).await.unwrap();
+    cluster.wait_until_settled().await;
+    let path = |member| cluster.data(store(member)).join(format!("engine/{DATABASE}/t.ibd"));
+    let watched = File::options().read(true).custom_flags(libc::O_PATH).open(path(1)).unwrap();
+    let (open, size) = (File::open(path(2)).unwrap(), |file: &File| file.metadata().unwrap().len());
+    assert!(size(&watched) >= 64 << 20 && size(&open) >= 64 << 20);
+    session.query("DROP TABLE t").await.unwrap();
+    cluster.wait_until_settled().await;
+    wait_until("the file to be freed", async || size(&watched) == 0).await;
+    assert!(!path(2).exists() && size(&open) >= 64 << 20);
+    assert_members_are_unharmed(&cluster).await;
 }
 
 /// The indexes outgrow the members' memory, with just as many entries as a transaction may always have.

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::real::space_of;
 
@@ -32,6 +32,9 @@ const MAX_FILES: usize = 32;
 
 /// The backlog may be at most the free space divided by this. A disk that is filling gets its room at once.
 const FREE_SPACE_DIVISOR: u64 = 8;
+
+/// How long a file is held for its owner to close it.
+const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// The files that have lost their names, each with its size. If their thread cannot start, the queue
 /// refuses them all.
@@ -75,6 +78,22 @@ pub fn remove_dir_all(path: &Path) -> io::Result<()> {
     fs::remove_dir_all(path)
 }
 
+/// Frees a file of any size in the background. It must be open for writing, and have durably lost its name. Its owner may still have
+/// it open, and so is given time to close it.
+pub fn free_when_closed(file: File) {
+    // Without a thread it is closed here, as if nobody had held it.
+    _ = std::thread::Builder::new().name("reclaim".into()).spawn(move || {
+        let began = Instant::now();
+        while is_open_elsewhere(&file) && began.elapsed() < CLOSING_TIME {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        if let Some(bytes) = file.metadata().ok().filter(|it| it.nlink() == 0).map(|it| it.len()) {
+            BACKLOG_BYTES.fetch_add(bytes, Relaxed);
+            free(file, bytes);
+        }
+    });
+}
+
 /// The size of the files that this process has deleted, and whose space it has yet to free.
 fn backlog_bytes() -> u64 {
     BACKLOG_BYTES.load(Relaxed)
@@ -93,14 +112,16 @@ fn enqueue(file: File) -> io::Result<()> {
 }
 
 fn free_all(files: Receiver<(File, u64)>) {
-    for (file, bytes) in files {
-        if !is_open_elsewhere(&file) {
-            // After an error, closing the file frees the rest.
-            _ = shrink(&file, bytes);
-        }
-        drop(file);
-        BACKLOG_BYTES.fetch_sub(bytes, Relaxed);
+    files.into_iter().for_each(|(file, bytes)| free(file, bytes));
+}
+
+fn free(file: File, bytes: u64) {
+    if !is_open_elsewhere(&file) {
+        // After an error, closing the file frees the rest.
+        _ = shrink(&file, bytes);
     }
+    drop(file);
+    BACKLOG_BYTES.fetch_sub(bytes, Relaxed);
 }
 
 /// Empties a file, using the disk for at most half of the time.
@@ -132,8 +153,6 @@ pub(super) fn is_open_elsewhere(file: &File) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

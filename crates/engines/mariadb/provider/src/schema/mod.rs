@@ -24,6 +24,7 @@ pub mod checks;
 pub mod collations;
 pub mod entry_gate;
 pub mod home;
+mod many_tables;
 pub mod orphaned;
 pub mod outcome;
 pub mod pacing;

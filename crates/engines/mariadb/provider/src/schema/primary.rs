@@ -20,7 +20,8 @@ use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
 use crate::schema::{
-    Schema, builds, collations, entry_gate, recovery, rehearsal, statement_of, system_tables, takeover,
+    Schema, builds, collations, entry_gate, many_tables, recovery, rehearsal, statement_of, system_tables,
+    takeover,
 };
 use crate::session;
 use crate::state::ProviderState;
@@ -67,6 +68,7 @@ pub fn begin(
     names: &[Vec<&[u8]>],
 ) -> Result<Tip, ClientError> {
     rules::check(provider.catalog(), thread, Occasion::Logging(events))?;
+    many_tables::check(provider, thread, names)?;
     // A rehearsal would wait for a copy without a limit.
     drop(keep_copies_off(provider, thread)?);
     thread.with_query(rehearsal::check_names)?;

@@ -23,16 +23,15 @@ use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::Sequencer;
 use crate::park::{WAIT, block_on_unless, wait_up_to};
 use crate::schema::outcome::Ending;
-use crate::schema::primary;
+use crate::schema::{many_tables, primary};
 use crate::state::ProviderState;
 
 /// A store of an earlier release does not know the call.
 const LEVEL: Level = Level(4);
 
 /// A failover waits for the successor's run. So a change that has taken longer than this gets no approval.
+/// Nor does one that drops or renames [many tables](many_tables::FEW).
 const LONGEST: Duration = Duration::from_secs(4);
-/// Nor does one that drops or renames more tables.
-const MOST_TABLES: usize = 50;
 
 /// The term that has begun with such a change, until an applier has run that.
 #[derive(Default)]
@@ -55,12 +54,7 @@ pub fn approve_at_start(
     names: &[Vec<&[u8]>],
 ) -> Result<(), ClientError> {
     let is_checked = match thread.subject() {
-        Some(Subject::Tables) => {
-            thread.is_dropping_tables()
-                || thread.is_dropping_sequences()
-                || thread.is_renaming_tables()
-                || thread.is_truncating_table()
-        }
+        Some(Subject::Tables) => many_tables::is_bulk(thread),
         Some(Subject::Database) => true,
         Some(Subject::ViewOrTrigger) => thread.is_dropping_view() || thread.is_dropping_trigger(),
         Some(Subject::StoredProgram) => !thread.is_about_event() && !says(thread, "definer"),
@@ -70,19 +64,7 @@ pub fn approve_at_start(
         return Ok(());
     }
     let is_safe = provider.schema.pacing.has_third_copy() || primary::is_safe(provider, events);
-    approve(provider, thread, tip, is_safe && count_tables(thread, names) <= MOST_TABLES)
-}
-
-fn count_tables(thread: &Thread, names: &[Vec<&[u8]>]) -> usize {
-    let drops_database = thread.subject() == Some(Subject::Database)
-        && (thread.is_dropping_tables() || says(thread, "replace"));
-    match names.iter().flatten().next().filter(|_| drops_database) {
-        // Most tables have two files.
-        Some(database) => {
-            std::fs::read_dir(wsrep::file_name([database, b""])).map_or(0, |files| files.count() / 2)
-        }
-        _ => names.len(),
-    }
+    approve(provider, thread, tip, is_safe && many_tables::count(thread, names) <= many_tables::FEW)
 }
 
 /// Approves the running change, if `step` is the last at which it can be undone. The server has checked all rights by then.

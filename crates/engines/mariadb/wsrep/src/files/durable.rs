@@ -15,6 +15,7 @@ use std::path::Path;
 use std::ptr::null;
 
 use libc::AT_FDCWD;
+use synod_segments::reclaim;
 
 use crate::files::{next, unread};
 use crate::sys::abi::Opaque;
@@ -22,6 +23,9 @@ use crate::sys::process::exit;
 use crate::sys::symbols::{PREPARE_SHUTDOWN, address};
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
+
+/// A table's file of this size is freed in the background.
+const LARGE_BYTES: u64 = 64 << 20;
 
 /// Checks that the library was loaded ahead of the C library. The system ignores `LD_PRELOAD` for a privileged program.
 pub fn prove_preloading() -> Result<(), String> {
@@ -97,12 +101,23 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
         if !path.is_null() && CStr::from_ptr(path) == SCHEMA_CHANGE_LOG {
             stop_the_purge();
         }
+        let large = if path.is_null() { None } else { hold_if_large(CStr::from_ptr(path)) };
         let result = libc::unlinkat(AT_FDCWD, path, 0);
         if result == 0 {
             sync(folder_of(CStr::from_ptr(path)));
+            large.into_iter().for_each(reclaim::free_when_closed);
         }
         result
     }
+}
+
+/// Whoever closes a deleted file last waits until its blocks are free. For a table's file that would be the schema change, and
+/// with it all writes and any failover.
+fn hold_if_large(path: &CStr) -> Option<File> {
+    let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+    let is_large = || path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() >= LARGE_BYTES);
+    let is_held = path.extension().is_some_and(|it| it == "ibd") && is_large();
+    is_held.then(|| File::options().write(true).open(path).ok()).flatten()
 }
 
 /// The server removes its log of schema changes as it begins to free its own parts. Only a server that has served stops InnoDB's
