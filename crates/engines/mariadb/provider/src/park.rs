@@ -32,7 +32,7 @@ pub fn spin_for<T>(lock: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
         if guard.is_some() || began.get_or_insert_with(Instant::now).elapsed() > SPIN {
             return guard;
         }
-        if crate::knob::get(b'y') & 4 > 0 { thread::yield_now() } else { std::hint::spin_loop() }
+        std::hint::spin_loop();
     }
 }
 

@@ -65,11 +65,8 @@ pub fn admit(thread: &Thread, step: Locking) {
                 {
                     *candidate = runners::book();
                 }
-                crate::knob::mark(1);
                 *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take());
-                crate::knob::mark(2);
                 runners::board();
-                crate::knob::mark(3);
             }
             // It keeps its permit, which limits how many wait here with their cooler rows.
             Locking::Wants { index, key } if thread.is_reordered() => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use synod_mariadb_record::{self as record, Draft, Record};
 use synod_runtime::Fault;
 use synod_types::{Batch, Position, Tip};
@@ -136,8 +136,6 @@ struct State {
     released: Option<Position>,
     window: Window,
     is_closed: bool,
-    last_job: std::time::Instant,
-    is_lingering: bool,
 }
 
 impl Queue {
@@ -151,8 +149,6 @@ impl Queue {
             released: None,
             window: Window::default(),
             is_closed: false,
-            last_job: std::time::Instant::now(),
-            is_lingering: false,
         };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
     }
@@ -193,9 +189,7 @@ impl Queue {
     pub fn push(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut state = self.state.lock();
         entries.into_iter().for_each(|entry| state.push(entry));
-        if !state.is_lingering || state.entries.len() >= MAX_MERGED {
-            self.has_work.notify_one();
-        }
+        self.has_work.notify_one();
     }
 
     /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here. A schema change
@@ -260,18 +254,6 @@ impl Queue {
                 self.has_work.wait(&mut state);
                 continue;
             };
-            let due = state.last_job + std::time::Duration::from_micros(crate::knob::get(b'l'));
-            if state.entries.len() < MAX_MERGED && std::time::Instant::now() < due {
-                if std::mem::replace(&mut state.is_lingering, true) {
-                    self.has_work.wait(&mut state);
-                } else {
-                    MutexGuard::unlocked(&mut state, || {
-                        std::thread::sleep(due.saturating_duration_since(std::time::Instant::now()))
-                    });
-                    state.is_lingering = false;
-                }
-                continue;
-            }
             let position = first.after.next();
             let is_last_change =
                 first.is_schema_change() && state.entries.len() == 1 && state.released != Some(position);
@@ -283,9 +265,6 @@ impl Queue {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
                     let mut job = state.pop(count);
                     state.released = None;
-                    if count >= 4 {
-                        state.last_job = std::time::Instant::now();
-                    }
                     let first = &job.entries[0];
                     if first.is_plain() && !job.is_apart && first.payload.len() <= MAX_MERGED_BYTES {
                         job.place = Some(state.window.add(first.after, last, order.position()));

@@ -168,12 +168,6 @@ impl Order {
         is_claimed
     }
 
-    /// Waits until no hold forbids `position`, for up to `limit`.
-    pub fn wait_for_release(&self, position: Position, limit: std::time::Duration) {
-        let is_held = |state: &mut State| state.holds.iter().any(|&held| held < position);
-        self.released.wait_while_for(&mut self.state.lock(), is_held, limit);
-    }
-
     fn lock_in_turn(&self) -> MutexGuard<'_, State> {
         spin_for(&self.state).unwrap_or_else(|| self.state.lock())
     }

@@ -98,17 +98,6 @@ struct Local<'a>(&'a mut Sql);
 impl Session for Local<'_> {
     fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
         let failed = |error: SqlError| QueryError { code: error.code, message: error.message };
-        if std::thread::current().name() == Some("synod-verify") {
-            crate::knob::phase(
-                if !statement.starts_with("SELECT") || statement.contains("information_schema") {
-                    2
-                } else if statement.contains("_accounts") {
-                    3
-                } else {
-                    4
-                },
-            );
-        }
         let rows = self.0.query(statement).map_err(failed)?;
         // `information_schema` leaves out what another session has locked, with only a warning. That need not be for a
         // logged change: `CREATE OR REPLACE VIEW` locks its view first.
@@ -164,13 +153,6 @@ pub fn snapshot_at(
     let (deliver, delivered) = oneshot::channel();
     let started = provider.order.hold(Some(position)).map(|hold| {
         let serve = session_task(provider, move |sql| {
-            struct End;
-            impl Drop for End {
-                fn drop(&mut self) {
-                    crate::knob::phase(5);
-                }
-            }
-            let _end = End;
             let is_unwanted = || (deliver.is_closed() || provider.closed.initialized()).then_some(());
             if let Err(error) = audit::prepare_session(sql) {
                 return drop(deliver.send(Err(error)));
@@ -178,7 +160,6 @@ pub fn snapshot_at(
             if block_on_unless(provider.order.shown(position), is_unwanted).is_err() {
                 return;
             }
-            crate::knob::phase(1);
             let begun = audit::begin_snapshot(sql);
             drop(hold);
             if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {

@@ -48,7 +48,6 @@ thread_local! {
 
 /// Sets the runners up as `mariadb.runners` says, or tells why there are none.
 pub fn start(setting: Option<u8>, release: &str, metrics: &Metrics) -> Result<(), &'static str> {
-    crate::knob::start();
     let counters = pool::Counters::new(metrics);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let size = match setting {

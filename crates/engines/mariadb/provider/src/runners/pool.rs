@@ -12,14 +12,13 @@ use std::task::Wake;
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use synod_telemetry::{Counter, Metrics};
 use wsrep::{Lending, Loan};
 
 use super::governor::{Governor, PERIOD, Work};
 use super::seat::Seat;
-use crate::knob;
 use crate::park::spin_for;
 
 /// A runner with nothing to do polls for this long, and then sleeps.
@@ -41,6 +40,7 @@ pub struct Pool {
     /// These two change only under the lock.
     is_open: AtomicBool,
     has_queue: AtomicBool,
+    is_needed: Condvar,
     watcher: OnceLock<Thread>,
     counters: Counters,
 }
@@ -53,7 +53,7 @@ struct State {
     busy: Vec<(ThreadId, Instant)>,
     /// How many runners poll or are about to, sleep, and are kept by a long ride.
     idle: usize,
-    asleep: VecDeque<Thread>,
+    asleep: usize,
     written_off: usize,
     /// The seats that have begun a nap with a limit since the watcher's last look.
     timed: Vec<Arc<Seat>>,
@@ -97,6 +97,7 @@ impl Pool {
             state: Mutex::default(),
             is_open: (!is_governed).into(),
             has_queue: false.into(),
+            is_needed: Condvar::new(),
             watcher: OnceLock::new(),
             counters,
         }));
@@ -142,16 +143,13 @@ impl Pool {
 
     /// Tells as many runners of the queue as it needs.
     fn call_runners(&self, mut state: MutexGuard<'_, State>) {
-        let wanted = state
-            .queue
-            .len()
-            .min((knob::or(b'n', self.size as u64) as usize).saturating_sub(state.busy.len()));
-        let woken = wanted.saturating_sub(state.idle).min(state.asleep.len());
+        let wanted = state.queue.len().min(self.size.saturating_sub(state.busy.len()));
+        let woken = wanted.saturating_sub(state.idle).min(state.asleep);
+        state.asleep -= woken;
         state.idle += woken;
-        let woken = Vec::from_iter(state.asleep.drain(..woken));
         self.has_queue.store(!state.queue.is_empty(), Relaxed);
         drop(state);
-        woken.iter().for_each(Thread::unpark);
+        (0..woken).for_each(|_| _ = self.is_needed.notify_one());
     }
 
     /// A runner's life. It is counted as idle at first.
@@ -159,30 +157,21 @@ impl Pool {
         wsrep::never_preempt();
         let mut state = self.lock();
         loop {
-            let polling = if state.idle as u64 > knob::or(b'm', 1000) {
-                0
-            } else {
-                knob::or(b'p', POLLING.as_micros() as u64)
-            };
-            let until = Instant::now() + Duration::from_micros(polling);
+            let until = Instant::now() + POLLING;
             while state.queue.is_empty() && Instant::now() < until {
                 drop(state);
                 while !self.has_queue.load(Relaxed) && Instant::now() < until {
-                    if knob::get(b'y') & 1 > 0 { thread::yield_now() } else { std::hint::spin_loop() }
+                    std::hint::spin_loop();
                 }
                 state = self.lock();
             }
             state.idle -= 1;
-            let has_room = state.busy.len() < knob::or(b'n', 1000) as usize;
-            if let Some(ride) = state.queue.pop_front_if(|_| has_room) {
+            if let Some(ride) = state.queue.pop_front() {
                 let (me, began) = (thread::current().id(), Instant::now());
                 self.has_queue.store(!state.queue.is_empty(), Relaxed);
                 state.busy.push((me, began));
                 drop(state);
                 let computed = self.carry(ride);
-                if knob::get(b'y') & 2 > 0 {
-                    thread::yield_now();
-                }
                 state = self.lock();
                 if let Some(place) = state.busy.iter().position(|it| it.0 == me) {
                     state.busy.swap_remove(place);
@@ -193,17 +182,8 @@ impl Pool {
                 }
                 state.written_off -= 1;
             }
-            let me = thread::current();
-            if knob::get(b'f') == 1 {
-                state.asleep.push_front(me.clone())
-            } else {
-                state.asleep.push_back(me.clone())
-            }
-            while state.asleep.iter().any(|it| it.id() == me.id()) {
-                drop(state);
-                thread::park();
-                state = self.lock();
-            }
+            state.asleep += 1;
+            self.is_needed.wait(&mut state);
         }
     }
 
@@ -236,9 +216,7 @@ impl Pool {
                 if judged.elapsed() >= PERIOD {
                     judged = Instant::now();
                     let work = take(&mut self.lock().work);
-                    if let Some(rest) =
-                        governor.as_mut().and_then(|it| it.judge(work)).filter(|_| knob::get(b'g') == 0)
-                    {
+                    if let Some(rest) = governor.as_mut().and_then(|it| it.judge(work)) {
                         break rest;
                     }
                 }
@@ -257,17 +235,14 @@ impl Pool {
     /// Replaces the runners that are kept too long, and ends the waits that are.
     fn look(&'static self, timed: &mut Vec<Arc<Seat>>) {
         let (mut state, now) = (self.lock(), Instant::now());
-        let kept = state.busy.extract_if(.., |it| now > it.1 + PATIENCE * knob::or(b'k', 1) as u32).count();
+        let kept = state.busy.extract_if(.., |it| now > it.1 + PATIENCE).count();
         state.written_off += kept;
         state.work.elapsed += PATIENCE * kept as u32;
         let mut late = Vec::new();
-        while let Some(place) =
-            state.queue.iter().position(|it| now > it.queued + PATIENCE * knob::or(b'q', 1) as u32)
-        {
+        while let Some(place) = state.queue.iter().position(|it| now > it.queued + PATIENCE) {
             late.push(state.queue.remove(place));
         }
-        let missing = (knob::or(b'n', self.size as u64) as usize)
-            .saturating_sub(state.busy.len() + state.idle + state.asleep.len());
+        let missing = self.size.saturating_sub(state.busy.len() + state.idle + state.asleep);
         state.idle += missing;
         timed.append(&mut state.timed);
         self.call_runners(state);

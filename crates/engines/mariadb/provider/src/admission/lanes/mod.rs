@@ -259,7 +259,7 @@ impl Lanes {
             return false;
         }
         while !has_changed() && Instant::now() < until {
-            if crate::knob::get(b'y') & 8 > 0 { std::thread::yield_now() } else { std::hint::spin_loop() }
+            std::hint::spin_loop();
         }
         self.spare_cores.fetch_add(1, Relaxed);
         Instant::now() < until

@@ -76,7 +76,7 @@ pub struct Unsettled {
 impl Unsettled {
     /// Waits for the log's verdict.
     pub fn wait(self, thread: &Thread) -> Result<Tip, ClientError> {
-        self.sequencer.wait(thread, Sent { tip: self.tip }).inspect(|it| crate::knob::end(it.position.0))
+        self.sequencer.wait(thread, Sent { tip: self.tip })
     }
 }
 
@@ -191,10 +191,8 @@ impl Sequencer {
             Offer::Rows { transaction, .. } => Some(transaction),
             Offer::SchemaChange => None,
         };
-        crate::knob::mark(4);
         let (turn, mut state) =
             self.wait_for_turn(thread, transaction, Duration::MAX, transaction.is_some())?;
-        crate::knob::mark(5);
         if state.is_winding_down && transaction.is_none() {
             drop(state);
             return Err(self.parts.standing.not_primary());
@@ -249,9 +247,6 @@ impl Sequencer {
     fn wait_in_line(&self, thread: &Thread, tip: Tip, turn: Option<Turn>) -> Result<Tip, ClientError> {
         let order = self.parts.order;
         let _ = block_on_unless(order.shown(tip.position.previous()), || self.ending.get());
-        if crate::knob::get(b'h') == 1 {
-            order.wait_for_release(tip.position, Duration::from_millis(2));
-        }
         let state = self.state.lock();
         let is_claimed = !state.is_deposed && order.try_claim_early(tip.position);
         drop(state);

@@ -132,7 +132,6 @@ impl Sequencer {
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
         drop(state);
         if let Some(last) = chosen.last().map(|it| it.tip.position) {
-            chosen.iter().for_each(|it| crate::knob::chosen(it.tip.position.0));
             let readers = self.parts.order.raise_chosen(last);
             self.parts.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
             self.chosen.store(last.0, SeqCst);
