@@ -12,7 +12,7 @@ use std::task::Wake;
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use synod_telemetry::{Counter, Metrics};
 use wsrep::{Lending, Loan};
@@ -27,8 +27,9 @@ const POLLING: Duration = Duration::from_micros(200);
 /// How often the watcher looks, while the pool is open.
 const TICK: Duration = Duration::from_millis(1);
 
-/// The longest that a ride counts as one of the pool's, and the longest that a session waits for one.
-const PATIENCE: Duration = Duration::from_millis(3);
+/// The longest that a ride counts as one of the pool's, and the longest that a session waits for one. A runner that has lost its
+/// core may wait for two of the kernel's ticks, of 4 ms each. More threads would then only take more cores from the others.
+const PATIENCE: Duration = Duration::from_millis(10);
 
 /// While so many runners are written off, no session boards. Their threads never end, since that would cancel their reads of files.
 pub const MAX_WRITTEN_OFF: usize = 64;
@@ -40,7 +41,6 @@ pub struct Pool {
     /// These two change only under the lock.
     is_open: AtomicBool,
     has_queue: AtomicBool,
-    is_needed: Condvar,
     watcher: OnceLock<Thread>,
     counters: Counters,
 }
@@ -51,10 +51,11 @@ struct State {
     queue: VecDeque<Ride>,
     /// The runners that have a ride, and since when.
     busy: Vec<(ThreadId, Instant)>,
-    /// How many runners poll or are about to, sleep, and are kept by a long ride.
+    /// How many runners poll or are about to, and how many are kept by a long ride.
     idle: usize,
-    asleep: usize,
     written_off: usize,
+    /// The last to fall asleep is the first to be woken. Its core is the likeliest to be free, and spare runners stay asleep.
+    asleep: Vec<Thread>,
     /// The seats that have begun a nap with a limit since the watcher's last look.
     timed: Vec<Arc<Seat>>,
     work: Work,
@@ -97,7 +98,6 @@ impl Pool {
             state: Mutex::default(),
             is_open: (!is_governed).into(),
             has_queue: false.into(),
-            is_needed: Condvar::new(),
             watcher: OnceLock::new(),
             counters,
         }));
@@ -144,18 +144,18 @@ impl Pool {
     /// Tells as many runners of the queue as it needs.
     fn call_runners(&self, mut state: MutexGuard<'_, State>) {
         let wanted = state.queue.len().min(self.size.saturating_sub(state.busy.len()));
-        let woken = wanted.saturating_sub(state.idle).min(state.asleep);
-        state.asleep -= woken;
-        state.idle += woken;
+        let still_asleep = state.asleep.len().saturating_sub(wanted.saturating_sub(state.idle));
+        let woken = state.asleep.split_off(still_asleep);
+        state.idle += woken.len();
         self.has_queue.store(!state.queue.is_empty(), Relaxed);
         drop(state);
-        (0..woken).for_each(|_| _ = self.is_needed.notify_one());
+        woken.iter().for_each(Thread::unpark);
     }
 
     /// A runner's life. It is counted as idle at first.
     fn run(&self) {
         wsrep::never_preempt();
-        let mut state = self.lock();
+        let (me, mut state) = (thread::current().id(), self.lock());
         loop {
             let until = Instant::now() + POLLING;
             while state.queue.is_empty() && Instant::now() < until {
@@ -167,7 +167,7 @@ impl Pool {
             }
             state.idle -= 1;
             if let Some(ride) = state.queue.pop_front() {
-                let (me, began) = (thread::current().id(), Instant::now());
+                let began = Instant::now();
                 self.has_queue.store(!state.queue.is_empty(), Relaxed);
                 state.busy.push((me, began));
                 drop(state);
@@ -182,8 +182,12 @@ impl Pool {
                 }
                 state.written_off -= 1;
             }
-            state.asleep += 1;
-            self.is_needed.wait(&mut state);
+            state.asleep.push(thread::current());
+            while state.asleep.iter().any(|it| it.id() == me) {
+                drop(state);
+                thread::park();
+                state = self.lock();
+            }
         }
     }
 
@@ -242,7 +246,7 @@ impl Pool {
         while let Some(place) = state.queue.iter().position(|it| now > it.queued + PATIENCE) {
             late.push(state.queue.remove(place));
         }
-        let missing = self.size.saturating_sub(state.busy.len() + state.idle + state.asleep);
+        let missing = self.size.saturating_sub(state.busy.len() + state.idle + state.asleep.len());
         state.idle += missing;
         timed.append(&mut state.timed);
         self.call_runners(state);
