@@ -21,7 +21,7 @@ use super::governor::{Governor, PERIOD, Work};
 use super::seat::Seat;
 use crate::park::spin_for;
 
-/// A runner with nothing to do polls for this long, and then sleeps.
+/// A runner with nothing to do polls for this long, and then sleeps. Meanwhile any other thread may have its core.
 const POLLING: Duration = Duration::from_micros(200);
 
 /// How often the watcher looks, while the pool is open.
@@ -161,7 +161,7 @@ impl Pool {
             while state.queue.is_empty() && Instant::now() < until {
                 drop(state);
                 while !self.has_queue.load(Relaxed) && Instant::now() < until {
-                    std::hint::spin_loop();
+                    thread::yield_now();
                 }
                 state = self.lock();
             }
@@ -172,10 +172,13 @@ impl Pool {
                 state.busy.push((me, began));
                 drop(state);
                 let computed = self.carry(ride);
+                let elapsed = began.elapsed();
+                // It holds nothing now. Whoever waits for this core would otherwise get it at a tick, in the middle of a ride.
+                thread::yield_now();
                 state = self.lock();
                 if let Some(place) = state.busy.iter().position(|it| it.0 == me) {
                     state.busy.swap_remove(place);
-                    state.work.elapsed += began.elapsed();
+                    state.work.elapsed += elapsed;
                     state.work.computed += computed;
                     state.idle += 1;
                     continue;
