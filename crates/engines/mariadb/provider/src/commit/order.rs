@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Waker;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_types::{Position, Tip};
@@ -166,6 +167,12 @@ impl Order {
             self.exposed.store(position.0, SeqCst);
         }
         is_claimed
+    }
+
+    /// Waits until no hold forbids `position`, for up to `limit`. It claims nothing.
+    pub fn wait_for_release(&self, position: Position, limit: Duration) {
+        let is_held = |state: &mut State| state.holds.iter().any(|&held| held < position);
+        self.released.wait_while_for(&mut self.state.lock(), is_held, limit);
     }
 
     fn lock_in_turn(&self) -> MutexGuard<'_, State> {
@@ -327,6 +334,19 @@ mod tests {
         assert_eq!(order.try_claim(Position(6), Position(9)), Some(Position(9)));
         assert!(order.hold(Some(Position(8))).is_none());
         assert_eq!(order.hold(None).unwrap().position, Position(9));
+    }
+
+    #[test]
+    fn the_wait_for_a_release_ends_with_the_hold_or_at_its_limit() {
+        let order = Order::new(tip(0));
+        let (hold, _later) = (order.hold(None), order.hold(Some(Position(1))));
+        order.wait_for_release(Position(1), Duration::from_millis(1));
+        assert!(!order.try_claim_early(Position(1)));
+        std::thread::scope(|threads| {
+            threads.spawn(|| drop(hold));
+            order.wait_for_release(Position(1), Duration::MAX);
+            assert!(order.try_claim_early(Position(1)));
+        });
     }
 
     #[test]

@@ -40,6 +40,10 @@ const MAX_QUEUED_BYTES: usize = 3 << 20;
 /// the schema change may need a table from a session that waits for that lock, where no abort reaches it.
 const STEP_WAIT_LIMIT: Duration = Duration::from_secs(1);
 
+/// A comparison holds the commit order for less than this. A commit that meets a longer hold waits for its verdict too, and so
+/// keeps all others waiting for a round of the log.
+const HOLD_WAIT_LIMIT: Duration = Duration::from_millis(2);
+
 /// What a session wants to commit.
 pub enum Offer<'a> {
     Rows { transaction: u64, keys: &'a Keys, work: &'a Work<'a>, flags: Flags },
@@ -247,6 +251,7 @@ impl Sequencer {
     fn wait_in_line(&self, thread: &Thread, tip: Tip, turn: Option<Turn>) -> Result<Tip, ClientError> {
         let order = self.parts.order;
         let _ = block_on_unless(order.shown(tip.position.previous()), || self.ending.get());
+        order.wait_for_release(tip.position, HOLD_WAIT_LIMIT);
         let state = self.state.lock();
         let is_claimed = !state.is_deposed && order.try_claim_early(tip.position);
         drop(state);
