@@ -1,6 +1,7 @@
 //! Chosen transactions that wait for an applier.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -23,6 +24,11 @@ const MAX_BYTES: usize = 8 << 20;
 /// hand-over of the commit order between them.
 const MAX_MERGED: usize = 64;
 const MAX_MERGED_BYTES: usize = 256 << 10;
+
+/// A small job costs far more for each write set. So after a job of this many, which no lone client causes, the next is
+/// *gathered*: it waits until it is full, or for this long.
+const BUSY_JOB: usize = 4;
+const GATHERING: Duration = Duration::from_millis(2);
 
 /// A record that has been checked.
 #[derive(Clone)]
@@ -135,6 +141,7 @@ struct State {
     /// The last schema change that was [released](Queue::release_change), until an applier has it.
     released: Option<Position>,
     window: Window,
+    gather_until: Instant,
     is_closed: bool,
 }
 
@@ -148,6 +155,7 @@ impl Queue {
             own_change: None,
             released: None,
             window: Window::default(),
+            gather_until: Instant::now(),
             is_closed: false,
         };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
@@ -188,8 +196,12 @@ impl Queue {
     /// Queues entries that continue it.
     pub fn push(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut state = self.state.lock();
+        // An applier has heard of those that were there, and comes back when the time is up.
+        let is_known = !state.entries.is_empty();
         entries.into_iter().for_each(|entry| state.push(entry));
-        self.has_work.notify_one();
+        if !(is_known && state.is_gathering()) {
+            self.has_work.notify_one();
+        }
     }
 
     /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here. A schema change
@@ -254,6 +266,11 @@ impl Queue {
                 self.has_work.wait(&mut state);
                 continue;
             };
+            if state.is_gathering() {
+                let until = state.gather_until;
+                self.has_work.wait_until(&mut state, until);
+                continue;
+            }
             let position = first.after.next();
             let is_last_change =
                 first.is_schema_change() && state.entries.len() == 1 && state.released != Some(position);
@@ -265,6 +282,9 @@ impl Queue {
                     let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
                     let mut job = state.pop(count);
                     state.released = None;
+                    if count >= BUSY_JOB {
+                        state.gather_until = Instant::now() + GATHERING;
+                    }
                     let first = &job.entries[0];
                     if first.is_plain() && !job.is_apart && first.payload.len() <= MAX_MERGED_BYTES {
                         job.place = Some(state.window.add(first.after, last, order.position()));
@@ -300,6 +320,10 @@ impl State {
     fn push(&mut self, entry: Entry) {
         (self.tip, self.bytes) = (entry.tip, self.bytes + entry.payload.len());
         self.entries.push_back(entry);
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.entries.len() < MAX_MERGED && Instant::now() < self.gather_until
     }
 
     /// How many entries the next job can have.
@@ -359,6 +383,26 @@ mod tests {
         let next =
             || queue.take(&order).map(|job| (job.entries.len(), job.ending.map(|it| it.error))).unwrap();
         assert_eq!([next(), next(), next(), next()], [(3, None), (1, Some(1050)), (1, None), (2, None)]);
+    }
+
+    #[test]
+    fn a_job_is_gathered_only_after_a_busy_one_and_never_for_ever() {
+        let (queue, order) = (Queue::new(Tip::default()), Order::new(Tip::default()));
+        order.note_chosen(Position(u64::MAX));
+        let mut kinds = String::new();
+        let mut job_of = |count: usize| {
+            kinds += &"w".repeat(count);
+            queue.add(&batch(&kinds)).unwrap();
+            assert_eq!(queue.take(&order).unwrap().entries.len(), count);
+        };
+        job_of(BUSY_JOB - 1);
+        assert!(!queue.state.lock().is_gathering());
+        let began = Instant::now();
+        job_of(BUSY_JOB);
+        job_of(1);
+        assert!(began.elapsed() >= GATHERING);
+        queue.state.lock().gather_until = began + Duration::from_secs(1 << 30);
+        job_of(MAX_MERGED);
     }
 
     #[test]
