@@ -13,7 +13,6 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use rustix::time::{ClockId, clock_gettime};
 use synod_telemetry::{Counter, Metrics};
 use wsrep::{Lending, Loan};
 
@@ -167,19 +166,17 @@ impl Pool {
             }
             state.idle -= 1;
             if let Some(ride) = state.queue.pop_front() {
-                let began = Instant::now();
                 self.has_queue.store(!state.queue.is_empty(), Relaxed);
-                state.busy.push((me, began));
+                state.busy.push((me, Instant::now()));
                 drop(state);
-                let computed = self.carry(ride);
-                let elapsed = began.elapsed();
+                let work = self.carry(ride);
                 // It holds nothing now. Whoever waits for this core would otherwise get it at a tick, in the middle of a ride.
                 thread::yield_now();
                 state = self.lock();
                 if let Some(place) = state.busy.iter().position(|it| it.0 == me) {
                     state.busy.swap_remove(place);
-                    state.work.elapsed += elapsed;
-                    state.work.computed += computed;
+                    state.work.elapsed += work.elapsed;
+                    state.work.computed += work.computed;
                     state.idle += 1;
                     continue;
                 }
@@ -194,16 +191,15 @@ impl Pool {
         }
     }
 
-    /// Runs a session until it sleeps or alights, and gives the processor's time for that.
-    fn carry(&self, Ride { seat, mut loan, has_begun, .. }: Ride) -> Duration {
-        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
+    /// Runs a session until it sleeps or alights.
+    fn carry(&self, Ride { seat, mut loan, has_begun, .. }: Ride) -> Work {
         if !has_begun {
             self.counters.rides.inc();
         }
-        let before = clock();
-        loan.run();
-        seat.keep(loan);
-        clock().saturating_sub(before)
+        Work::of(|| {
+            loan.run();
+            seat.keep(loan);
+        })
     }
 
     /// The watcher's life. While the pool is closed, it sleeps.

@@ -209,6 +209,16 @@ pub fn never_preempt() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
+/// How often the kernel's current thread has gone to sleep. To lose its core does not count.
+pub fn count_sleeps() -> i64 {
+    // SAFETY: the structure is plain data, which the kernel fills in.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage.ru_nvcsw
+    }
+}
+
 /// The signal that the process is to get when its parent ends, or 0. Only the first thread has it.
 static PARENT_DEATH_SIGNAL: AtomicI32 = AtomicI32::new(0);
 
