@@ -23,6 +23,9 @@ use crate::park::spin_for;
 /// A runner with nothing to do polls for this long, and then sleeps. Meanwhile any other thread may have its core.
 const POLLING: Duration = Duration::from_micros(200);
 
+/// More than this many do not poll. The busier the machine looks, the less the kernel searches for an idle core.
+const MAX_POLLING: usize = 2;
+
 /// How often the watcher looks, while the pool is open.
 const TICK: Duration = Duration::from_millis(1);
 
@@ -157,7 +160,7 @@ impl Pool {
         let (me, mut state) = (thread::current().id(), self.lock());
         loop {
             let until = Instant::now() + POLLING;
-            while state.queue.is_empty() && Instant::now() < until {
+            while state.queue.is_empty() && state.idle <= MAX_POLLING && Instant::now() < until {
                 drop(state);
                 while !self.has_queue.load(Relaxed) && Instant::now() < until {
                     thread::yield_now();
