@@ -85,6 +85,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-reordering](mariadb-reordering.md): a request updates its hottest row last; how no client can tell, and a first trial of runners
 - [mariadb-runners](mariadb-runners.md): a few polling threads run the transactions; how none can hold up another, and when they stop
 - [The comparison and the tail](comparison-and-the-tail.md): comparing members doubles the p99 near the peak, and three remedies gained nothing.
+- [runners-and-the-scheduler](runners-and-the-scheduler.md): runners lost their cores while they held rows; six small changes, and a lower p99 at 20,700 a second
 - [gate-by-row](gate-by-row.md): an answer on MariaDB waits only for the writers of what it has read
 - [late-confirmation](late-confirmation.md): `BEGIN` does not wait for the majority
 - [mariadb-shapes](mariadb-shapes.md): round trips, sysbench and reads beside the peers, and what limits them

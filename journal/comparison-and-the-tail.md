@@ -2,7 +2,7 @@
 
 **Problem.** With [runners](mariadb-runners.md), 20,000 payments a second had a p99 of 17 ms, and the two worst seconds were the first two of a [comparison](comparing-members.md).
 
-**Decision.** Nothing was changed. Three remedies were tried, and none showed a gain. A running comparison at least doubles the p99 at this rate, and **we did not find why.**
+**Decision.** Nothing was changed. Three remedies were tried, and none showed a gain. A running comparison at least doubles the p99 at this rate, and **we did not find why.** [Later work](runners-and-the-scheduler.md) took that up, and kept the wait for the hold.
 
 ## What was tried
 

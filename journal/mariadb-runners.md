@@ -4,7 +4,7 @@
 A trial gained almost half again, by having a dozen threads borrow each session's stack from its first write to its commit. But a dozen waits for locks stopped all of its writes, and it nearly doubled the CPU at a light load.
 
 **Decision.** [The runners](../crates/engines/mariadb/provider/src/runners/mod.rs) are on by default from 16 cores up, but only while they pay. They gain 13 to 49% at full load, on each shape that commits in one request.
-**The cluster held 16,000 a second for 60 s at a p99 of 5.2 and 5.0 ms. At 20,000 the p99 was 17.4 ms, so that aim is still missed,** and so is 30,000. No search was run.
+**The cluster held 16,000 a second for 60 s at a p99 of 5.2 and 5.0 ms. At 20,000 the p99 was 17.4 ms, so that aim is still missed,** and so is 30,000. No search was run. [Later work](runners-and-the-scheduler.md) changed the limit of 3 ms and the rule for stopping.
 
 Unless it says otherwise, a figure is one run of 2 to 4 s, in a closed loop of 256 connections, with every payment checked. Three members and the client shared 32 virtual cores of an AMD EPYC of family 25.
 Runs with and without runners took turns on one cluster. The host took at most 0.6 s of a short run, and 2.0 to 2.4 s where there is a star. The commit "mariadb: add switches to measure the runners" has the switches, on a later base than was measured.
