@@ -2661,4 +2661,4 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
 - **The tests in `mariadb::server::following`** held a cut-over up with a lock on the old server, which they took before it began. It now [ends that session](bugs/cut-over-misses-an-unlogged-write.md#sessions-that-are-older-than-the-watch).
   So `cut_over_behind` first holds it at an empty table on the cluster, takes the same lock, and lets it go on. The faults and the answers that they demand are the same.
 - **A `DELETE` by the cut-over's account on the closed server** must get 1142 in place of 1792, and now after a restart too.
-  *Check,* by reading a54fd6d9: the held-up cut-overs are as strict, and the refused write is stricter. *Weaker in one point:* that 1792 was the only proof that the closing sets `tx_read_only`.
+  *Check,* by reading a54fd6d9: the held-up cut-overs are as strict, and the refused write is stricter. *Weaker in one point:* that 1792 was the only proof that the closing sets `tx_read_only`. So an `UPDATE` in `mysql`, which that account may still send, must now get it.

@@ -33,9 +33,12 @@ That rule went by the privileges in the tables, and four writes got past it on r
 | End only the sessions of unprivileged accounts | It keeps both checks for busy sessions, of which one reads `innodb_trx`, which may be stale |
 | **End every session as the watch begins** | Chosen. Both checks go, and their exception for the cut-over's own account |
 
-A prepared XA transaction outlives its session, so it is a doubt. So is any program outside `sys` that names `sql_log_bin`. A proxy counts as privileged, and a name that was privileged at one look stays so.
+A prepared XA transaction outlives its session, so it is a doubt. A proxy counts as privileged, and a name that was privileged at one look stays so.
 
-**Cost.** Applications lose their connections twice, and once for nothing if the rows then differ. Definitions and accounts are compared before that.
+My first fix doubted any program that names `sql_log_bin`. Somebody else then lost a write through a privileged definer's `EXECUTE IMMEDIATE`, to which an ordinary user gave the `SET`.
+So the doubt now goes by the definer: a privileged one's program may not name the variable, run dynamic SQL, or call anything while some program does either.
+
+**Cost.** A large database needs other definers for such programs. Applications lose their connections twice, and once for nothing if the rows then differ. Definitions and accounts are compared before that.
 
 **The cut-over's own account** could write once a restart had cleared `read_only` and `tx_read_only`. It cannot be locked, since it reopens the server. The closing now takes its rights to write, and gives it `UPDATE` and `DELETE` on `mysql`.
 For that to be all, it may have no other grant. What is granted to `PUBLIC` stays, and is a known issue.

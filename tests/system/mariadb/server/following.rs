@@ -161,6 +161,7 @@ async fn every_payment_moves_once_through_failovers_and_the_old_server_is_a_way_
     let mut session = session_on(&old).await;
     assert_eq!(ask(&mut session, books).await, format!("{0} {0}", moved.len()));
     assert_eq!(error_of(&mut session, "DELETE FROM trail").await, Some(1142));
+    assert_eq!(error_of(&mut session, "UPDATE mysql.event SET comment = ''").await, Some(1792));
     cluster.write("INSERT IGNORE payments VALUES (-1, 1)").await;
     let way_back = format!(
         "SET GLOBAL tx_read_only = OFF; SET tx_read_only = OFF;
@@ -456,7 +457,8 @@ async fn send_as(user: &str, old: &OrdinaryServer, sql: &str) {
 #[tokio::test]
 async fn a_write_that_bypasses_the_binlog_behind_the_comparison_stops_the_cut_over() {
     let old = old_server().await;
-    let tables = "CREATE TABLE a (id INT KEY); CREATE USER clerk; GRANT ALL ON synod.* TO clerk";
+    let tables = "CREATE TABLE a (id INT KEY); CREATE USER clerk; GRANT ALL ON synod.* TO clerk;
+        CREATE DEFINER = clerk PROCEDURE p(q TEXT) EXECUTE IMMEDIATE q";
     session_on(&old).await.query(tables).await.unwrap();
     let cluster = adopt(&old, 1).await;
     let unlogged = "SET sql_log_bin = 0; INSERT a VALUES (7); SET sql_log_bin = 1";
@@ -467,7 +469,7 @@ async fn a_write_that_bypasses_the_binlog_behind_the_comparison_stops_the_cut_ov
     assert!(said.contains("the old server has id = 7"), "{said}");
     session_on(&old).await.query("SET sql_log_bin = 0; DELETE FROM a").await.unwrap();
 
-    // An ordinary account's writes need no second comparison.
+    // An ordinary account's writes and programs need no second comparison.
     let (cut_over, _idle) = cut_over_behind(&cluster, &old, "DO 0", in_background).await;
     let mut clerk = session_of("clerk", &old).await;
     while clerk.query("UPDATE accounts SET balance = balance + 1; DO SLEEP(0.01)").await.is_ok() {}
@@ -498,12 +500,14 @@ async fn a_write_that_is_hidden_from_the_counts_of_accounts_stops_the_cut_over()
     let prepared = "SET sql_log_bin = 0; XA START 'x'; INSERT a VALUES (7); XA END 'x'; XA PREPARE 'x'";
     let nested =
         "CREATE PROCEDURE hide() SQL SECURITY INVOKER BEGIN SET sql_log_bin = 0; INSERT a VALUES (7); END;
-        CREATE PROCEDURE p() CALL hide()";
+        CREATE OR REPLACE PROCEDURE p() CALL hide()";
+    let dynamic = "CREATE PROCEDURE p(q TEXT) EXECUTE IMMEDIATE q";
     let resigning =
         "SET sql_log_bin = 0; INSERT a VALUES (7); SET sql_log_bin = 1; REVOKE SUPER ON *.* FROM clerk";
     for (preparation, user, write) in [
         (prepared, "app", "SET sql_log_bin = 0; XA COMMIT 'x'"),
         ("GRANT SUPER ON *.* TO clerk WITH GRANT OPTION", "clerk", resigning),
+        (dynamic, "clerk", "CALL p('SET sql_log_bin = 0'); INSERT a VALUES (7)"),
         (nested, "clerk", "CALL p()"),
     ] {
         send_as("app", &old, preparation).await;

@@ -25,9 +25,16 @@ const UNPRIVILEGED: &str = "WITH RECURSIVE privileged (name) AS (
         UNION SELECT User FROM mysql.roles_mapping JOIN privileged ON Role = name)
     SELECT User FROM mysql.global_priv WHERE NOT EXISTS (SELECT 1 FROM privileged WHERE name IN (User, 'PUBLIC', ''))";
 
-/// A program that may turn the binlog off, with its own definer's privileges or with those of a program that calls it.
-const PROGRAMS: &str = "SELECT db, name FROM mysql.proc WHERE db <> 'sys' AND body RLIKE '(?i)sql_log_bin'
-    UNION ALL SELECT db, name FROM mysql.event WHERE status = 'ENABLED' AND body RLIKE '(?i)sql_log_bin'";
+/// The programs that may turn the binlog off with their definer's privileges, whoever runs them: by name, by dynamic SQL, or by
+/// calling one that does either. In Oracle's mode a call needs no keyword. The server's own programs leave the binlog on.
+const PROGRAMS: &str = "WITH programs AS (
+        SELECT db, name, definer, body, sql_mode, security_type = 'DEFINER' AS is_definers FROM mysql.proc
+        WHERE db <> 'sys' AND NOT (db = 'mysql' AND name IN ('AddGeometryColumn', 'DropGeometryColumn'))
+        UNION ALL SELECT db, name, definer, body, sql_mode, TRUE FROM mysql.event WHERE status = 'ENABLED'),
+    judged AS (
+        SELECT *, body RLIKE '(?i)sql_log_bin|(?<![a-z_])execute(_prepared_stmt)?(?![a-z_])' AS may_bypass FROM programs)
+    SELECT db, name, REGEXP_REPLACE(definer, '@[^@]*$', '') FROM judged WHERE is_definers AND (may_bypass
+        OR (body RLIKE '(?i)call' OR sql_mode LIKE '%ORACLE%') AND EXISTS (SELECT 1 FROM judged WHERE may_bypass))";
 
 /// When the server was started, and whether it counts.
 const COUNTING: &str = "SELECT UNIX_TIMESTAMP() - variable_value, @@userstat + 0
@@ -106,9 +113,12 @@ impl Watch {
         });
         let gap = (one_row(old, COUNTING)? != self.counting)
             .then(|| "the old server has been restarted, or its userstat turned off".into());
-        let program = texts(old, PROGRAMS)?
-            .pop()
-            .map(|[database, name]| format!("the stored program {database}.{name} uses sql_log_bin"));
+        let mut programs = texts::<3>(old, PROGRAMS)?.into_iter();
+        let program = programs.find(|[.., definer]| !self.trusted.contains(definer)).map(|[database, name, definer]| {
+            format!(
+                "the stored program {database}.{name} may set sql_log_bin or run dynamic SQL, and its definer {definer} has SUPER or BINLOG ADMIN"
+            )
+        });
         self.doubt = self.doubt.take().or(gap).or(written).or(program);
         Ok(self.doubt.as_deref())
     }
