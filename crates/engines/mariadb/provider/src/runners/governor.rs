@@ -82,8 +82,8 @@ mod tests {
         let nap = Work::of(|| std::thread::sleep(PERIOD));
         assert!(nap.computed < nap.elapsed / 2);
         // Any one of these could sleep for a page.
-        let mut yields = (0..100).map(|_| Work::of(std::thread::yield_now));
-        assert!(yields.any(|it| it.computed == it.elapsed));
+        let yields = (0..100).map(|_| Work::of(std::thread::yield_now));
+        assert!(yields.filter(|it| it.computed == it.elapsed).count() > 50);
     }
 
     #[test]
