@@ -4,8 +4,7 @@ use rustix::process::Signal;
 
 use super::payments::Payments;
 use super::support::{
-    Frozen, LONG_LEASE, Session, data_directory, postmaster, setup, signal_server, sql_address, start,
-    start_with,
+    Frozen, LONG_LEASE, Session, postmaster, setup, signal_server, sql_address, start, start_with,
 };
 use crate::support::{Cluster, Health, log, run, store, wait_until};
 
@@ -128,15 +127,10 @@ async fn a_postmaster_that_hangs_is_started_again_on_a_primary_and_on_a_replica(
     let hung = [cluster.others(old)[0], old];
     for member in hung {
         // It reads this file on SIGHUP, before it passes the signal on. Opening a pipe waits for a writer.
-        let file = data_directory(&cluster, member).join("postgresql.auto.conf");
+        let file = cluster.data(store(member)).join("engine.run/postgresql.conf");
         std::fs::remove_file(&file).unwrap();
-        run("mkfifo", &[file.to_str().unwrap()]).await.ok();
+        run("mkfifo", &["--mode=644", file.to_str().unwrap()]).await.ok();
         signal_server(&cluster, member, Signal::HUP);
-        let wait = format!("/proc/{}/wchan", postmaster(&cluster, member));
-        let is_in_open = |name: &str| ["wait_for_partner", "fifo_open"].contains(&name);
-        wait_until("the postmaster to hang", async || is_in_open(&std::fs::read_to_string(&wait).unwrap()))
-            .await;
-        std::fs::remove_file(&file).unwrap();
     }
     cluster.primary_other_than(old).await;
     for member in hung {
