@@ -134,3 +134,25 @@ async fn a_strong_reader_and_replay_do_not_wait_for_each_other() {
         assert_eq!(tokio::join!(reader.run(&sql), wake_soon(replay)).0, (n + 1).to_string());
     }
 }
+
+#[tokio::test]
+async fn a_replica_that_lags_lets_no_strong_reader_in_by_a_password_or_a_right_that_is_gone() {
+    let cluster = start_with(setup().set(LONG_LEASE), "").await;
+    let owner = Session::of_admin(&cluster, cluster.ports.router()).await;
+    let address = sql_address(&cluster, cluster.others(cluster.primary().await)[0]);
+    let admin = Session::of_admin(&cluster, address).await;
+    let mut login = tokio_postgres::Config::new();
+    login.user("clerk").password("old").dbname(DATABASE).options("-c synod.strong_reads=on");
+
+    for change in ["ALTER USER clerk PASSWORD 'new'", "ALTER USER clerk NOLOGIN", "DROP USER clerk"] {
+        owner.run("DROP USER IF EXISTS clerk; CREATE USER clerk PASSWORD 'old'").await;
+        eventually("a login", async || Session::open_with(address, &login).await.ok()).await;
+        let replay = freeze_replay(&admin).await;
+        owner.run(change).await;
+        match tokio::join!(Session::open_with(address, &login), wake_soon(replay)).0 {
+            // A login that is slow meets the change itself.
+            Err(Failure::Error(code, _)) => assert!(code == "57P03" || code.starts_with("28"), "{code}"),
+            other => panic!("after `{change}`: {:?}", other.map(drop)),
+        }
+    }
+}

@@ -52,6 +52,7 @@ extern "C" fn _PG_init() {
     super::server::define_strong_reads();
     socket::install();
     yielding::install();
+    super::roles::watch();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
     unsafe {

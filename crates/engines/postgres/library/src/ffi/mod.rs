@@ -1,6 +1,6 @@
 //! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
 //!
-//! - `server`, `wal`, `snapshot`, `socket`, `memory` and `process` are safe calls into the server and the C library.
+//! - `server`, `wal`, `snapshot`, `socket`, `memory`, `roles` and `process` are safe calls into the server and the C library.
 //! - `hooks`, `interposed`, `keyed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
@@ -12,6 +12,7 @@ mod keyed;
 pub mod memory;
 pub mod process;
 mod reading;
+pub mod roles;
 pub mod server;
 mod shrinking;
 mod sleeping;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use synod_postgres_shared::{Door, Lsn, Slot, probe};
 
 pub use self::id::end_request;
-use crate::ffi::{process, server};
+use crate::ffi::{process, roles, server};
 use crate::refusal::{Refusal, SqlState};
 use crate::{gate, spinning, store, turns};
 
@@ -49,6 +49,8 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
     }
     if IS_FROM_READER_PORT.get() {
         server::ask_for_strong_reads();
+    } else {
+        roles::note_own(role);
     }
     DOOR.set(Some(door));
     own_slot().occupy(std::process::id(), role);

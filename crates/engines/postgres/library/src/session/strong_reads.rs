@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use synod_postgres_shared::Door;
 
 use super::DOOR;
-use crate::ffi::{process, server, snapshot};
+use crate::ffi::{process, roles, server, snapshot};
 use crate::store::{self, Confirmation};
 
 /// A session is ended if it has waited for this long. Its client can then try another member.
@@ -77,6 +77,8 @@ pub fn before_statement() {
         // Replay drops a database only once every session has handled a signal.
         catch_up(server::handle_interrupts);
         server::handle_interrupts();
+        // A login that has asked by an option was checked against the roles of a replica that had not caught up.
+        roles::refuse_stale_login();
         HAS_UNCONFIRMED_BYTES.set(false);
     }
 }
