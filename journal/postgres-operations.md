@@ -49,3 +49,14 @@ Each ran once through the router, on three members of 15.20. The three drivers w
 ## Versions
 
 The library builds for 15, 16, 17 and 18. On 18, all 47 tests of `postgres::` passed in one run, with the check for blank pages and strong reads. No test has run on 16 or 17.
+
+Later runs on 18 had four failures. One was [a fault in the test](fault-test-changes.md#a-postgresql-primary-that-cannot-write-its-wal). The test of crashes in `forks` missed a file, and two in `escapes` waited in vain for a slot to be read and for a healthy cluster.
+Their output was not kept, and their causes were not found. On 18.6 each then passed 13 times, eight of those with eight clusters and twelve busy loops on four cores. The rest of `postgres::` passed there too.
+
+To run the tests on another version, put its programs first in `PATH`, set `PG_CONFIG`, and have no `/usr/lib/postgresql`. The planted bugs are built while the tests run, so `PG_CONFIG` must still be set then.
+
+## Trying the scrub for false alarms
+
+Two members of 15.20 scrubbed without a pause for five minutes, eight and nine passes. They had a table of 1.02 GiB, which for 150 s was cut back to a few pages on either side of its first file's end, and grown again.
+Beside that, over 1,599 statements made, indexed, vacuumed, truncated, rewrote and dropped tables, unlogged ones too, and made and dropped databases. The replica was killed once. There was no alarm, and no pass stopped early.
+Four bytes were then spoiled in the table's second file, and the next pass named that page. Power cuts were not tried.
