@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use synod_config::Config;
-use synod_postgres_shared::{Answer, Bell, Call, Door, Memory};
+use synod_postgres_shared::{Answer, Bell, Call, Door};
 use synod_runtime::{Admission, Fault, Runtime};
 use synod_telemetry::Metrics;
 use synod_types::codec;
@@ -108,42 +108,30 @@ fn confirm_reads(
 async fn run_rounds(runtime: Runtime<Postgres>, admission: Admission<Postgres>) -> bool {
     let instance = admission.engine().instance().expect("a store without rows serves nothing");
     let memory = instance.server.memory();
-    let confirm = async || {
-        if admission.primary().is_none() {
-            return runtime.wait_latest(&admission, Duration::MAX).await.is_ok();
-        }
-        tokio::select! {
-            (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
-            () = admission.ended() => false,
-        }
-    };
-    let mut finished = None;
     loop {
         let asked = memory.asked.load(SeqCst);
         if asked == memory.confirmed.load(SeqCst) {
-            wake_sessions(memory, finished);
             return true;
         }
         // The task of the member's last role may still be ending.
         memory.confirming.fetch_max(asked, SeqCst);
-        // A session that is woken may take this thread's core. So the tasks that send the next question run first.
-        let (is_confirmed, ()) = tokio::join!(confirm(), async {
-            tokio::task::yield_now().await;
-            wake_sessions(memory, finished);
-        });
+        let is_confirmed = if admission.primary().is_none() {
+            runtime.wait_latest(&admission, Duration::MAX).await.is_ok()
+        } else {
+            tokio::select! {
+                (_, epoch) = runtime.confirm_in_epoch() => Some(epoch) == memory.epoch(),
+                () = admission.ended() => false,
+            }
+        };
         if !is_confirmed {
             return false;
         }
         memory.confirmed.fetch_max(asked, SeqCst);
-        finished = Some(asked);
-    }
-}
-
-fn wake_sessions(memory: &Memory, round: Option<u64>) {
-    match round.map(Bell::channel) {
-        Some(channel) if *HAS_CORES_FOR_RELAYS => memory.confirmed_bell.ring_in_relay(channel),
-        Some(channel) => memory.confirmed_bell.ring(channel),
-        None => {}
+        if *HAS_CORES_FOR_RELAYS {
+            memory.confirmed_bell.ring_in_relay(Bell::channel(asked));
+        } else {
+            memory.confirmed_bell.ring(Bell::channel(asked));
+        }
     }
 }
 
