@@ -2652,7 +2652,8 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
 ## A PostgreSQL primary that cannot write its WAL
 
 - **`a_postmaster_that_hangs_...` leaves its pipe in place,** in the folder that each start makes anew. It used to remove the pipe once the postmaster waited for it. On 18 a signal restarts that `open`, which then found no file, and so the hang ended.
-  No assertion about the cluster has changed. *Check: pending*
+  No assertion about the cluster has changed.
+  *Check: as strict,* by reading 6055da82. The wait that is gone only saw the hang begin. Without a hang there would be no failover and no message on both members, and those are still demanded.
 - **`a_primary_that_cannot_write_its_wal_...` now fills its table before the fault.** The test freezes a session at its first wait for the log, and took that for a write of WAL. With an empty table it was the making of the table's map of free space.
   The fault then existed only if the WAL writer had happened to reach the barrier too. On crowded cores the test failed in 2 runs of 16. In both, the WAL writer was asleep, the table had one page and no map, and the next `CREATE TABLE` had committed. So `healthy` was true.
   The session is now frozen in the middle of a record. No limit has changed, and the test also demands that the `CREATE TABLE` is never committed.
