@@ -67,6 +67,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [postgres-speed](postgres-speed.md): turns for writers, a gate that knows which commit a row rests on, and one confirmation for a transaction
 - [bad-seconds](bad-seconds.md): what spoils single seconds of a long run, and the client's threads
 - [postgres-tail](postgres-tail.md): a payment among 1,000 sessions, huge pages, spinning for locks, and quicker confirmations
+- [postgres-wake-ups](postgres-wake-ups.md): waking fewer sessions, why sysbench stays slow, and two wrong guesses about autovacuum
 - [postgres-strong-reads](postgres-strong-reads.md): leaving a request in its socket until the replica has caught up, and one byte from the router
 - [postgres-faults](postgres-faults.md): checking a log that shows no rows, the first runs, and the bugs that they found
 - [The fault harness on MariaDB](mariadb-faults.md): placing a read by its rows, a crash during a migration, and snapshots that never were
