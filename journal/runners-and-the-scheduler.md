@@ -71,3 +71,8 @@ We began with the undo log: a scan walks a hot row's old versions while it holds
 Once, on crowded cores with the trial's switches, the load fell 20 s behind and then caught up. It did not recur, and we do not know whether the shared disk or the code was the cause.
 
 **The roofline** is as before: 20,700 is about three quarters of what 16 runners carry, and the machine is 72% busy. The profile is flat, and the library has about a fifth of the primary's time.
+
+## A try to break it
+
+Forcing the runners on bypasses the governor, so somebody who had not written this ran the defaults once, on 32 crowded cores, with a comparison every 2 s. A closed loop of 75 s met a freeze of the primary, a kill and a switchover.
+Each of the first three primaries had run over 150,000 transactions on runners, and had replaced a runner 457 to 1,730 times. All 714,622 payments were there, `synod verify` agreed, and the longest gap was 653 ms.
