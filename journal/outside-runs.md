@@ -610,3 +610,85 @@ No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, an
 | Seed 9508: at an orderly stop of a replica, a PostgreSQL backend that was already exiting got the server's SIGQUIT. Synod's library panicked on a thread-local buffer that had been destroyed. ca411d67 has a fix, and seed 9603 had no panic | D36 | no |
 
 Two scenes were cut short: `removed-member-leads-alone` in seed 9503, where the forced member did not serve in time, and `reader-writes` in seed 9504, where a login timed out.
+
+## At 6a2f2d63 and 85e27797
+
+All ran on eight cores of a crowded 32-core machine, two or three at a time, with a lease of 1 s. **So a gap over the lease was often not judged under B14.**
+The writes are the recording clients'. `synod load` was asked for 300 payments a second beside them.
+
+| build | engine | members | seed | seconds | kinds of fault | load average | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 6a2f2d63 | mariadb | 3 | 9701 | 800 | 63 of 63 | 47-100 | 46,776 | 3.74 s | B3 B14 D37 |
+| 6a2f2d63 | mariadb | 5 | 9702 | 1000 | 63 of 63 | 48-129 | 33,778 | 3.14 s | none |
+| 6a2f2d63 | postgres | 3 | 9704 | 600 | 49 of 49 | 52-117 | 35,133 | 4.15 s | B4 B11 B14 D20 D30 |
+| 6a2f2d63 | postgres | 5 | 9703 | 800 | 49 of 49 | 56-128 | 30,553 | 1.21 s | B11 D60 D64 |
+| 6a2f2d63 | rowstore | 3 | 9705 | 360 | 45 of 45 | 24-94 | 61,768 | 2.51 s | B14 |
+| 6a2f2d63 | rowstore | 5 | 9706 | 400 | 45 of 45 | 25-50 | 66,884 | 0.84 s | none |
+| 6a2f2d63 | postgres | 5 | 9703 again | 800 | 42 of 49 | 100-183 | 7,109 | 7.28 s | B11 D53 |
+| 85e27797 | mariadb | 3 | 9717 | 780 | 46 of 66 | 78-163 | 12,382 | 4.27 s | none |
+
+Seed 9703 was played again to trace its restore. Seed 9717 had `--set mariadb.runners=2`.
+The decks of 6a2f2d63 did not yet have the three scenes of `features.py`. These runs of that build, with three members, played them:
+
+| engine | seed | seconds | faults | acknowledged writes | broken |
+|---|--:|--:|---|--:|---|
+| mariadb | 9711 | 65 | `keyless-tables,events-through-failovers`, and a draft of `streamed-rebuild`; no backup | 6,323 | none |
+| postgres | 9713 | 70 | `streamed-rebuild,kill`; no backup | 3,382 | B11 |
+| mariadb | 9715 | 30 | `streamed-rebuild` | 5,096 | none |
+
+No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
+
+| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+|---|---|---|
+| Seed 9701: `kill-in-a-rebuild` killed the primary just after a `CREATE VIEW` had taken effect there, while only two stores had the rows. The change was void. The former primary stopped at it, status named a dispute, and that member was rebuilt unaided | B3, D37 | yes |
+| Seeds 9701, 9704 and 9705: a kill beside a follower of three at 400 ms a sync stopped writes for 3.74, 4.15 and 2.45 s, with cores to spare | B14 | yes |
+| Seeds 9703, 9704 and 9713, 20 times: a strong read gave a lower position than an earlier one on another member. In all seven cases of 9704, the primary's `synod_wait(0, 200)` was up to 10 behind what a replica had given within the last 10 ms. No rows went back. B11's words concern one member, but the check also wants strong reads in order across members | B11 | yes, as seen once |
+| Seed 9703: `synod restore` to position 235,535 gave no answer in 300 s. Seed 9704's, to position 258,859, took 14 s. The second run of 9703 restored another position in 22 s. The cause is not known | D60, D64 | no |
+| Seed 9703 again: after `kill-server`, with no idle core, status said healthy 5 s into an outage of 7.28 s | D53 | no |
+| Seed 9704, three times: a `CALL` was cancelled after it had committed its note, which the manual allows. [That rule has been replaced](fault-test-changes.md#a-cancelled-call-and-three-more-scenes-in-the-outside-check), and under the new one this record breaks only B11 and B14 | B4, D20, D30 | no |
+
+### As a new user, at 5a4a9d43
+
+These ran once, on a fresh clone of 5a4a9d43 that reused a build folder, on a machine that already had Debian's packages.
+
+| step | outcome |
+|---|---|
+| `make up`, a payment, its lookup and `make down`, on each engine | passed |
+| `make package`, unpacked outside the checkout. On each engine: 300 payments a second for 12 s, a kill of the primary, a lookup, and `synod verify` | passed, with no payment missing |
+| The tests of `make upgrade`, from 0f3f3aec under load, on the row store and MariaDB | both passed |
+| On those two engines: 0f3f3aec begins an archive, the cluster and the archiver are upgraded at up to 200 payments a second, and the package restores that archive | passed: no payment missing, and the restored rows equal the cluster's |
+| The simulator, on 14,900 fresh seeds: from 97,000,000 above the start of each range of `make sim` | all passed. The first 10,000 were stopped after 150 s on crowded cores, and then run to their end |
+
+## From e839d39a to 392117b3: before the last changes
+
+These ran one at a time on five cores of a crowded machine, often beside a compiler, with a lease of 1 s. So B14 was seldom judged. Each run was made once.
+
+| build | engine | members | seed | seconds | kinds of fault | load average | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| e839d39a | postgres | 3 | 9801 | 600 | 50 of 50 | 67-110 | 21,064 | 6.03 s | B14 |
+| e839d39a | mariadb | 3 | 9803 | 850 | 56 of 66 | 63-589 | 21,793 | 3.74 s | none |
+| a trial merge | mariadb | 3 | 9805 | 270 | 14 chosen | 65-95 | 13,683 | 0.82 s | none |
+| f03eeb89 | postgres | 5 | 9807 | 700 | 46 of 50 | 86-145 | 11,740 | 2.98 s | none |
+| 96442cae | mariadb | 3 | 9809 | 200 | 11 chosen | 65-107 | 7,074 | 8.18 s | none |
+
+MariaDB had `mariadb.runners=2`. Seed 9805 played the ten faults that 9803 had not reached and four more, with `store.compare_interval=1s`. Seed 9809 played those about cascades, schema changes and rebuilds.
+The trial merge was main with the changes to [the runners](mariadb-runners.md) and to [PostgreSQL's wakings](postgres-speed.md), before they landed.
+
+- **B11 held on PostgreSQL,** in both runs. It had broken in all four runs of 6a2f2d63, and e8b21094 was the fix.
+- Seed 9801 broke B14 with 1.19 s, for a store that was cut from its log node, while 31% of the cores were idle. The next primary took writes after 0.68 s, and a schema change got its OK after 0.91 s. Why the writers took longer was not shown.
+- The 6.03 and 3.74 s were beside a follower of 400 ms a sync. The 8.18 s was a kill after 100,000 rows, while a build and another cluster shared the cores.
+
+### Aimed at single changes
+
+| change | what was tried | outcome |
+|---|---|---|
+| PostgreSQL's wakings, and MariaDB's runners and gathering, in the trial merge | On each engine, twice: 96 connections paid flat out on one hot row or by Zipf's law for 50 s, through two kills, two freezes and a switchover | All 296,596 payments were there, and `synod verify` passed. The longest gap was 818 ms |
+| A PostgreSQL commit in one request no longer wakes the tap itself | A request or a procedure commits and then sleeps. Meanwhile it is looked up or read on the primary or a replica, or its session is ended | Right in all 12 cases |
+| MariaDB reads cascades ahead, and frees large files in the background (96442cae) | 42 updates and 6 deletions, each cascading to 2,000 rows or more that 64 MiB cannot hold, beside 27 schema changes. Three kills, two of them straight after a `DROP` of 72 MB of rows | All members had the right rows, and writes resumed within 0.1 s. Schema changes aborted most deletions, and a mistake in the script failed its inserts |
+| A cut-over notices writes that bypass the binlog (f03eeb89) | An ordinary account calls a privileged definer's procedure that runs its argument as SQL, and so turns `sql_log_bin` off | **The cut-over succeeded, and the cluster lacked that write.** 6932c09f mends it. After that it refused, also by way of `sys.execute_prepared_stmt`. A privileged role and `skip_replication` lost nothing |
+
+The simulator passed 14,900 fresh seeds at e839d39a, from 131,000,000 above the start of each range of `make sim`.
+At f03eeb89 `make stories` passed on each engine, and so did `make up`, the package and `make upgrade`.
+The scenario `returning-primary` on PostgreSQL gave no verdict at 96442cae: it had not set its scene of 6,000 sessions after 420 s on those cores, and was stopped.
+
+A reading of 0f3f3aec's manual beside this one found four narrower promises that the changelog lacked: the lease of a store with 200 threads, the waits for a busy row, the order of changes in a transaction, and sorts near a full disk. It has them now.
