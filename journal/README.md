@@ -156,6 +156,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [upgrades](upgrades.md): five encodings that can gain fields, format levels, and where a second build comes from
 - [no-service-below-level-3](no-service-below-level-3.md): an older cluster raises itself before it serves, so only readers of old formats are left
 - [libraries](libraries.md): HTTP, metrics, logs and plots, by hand or not
+- [defaults](defaults.md): the switches that are off, where no other entry says why
 
 ## Checking
 

@@ -54,8 +54,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// Who may log in over SQL. With none, anyone may, and SQL must listen on loopback.
     // Logins are not checked unless there is a user, since only the operator can choose one; `synod up` and `init`
-    // write one. Give one unless all who can reach loopback are trusted. The gain was not measured, and no journal
-    // entry covers it.
+    // write one. Give one unless all who can reach loopback are trusted. The gain was not measured. See
+    // journal/defaults.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<User>,
     /// The addresses that this member dials, in place of those in the log's membership record.
@@ -100,8 +100,7 @@ pub struct LogConfig {
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
     // Off unless given, since the port has no login; `synod up` and `init` set it. Set it for Prometheus or a load
-    // balancer's health checks. The gain was not measured. journal/running-a-cluster.md has the port's design, but not
-    // this default.
+    // balancer's health checks. The gain was not measured. See journal/defaults.md.
     pub metrics: Option<SocketAddr>,
     /// The most bytes of log kept for the sake of members and archives that lag.
     #[serde(default = "default::retention_budget", with = "units::size")]
@@ -130,7 +129,7 @@ pub struct StoreConfig {
     /// The store's folder.
     pub dir: PathBuf,
     /// A file that holds the process ID, and is locked while the process runs.
-    // Off unless given, for the same reasons as `log.pid_file`.
+    // Off unless given, for the same reasons as `log.pid_file`. See journal/defaults.md.
     pub pid_file: Option<PathBuf>,
     /// The address that the store dials for its own log node.
     pub log: String,
@@ -139,7 +138,7 @@ pub struct StoreConfig {
     /// For MySQL clients.
     pub sql: SocketAddr,
     /// For metrics and health, over HTTP.
-    // Off unless given, for the same reasons as `log.metrics`.
+    // Off unless given, for the same reasons as `log.metrics`. See journal/defaults.md.
     pub metrics: Option<SocketAddr>,
     /// Bytes of memory for rows: caches and write buffers together.
     #[serde(default = "default::memory", with = "units::size")]
@@ -166,7 +165,7 @@ pub struct StoreConfig {
     // It keeps rows and statements from crossing the network in the clear. It is off because it locks out every client
     // that is not set up for TLS. Turn it on once all are, if the network is not trusted. The gain was not measured,
     // only the cost of the clients' TLS: at 30,000 payments a second on the row store, a p50 of 1.40 to 1.55 ms against
-    // 1.40 to 1.47. journal/log-node.md has that, but no entry covers the default.
+    // 1.40 to 1.47. See journal/defaults.md.
     #[serde(default)]
     pub require_tls: bool,
     /// How often applied rows are flushed to the engine's files, so that logs can be trimmed.

@@ -38,8 +38,7 @@ pub struct RouterConfig {
     pub protocol: SqlProtocol,
     /// For metrics and health, over HTTP.
     // Off unless given, since the port has no login; `synod up` and `init` set it. Set it for Prometheus or a load
-    // balancer's health checks. The gain was not measured. journal/running-a-cluster.md has the port's design, but not
-    // this default.
+    // balancer's health checks. The gain was not measured. See journal/defaults.md.
     pub metrics: Option<SocketAddr>,
     /// Connections beyond this are refused.
     #[serde(default = "default::max_connections")]

@@ -50,8 +50,7 @@ pub struct User {
     /// Whether the user may read the binlog of a MariaDB cluster, which shows every change to every database.
     // It lets a stock replica or a tool such as Debezium follow the cluster. It is off because it shows so much, but
     // the users that `synod up` and `init` make have it. Turn it on for each reader's own user. The gain was not
-    // measured, only a reader's cost: 9,737 payments a second against 10,006, in one run. journal/binlog.md has that,
-    // but not this default.
+    // measured, only a reader's cost: 9,737 payments a second against 10,006, in one run. See journal/defaults.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub binlog: bool,
 }

@@ -23,8 +23,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Names the file that standard error is appended to, where no service manager keeps that small.
 // It bounds a process's messages. It is unset by default, since only the starter knows where standard error goes;
-// `synod up` sets it. Set it if you append that to a file yourself. The gain was not measured. journal/libraries.md
-// says why the rotation is our own, but not why it is off.
+// `synod up` sets it. Set it if you append that to a file yourself. The gain was not measured. See journal/defaults.md.
 pub const ROTATE_VARIABLE: &str = "SYNOD_LOG_ROTATE";
 /// The size at which the file is rotated, which is about 150,000 lines. One older file is kept, so a
 /// process's messages take up to twice this.

@@ -24,7 +24,7 @@ impl Home {
     pub fn new(clusters: u16) -> Self {
         let mut folder = TempDir::with_prefix("synod-test-").expect("a temporary folder can be made");
         // `SYNOD_TEST_KEEP` keeps the files, which show why a test failed. They go by default, since they would fill
-        // the disk: keep them for one test at a time. The gain was not measured, and no journal entry covers it.
+        // the disk: keep them for one test at a time. The gain was not measured. See journal/defaults.md.
         folder.disable_cleanup(std::env::var_os("SYNOD_TEST_KEEP").is_some());
         Self { folder, block: PortBlock::claim(clusters) }
     }

@@ -60,7 +60,7 @@ pub struct Args {
     /// Keep the accounts in this table from run to run, adding any that are missing. Every payment
     /// is still checked, but only the first 200,000 balances are
     // It saves loading the accounts for each run. It is off because less is checked. Use it for data that takes long to
-    // load. The gain was not measured, and no journal entry covers it.
+    // load. The gain was not measured. See journal/defaults.md.
     #[arg(long, value_name = "TABLE", conflicts_with_all = ["drop", "scans"])]
     pub keep_accounts: Option<String>,
 
@@ -89,8 +89,9 @@ pub struct Args {
 
     /// Give the payments and the entries foreign keys. The row store has none.
     /// With --inserts-first, MariaDB then deadlocks on busy accounts
-    // This, `--for-update` and `--read-percent` show what other applications would get. They are off so that the default
-    // stays the main number's payment. Use them to match your own. See journal/mariadb-hot-rows.md and mariadb-shapes.md.
+    // This, `--for-update`, `--read-percent`, `--large-transactions` and `--scans` show what other applications would
+    // get. They are off so that the default stays the main number's payment. Use them to match your own. See
+    // journal/mariadb-hot-rows.md and journal/mariadb-shapes.md.
     #[arg(long)]
     pub foreign_keys: bool,
 

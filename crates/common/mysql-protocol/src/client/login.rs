@@ -30,7 +30,7 @@ pub struct Options {
     pub database: Option<String>,
     /// If given, the connection is encrypted or fails.
     // Off unless given, since it needs an authority to trust. Give it if the network is not trusted, or the server
-    // requires TLS. The gain was not measured, and no journal entry covers it.
+    // requires TLS. The gain was not measured. See journal/defaults.md.
     pub tls: Option<Tls>,
 }
 

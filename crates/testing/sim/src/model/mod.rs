@@ -27,8 +27,7 @@ pub struct Bounds {
     pub members: u8,
     /// Begin with member 1 as the primary of a settled epoch.
     // It spares the states of a first election. It is off because that election then goes unchecked. Use it for a model
-    // of what follows one. The gain was not measured. journal/checking-the-core.md has models that use it, but no entry
-    // weighs it.
+    // of what follows one. The gain was not measured. See journal/defaults.md.
     #[arg(long)]
     pub led: bool,
     /// A connection may lose any message but reorders none, as with TCP. This leaves far fewer states.

@@ -64,8 +64,8 @@ pub struct Step {
     dir: PathBuf,
     /// Go on though a member is not ready; it is locked out until it has the new files
     // It lets an authority be replaced without waiting for every member. It is off because of that lockout, which costs
-    // a vote. Use it if a stolen key cannot wait for a member that is down. The gain was not measured.
-    // journal/following-the-runbook.md says why the wait is right, but no entry covers this flag.
+    // a vote. Use it if a stolen key cannot wait for a member that is down. The gain was not measured. See
+    // journal/defaults.md.
     #[arg(long)]
     force: bool,
 }

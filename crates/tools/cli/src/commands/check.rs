@@ -30,7 +30,7 @@ pub struct Server {
     password: String,
     /// Insist on TLS, and trust the authority in this PEM file
     // It protects the login and what is read. It is off because it needs that server's authority. Use it if the network
-    // is not trusted. The gain was not measured, and no journal entry covers it.
+    // is not trusted. The gain was not measured. See journal/defaults.md.
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
 }

@@ -173,7 +173,7 @@ pub struct Variables {
     pub autocommit: bool,
     // `synod_min_position` lets a client read its own writes on a replica. It is off, at 0, since only the client knows
     // the position, and reads then wait for it. Set it after a commit that such a read must see. The gain was not
-    // measured, and no journal entry covers it.
+    // measured. See journal/defaults.md.
     pub min_position: Position,
     pub wait: Duration,
     lock_wait: Option<Duration>,

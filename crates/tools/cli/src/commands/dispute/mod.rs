@@ -54,8 +54,7 @@ pub enum Command {
         ///
         /// If every store has applied it after all, none of them serves again.
         // It gets a cluster past a record that no store lives to report. It is off because a wrong position leaves only
-        // a restore. Use it only when stores crash on that record. The gain was not measured, and no journal entry
-        // covers it.
+        // a restore. Use it only when stores crash on that record. The gain was not measured. See journal/defaults.md.
         #[arg(long)]
         without_dispute: bool,
         /// Accept the loss without being asked

@@ -39,8 +39,7 @@ pub struct BalanceArgs {
     dir: PathBuf,
     /// Leave drained machines as they are, and spread the primaries over the others
     // It evens out the primaries in the middle of maintenance. It is off because `balance` is how draining ends. Use it
-    // while a drained machine is still being worked on. The gain was not measured. journal/sick-primaries.md covers
-    // draining, but not this flag.
+    // while a drained machine is still being worked on. The gain was not measured. See journal/defaults.md.
     #[arg(long)]
     keep_drained: bool,
 }
