@@ -24,6 +24,14 @@ pub enum EngineKind {
 impl EngineKind {
     /// Every engine.
     pub const ALL: [Self; 3] = [Self::RowStore, Self::MariaDb, Self::Postgres];
+
+    /// Whether its database holds the users and asks each client for a password, so that `[[users]]` does not apply.
+    pub(crate) fn has_own_users(self) -> bool {
+        match self {
+            Self::RowStore | Self::MariaDb => false,
+            Self::Postgres => true,
+        }
+    }
 }
 
 impl fmt::Display for EngineKind {

@@ -308,10 +308,11 @@ impl Config {
     }
 
     fn check_users(&self) -> Result<(), String> {
-        if self.engine == EngineKind::Postgres && !self.users.is_empty() {
-            return Err(
-                "PostgreSQL keeps its users in the database: remove [[users]], and use CREATE ROLE".into()
-            );
+        if self.engine.has_own_users() && !self.users.is_empty() {
+            return Err(format!(
+                "engine `{}` keeps its users in the database: remove [[users]], and use CREATE ROLE",
+                self.engine
+            ));
         }
         let mut names = BTreeSet::new();
         for user in &self.users {
@@ -352,8 +353,7 @@ impl ConfigFile for Config {
         check_exposure("log.listen", self.log.listen, self.tls.is_some(), "[tls] section")?;
         check_exposure("store.listen", self.store.listen, self.tls.is_some(), "[tls] section")?;
         check_exposure("store.sql", self.store.sql, self.tls.is_some(), "[tls] section")?;
-        // PostgreSQL asks every client for a password.
-        let checks_logins = self.engine == EngineKind::Postgres || !self.users.is_empty();
+        let checks_logins = self.engine.has_own_users() || !self.users.is_empty();
         check_exposure("store.sql", self.store.sql, checks_logins, "[[users]] entry")
     }
 
