@@ -102,11 +102,7 @@ const FORBIDDEN: [(&str, &str); 29] = [
 const ALLOWED_VALUES: [(&str, &[&str], &str); 7] = [
     ("autocommit", &["", "1", "on", "true"], STARTING),
     ("sql_safe_updates", &["0", "off", "false"], STARTING),
-    (
-        "innodb_force_primary_key",
-        &["0", "off", "false"],
-        "Synod's checks at the start could then not run; it demands a primary key itself",
-    ),
+    ("innodb_force_primary_key", &["0", "off", "false"], "Synod's checks at the start could then not run"),
     ("innodb_fast_shutdown", &["", "0", "1", "3"], "Synod's checks at the start would then fail; use 0 or 1"),
     ("secure_timestamp", &["no", "super"], "an applier would then use its own clock; use NO or SUPER"),
     (
