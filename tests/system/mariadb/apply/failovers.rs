@@ -142,14 +142,22 @@ async fn a_statement_on_more_tables_than_the_disk_has_time_for_is_refused() {
         |tables, item: &str| Vec::from_iter((0..tables).map(|it: u32| item.replace('#', &it.to_string())));
     let creations = list(60, "CREATE TABLE many.t# (id INT PRIMARY KEY)").join("; ");
     let parted = "CREATE TABLE parted (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 120";
-    session.query(format!("CREATE DATABASE many; {creations}; {parted}")).await.unwrap();
+    let keys = list(60, "up# INT REFERENCES many.t# (id)").join(", ");
+    let child = format!("CREATE TABLE child (id INT PRIMARY KEY, {keys})");
+    session.query(format!("CREATE DATABASE many; {creations}; {parted}; {child}")).await.unwrap();
 
     shim.set(Process::Store(1), Knob::SyncDelayMs, 20).unwrap();
+    // Its parents do not count.
+    session.query("TRUNCATE child; DROP TABLE child").await.unwrap();
     for statement in [
         "DROP DATABASE many",
         "CREATE OR REPLACE DATABASE many",
         &format!("DROP TABLE {}", list(51, "many.t#").join(", ")),
         &format!("RENAME TABLE {}", list(51, "many.t# TO many.u#").join(", ")),
+        &format!("DROP TABLE IF EXISTS {}", list(51, "many.missing#").join(", ")),
+        &format!("DROP VIEW IF EXISTS {}", list(51, "many.missing#").join(", ")),
+        &format!("EXECUTE IMMEDIATE CONCAT('DROP TABLE ', '{}')", list(51, "many.t#").join(", ")),
+        &format!("DROP TABLE /*!50000 {} */", list(51, "many.t#").join(", ")),
         "DROP TABLE parted",
         "TRUNCATE parted",
     ] {
@@ -157,9 +165,9 @@ async fn a_statement_on_more_tables_than_the_disk_has_time_for_is_refused() {
     }
     let count = "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = 'many'";
     assert_eq!(ask(&mut session, count).await, "60");
-    // Names without a table cost nothing, and a few tables are allowed however long they take.
-    let names = [list(50, "many.t#"), list(50, "many.missing#")].concat().join(", ");
-    session.query(format!("DROP TABLE IF EXISTS {names}; DROP DATABASE many")).await.unwrap();
+    // A few tables are allowed however long they take.
+    let names = list(50, "many.t#").join(", ");
+    session.query(format!("DROP TABLE {names}; DROP DATABASE many")).await.unwrap();
 
     shim.set(Process::Store(1), Knob::SyncDelayMs, 0).unwrap();
     shim.set(Process::Store(1), Knob::SyncSkipped, 1).unwrap();

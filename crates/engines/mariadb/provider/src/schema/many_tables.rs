@@ -21,7 +21,7 @@ pub const FEW: usize = 50;
 /// More are allowed if they are expected to take no longer than this.
 const LIMIT: Duration = Duration::from_secs(7);
 /// What dropping a table takes: see journal/bugs/failover-waits-for-a-large-drop.md.
-const SYNCS_PER_TABLE: u32 = 7;
+const SYNCS_PER_TABLE: u32 = 13;
 const WORK_PER_TABLE: Duration = Duration::from_millis(3);
 
 /// Judges the thread's statement, for which the server has given these `names`. Without another store there is no failover.
@@ -44,7 +44,8 @@ pub fn check(provider: &ProviderState, thread: &Thread, names: &[Vec<&[u8]>]) ->
     Err(ClientError::new(client_error::TOO_LARGE, advice))
 }
 
-/// How many tables the statement drops, renames or empties. It goes by their files: most have two, and a partition has one.
+/// How many tables the statement drops, renames or empties. A name takes most of that time even if it has no table, and a partition
+/// takes half. A database's tables are told by their files, of which most have two.
 pub fn count(thread: &Thread, names: &[Vec<&[u8]>]) -> usize {
     let files_in = |folder: &str| {
         Vec::from_iter(std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.file_name()))
@@ -54,21 +55,23 @@ pub fn count(thread: &Thread, names: &[Vec<&[u8]>]) -> usize {
         let database = names.iter().flatten().next().filter(|_| thread.is_dropping_tables() || replaces());
         return database.map_or(0, |it| files_in(&wsrep::file_name([it, b""])).len() / 2);
     }
-    if !is_bulk(thread) {
+    if !is_bulk(thread) && !thread.is_dropping_view() {
         return 0;
     }
-    let (mut folders, mut files) = (HashMap::<_, Vec<OsString>>::new(), 0);
+    // The `names` lack views, and include the parents of foreign keys, which cost nothing.
+    let listed = 1 + thread.with_query(|query| tokens(query).filter(|it| *it == b",").count());
+    let (mut folders, mut partitions) = (HashMap::<_, Vec<OsString>>::new(), 0);
     for names in names.iter().filter_map(|it| <[&[u8]; 2]>::try_from(&it[..]).ok()) {
         let path = wsrep::file_name(names);
-        let has = |extension| std::fs::exists(format!("{path}.{extension}")).unwrap_or(true);
-        files += 2 * usize::from(has("frm"));
-        if let Some((folder, table)) = path.split_once('/').filter(|_| has("par")) {
+        let is_partitioned = std::fs::exists(format!("{path}.par")).unwrap_or(true);
+        if let Some((folder, table)) = path.split_once('/').filter(|_| is_partitioned) {
             let (all, prefix) =
                 (folders.entry(names[0]).or_insert_with(|| files_in(folder)), format!("{table}#"));
-            files += all.iter().filter(|it| it.as_encoded_bytes().starts_with(prefix.as_bytes())).count();
+            partitions +=
+                all.iter().filter(|it| it.as_encoded_bytes().starts_with(prefix.as_bytes())).count();
         }
     }
-    files / 2
+    listed + partitions / 2
 }
 
 /// Whether the statement drops, renames or empties tables that it names.
