@@ -24,6 +24,8 @@ These are single runs on crowded cores, with delays added to the disk.
 | a cascade into 8,000 cold rows, at 3 ms a read. The control deletes them directly | 26.4 s | 3.5 s |
 | a `DROP DATABASE` of 400 tables, at 20 ms a sync. The control has 4 | 52.1 s | 1.5 s |
 
+A follower that cannot hear a sick primary never won in the simulator if its link was cut from the start. With the cut at other moments it won in 17 of 420 stories, and 15 of those had a second handover.
+
 Status said healthy all the while that a hung postmaster let nobody in.
 
 ## Wrong guesses

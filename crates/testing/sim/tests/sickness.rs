@@ -260,6 +260,25 @@ fn a_sick_primary_hands_over_though_its_messages_do_not_reach_one_follower() -> 
     })
 }
 
+/// A known issue. The link may be cut at any moment before the handover.
+#[test]
+#[should_panic(expected = "the primary changed")]
+fn a_follower_that_cannot_hear_a_sick_primary_causes_no_second_handover() {
+    for tenths in 0..16 {
+        let story = |world: &mut World, members: &[MemberId]| {
+            world.sicken(members[0], Delay(Duration::from_millis(350)), FOR_GOOD);
+            world.run_for(tenths * LEASE / 10)?;
+            if world.primary() != Some(members[0]) {
+                return Ok(());
+            }
+            world.inject(members[0], Fault::CutTo(members[1], FOR_GOOD))?;
+            next_primary(world, 10 * LEASE)?;
+            keeps_its_primary(world, 6)
+        };
+        play(story).unwrap();
+    }
+}
+
 /// It is back before its lease has run out at the others.
 #[test]
 fn a_primary_that_reboots_quickly_does_not_take_the_lease_again() -> Verdict {
