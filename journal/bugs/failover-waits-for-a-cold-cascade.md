@@ -30,4 +30,18 @@ The test is `mariadb::apply::read_ahead::the_rows_of_cascades_are_read_ahead`. A
 **Cost.** If any foreign key cascades, a replica goes through each write set once more. Those cached children now take 0.75 to 1.0 s, against 0.65 to 0.82 s, in four runs each.
 5,000 cached cascades of three rows took 1.6 to 1.9 s of a replica's processor, against 1.4 to 1.6 s. Payments beside such a key were not measured.
 
-**Still open.** A child without a primary key is not read ahead, and took 27 s. Nor is a large `BLOB`, or what follows a cascading update. A child whose primary key begins with the foreign key is listed by one reader.
+## Trying to break it
+
+Someone who had not written it sent cascades into 3,000 cold children on three members, at 1 ms a read:
+
+- keys of twelve types, among them `DOUBLE`, `BIT`, `UUID`, UTF-16 and Shift JIS with quotes, each with grandchildren
+- a descending key, a virtual column, a compressed table, `SPATIAL` and `FULLTEXT` indexes, prefixes, odd names, `SET NULL`, a cascading update, and a table that refers to itself twice
+- while over 25 readers were there and a client wrote: schema changes, a backup, a switchover, a crash of the primary, and a stop, a kill and a pause of a replica
+
+Each ran once. Every count was right on every member, no server crashed, and `synod verify` agreed at the end of each series.
+
+**One bug came out.** A primary key may be on a prefix of a `BLOB`, and the scout then listed every child's whole `BLOB`. For 200 MiB of them each replica grew by 253 to 300 MiB, against 16 with a key of integers.
+Nothing bounded that, so a larger cascade could have taken all replicas' memory at once. Such a child is no longer read ahead.
+Without the fix, `read_ahead::a_cascade_into_rows_whose_primary_key_is_a_prefix_...` saw its replica grow by 60 MiB.
+
+**Still open.** A child without a primary key is not read ahead, and took 27 s. Nor is one whose name has a letter such as `é`, a large `BLOB`, or what follows a cascading update. A child whose primary key begins with the foreign key is listed by one reader.

@@ -105,3 +105,29 @@ async fn the_rows_of_cascades_are_read_ahead() {
     }
     assert_members_are_unharmed(&cluster).await;
 }
+
+/// A list of these children's primary keys would have each `BLOB` whole.
+#[tokio::test]
+async fn a_cascade_into_rows_whose_primary_key_is_a_prefix_does_not_fill_a_replicas_memory() {
+    let Some((_home, cluster)) = with_little_memory().await else { return };
+    let replica = cluster.pid(store(cluster.others(cluster.primary().await)[0])).unwrap().as_raw_nonzero();
+    let peak_mib = async || {
+        cluster.wait_until_settled().await;
+        let status = std::fs::read_to_string(format!("/proc/{replica}/status")).unwrap();
+        let kib = status.split_whitespace().skip_while(|it| *it != "VmHWM:").nth(1).unwrap();
+        kib.parse::<u64>().unwrap() >> 10
+    };
+    let mut session = cluster.connect_primary().await;
+    let tables = "CREATE TABLE top (id INT PRIMARY KEY); INSERT top VALUES (1);
+        CREATE TABLE child (id LONGBLOB, up INT REFERENCES top (id) ON DELETE CASCADE, pad BLOB, PRIMARY KEY (id(32)))";
+    session.query(tables).await.unwrap();
+    for row in 0..400 {
+        let insert = format!("INSERT child VALUES (REPEAT(MD5({row}), 8192), 1, REPEAT('x', 7000))");
+        session.query(insert).await.unwrap();
+    }
+    let before = peak_mib().await;
+    session.query("DELETE FROM top").await.unwrap();
+    let after = peak_mib().await;
+    assert!(after < before + 48, "from {before} to {after} MiB");
+    assert_members_are_unharmed(&cluster).await;
+}

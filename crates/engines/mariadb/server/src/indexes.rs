@@ -227,6 +227,11 @@ impl Indexes {
         self.keys.iter().filter(|key| key.is_unique).map(|key| key.parts.iter().map(|it| it.0).collect())
     }
 
+    /// Whether it has a [primary key](Self::has_row_key), and that is on no prefix of a column.
+    pub fn has_whole_row_key(&self) -> bool {
+        self.has_row_key && self.keys.first().is_some_and(|key| key.parts.iter().all(|it| it.1))
+    }
+
     /// Whether no unique key is on a prefix of a column.
     pub fn are_unique_keys_whole(&self) -> bool {
         self.keys.iter().filter(|key| key.is_unique).flat_map(|key| &key.parts).all(|it| it.1)

@@ -92,7 +92,8 @@ impl Target {
     }
 
     fn of_child(key: &Key, parent_columns: &[&str]) -> Option<Arc<Self>> {
-        let (names, child) = readable_table(&key.tables[CHILD])?;
+        // A listing has all of each column of the primary key, and behind a prefix that may be a `BLOB` of any size.
+        let (names, child) = readable_table(&key.tables[CHILD]).filter(|(_, it)| it.has_whole_row_key())?;
         let (table, column_names) = (quoted(&names), Vec::from_iter(child.names()));
         let source = |alias, index| format!("{table} AS {alias} FORCE INDEX ({})", quote(index));
         let orders = Vec::from_iter(child.sort_orders());
