@@ -39,7 +39,7 @@ A review tried these by hand, on donors without room. They have no tests.
 | The recipient is paused for 10 s during the last step | A strong read on the donor waited 1.96 s. The stream was given up, and the other donor's succeeded. |
 | A page that is in use is damaged on the donor | The recipient could not prepare the copy, and took the other donor's. The first donor is not told, so it does not look for the damage as it would after a failed copy. |
 
-The 2 s count all waits for the link, so a link that cannot carry the last step in that time would fail every stream. That was not tried.
+The 2 s count all waits for the link, so a link that cannot carry the last step in that time fails every stream. With 15 MB of routines and 4 MB a second, `slow-link-fails-every-stream.py` saw four fail in a row. Donors with room rebuilt the member over the same links.
 
 ## Streaming first, and on PostgreSQL too
 
