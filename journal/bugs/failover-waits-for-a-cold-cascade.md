@@ -41,7 +41,7 @@ Someone who had not written it sent cascades into 3,000 cold children on three m
 Each ran once. Every count was right on every member, no server crashed, and `synod verify` agreed at the end of each series.
 
 **One bug came out.** A primary key may be on a prefix of a `BLOB`, and the scout then listed every child's whole `BLOB`. For 200 MiB of them each replica grew by 253 to 300 MiB, against 16 with a key of integers.
-Nothing bounded that, so a larger cascade could have taken all replicas' memory at once. Such a child is no longer read ahead.
+Nothing bounded that, so a larger cascade could have taken all replicas' memory at once. Such a child is no longer read ahead, and the replicas then grew by 0 MiB.
 Without the fix, `read_ahead::a_cascade_into_rows_whose_primary_key_is_a_prefix_...` saw its replica grow by 60 MiB.
 
 **Still open.** A child without a primary key is not read ahead, and took 27 s. Nor is one whose name has a letter such as `é`, a large `BLOB`, or what follows a cascading update. A child whose primary key begins with the foreign key is listed by one reader.
