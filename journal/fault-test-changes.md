@@ -2665,3 +2665,24 @@ A test that runs `synod load` above 500 requests a second now sends from [more t
   So `cut_over_behind` first holds it at an empty table on the cluster, takes the same lock, and lets it go on. The faults and the answers that they demand are the same.
 - **A `DELETE` by the cut-over's account on the closed server** must get 1142 in place of 1792, and now after a restart too.
   *Check,* by reading a54fd6d9: the held-up cut-overs are as strict, and the refused write is stricter. *Weaker in one point:* that 1792 was the only proof that the closing sets `tx_read_only`. So an `UPDATE` in `mysql`, which that account may still send, must now get it.
+
+## A statement on many tables
+
+- **`a_statement_on_more_tables_than_the_disk_has_time_for_...`** demanded that 50 tables and 50 missing names are dropped at 20 ms a sync. [Missing names now count](bugs/failover-waits-for-a-large-drop.md), so 51 of them must be refused, and the allowed statement has only the 50 tables.
+  *Check: weaker as first written.* That draft also went down to 12 ms, and lost the `DROP DATABASE` that must succeed. Both are as they were again.
+  The checker added a table with 60 parents that must be allowed, and two more spellings that must be refused.
+
+## Changes that had no entry, as far as 6c06bbf6
+
+These come from the commits since 10434c0e that take lines out of a test. Their reviewer wrote none of them, and read the diffs.
+
+- **`a_crash_on_a_runner_is_reported_...`** sends its signal with `tgkill` (7af72e04). *Check: as strict.* It demands the same report, and the signal now surely reaches the runner.
+- **`a_writer_reloads_its_tables_...`** came with 6eaa93e8, failed, and went with the speed-up that it tested (8c38c6b3). *Check: nothing is lost,* since no promise rested on it.
+- **Three tests in `following`** have a procedure with dynamic SQL, or demand 1792 again (6932c09f). *Check: stricter.* That closes the point that was weaker above.
+- **The test of adoption on PostgreSQL** leaves a transaction with many subtransactions open (2d363847). *Check: stricter.*
+- **The governor's test of a ride's time** needs 51 ties of 100 in place of one (091f5b27). *Check: stricter.*
+- **Code was moved into helpers or files** in `backups` (2d363847), `forks` (ee67b93b), PostgreSQL's `support` (e8b21094), `following` (17e89007), `read_ahead` (bc07e306), `lost_answers` (dd0acf30) and two scripts of known bugs (e73126c3).
+  *Check: as strict.* The faults, waits and assertions are the same.
+- **The fuzzer and the outside check take settings** (b2267081, 148a5153), and the doctor can spoil one more kind of look (4a22f557). *Check: as strict.* With no setting they run as before.
+- **Four scripts of known bugs went with their bugs,** and one plays what is left of its own (d131d86b, c3a43caf, d79acd58, 18c44e06, bc07e306). *Check:* each has an ordinary test in its place.
+  *Narrower in one point:* those for a large `DROP` and for a cascade demand the refusal and the reading ahead, and time no failover. Only the control of `cold-cascade-delays-a-failover.py` still does.
