@@ -692,3 +692,63 @@ At f03eeb89 `make stories` passed on each engine, and so did `make up`, the pack
 The scenario `returning-primary` on PostgreSQL gave no verdict at 96442cae: it had not set its scene of 6,000 sessions after 420 s on those cores, and was stopped.
 
 A reading of 0f3f3aec's manual beside this one found four narrower promises that the changelog lacked: the lease of a store with 200 threads, the waits for a busy row, the order of changes in a transaction, and sorts near a full disk. It has them now.
+
+## At 6c06bbf6 and d63429f5: after the last changes
+
+Each ran once, on ten cores of a crowded 32-core machine, two at a time, with a lease of 1 s. **So a gap over the lease was not always judged under B14.**
+The writes are the recording clients'. `synod load` was asked for 300 payments a second beside them.
+
+| build | engine | members | seed | seconds | kinds of fault | load average | acknowledged writes | longest gap | broken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 6c06bbf6 | postgres | 3 | 9911 | 700 | 50 of 50 | 9-105 | 55,039 | 5.73 s | B14 D28 |
+| 6c06bbf6 | postgres | 5 | 9912 | 800 | 49 of 49 | 9-105 | 54,743 | 1.00 s | none |
+| 6c06bbf6 | rowstore | 3 | 9914 | 400 | 45 of 45 | 22-69 | 88,377 | 2.45 s | B14 |
+| 6c06bbf6 | rowstore | 5 | 9913 | 400 | 45 of 45 | 29-69 | 74,163 | 0.75 s | none |
+| d63429f5 | mariadb | 3 | 9915 | 900 | 66 of 66 | 15-106 | 95,808 | 3.35 s | B14 |
+| d63429f5 | mariadb | 5 | 9916 | 1000 | 65 of 65 | 8-106 | 101,785 | 1.64 s | none |
+
+Seed 9915 had `--set mariadb.runners=2`. The two builds differ only in the MariaDB engine.
+
+No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
+
+| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+|---|---|---|
+| Seeds 9911, 9914 and 9915: a kill beside a follower of three at 400 ms a sync stopped writes for 5.73, 4.12, 2.45 and 3.35 s, with cores to spare | B14 | yes |
+| Seeds 9911 and 9915: the primaries were killed in turn, and a failover took 1.28 and 1.40 s. With no idle core, another of 9911 took 3.13 s | B14 | yes, but listed only for MariaDB |
+| Seed 9915: a kill just after a transaction of 100,000 rows stopped writes for 1.46 s. Seed 9916 had 1.54 and 1.64 s on busy cores, which were not judged | B14 | guarantee 19 allows 10 s |
+| Seed 9911, once: in a power cut, a read on a replica got PostgreSQL's own I/O error, 58030, from the disk that had been shut down. The check excuses that only until the disk is back, and the client noted it 28 ms later. The answer was true, and the check was left as it is | D28 | no |
+
+D133 is broken on MariaDB, which refuses `DROP TABLE` on a full disk. That is a known issue, and the record does not try it.
+
+### The three failures near each engine's main number
+
+These are runs of `synod-faults scenario failover --trials 3 --rate N` at d63429f5, with three members on 20 cores. The first three shared those with another check. The load average was 8 to 28.
+The log grew at 97% of the offered rate or more before each fault, and every verdict held. The last columns are the worst gaps in ms.
+
+| engine | payments | offered a second | reached through a trial | crash | freeze | cut-off |
+|---|---|--:|--:|--:|--:|--:|
+| rowstore | transfers | 77,400 | 64,256 to 77,377 | 158 | 800 | 783 |
+| mariadb | transfers | 17,000 | 9,677 to 16,994 | 449 | 920 | 953 |
+| postgres | the harness's own | 9,040 | 8,978 to 9,002 | 151 | 741 | 755 |
+| rowstore | double-entry | 77,400 | 61,789, so no fault was played | | | |
+| mariadb | double-entry | 17,000 | 16,786, and then 14,612, which ended the run after one trial | 330 | | |
+| rowstore | double-entry | 50,000 | 48,475 to 49,983 | 213 | 798 | 861 |
+| mariadb | double-entry | 12,000 | 7,108 to 11,995 | 393 | 962 | 902 |
+
+The scenario's own payments are lighter than those of the main number. For the last four runs, `--synod` named a script that adds `--payment double-entry` to `synod load`.
+
+On PostgreSQL the scenario does not use `synod load`. So this check, with seed 9918, played a pause, two cut-offs and two kills in 35 s, beside 9,040 double-entry Zipf payments a second on 128 connections.
+It reached 6,763 a second, and all 244,467 payments were there. **That run broke B14,** and nothing else: after the pause the recording clients had a gap of 1.85 s, though `synod load` had one of 0.84 s. The cause was not shown. The other gaps were 0.47 to 0.96 s.
+
+### As a new user, at d63429f5
+
+These ran once, on a fresh clone of d63429f5 that reused a build folder, on a machine that already had Debian's packages. The load average was 8 to 28.
+
+| step | outcome |
+|---|---|
+| `make up`, a payment, its lookup and `make down`, on each engine | passed |
+| `make package`, unpacked outside the checkout. On each engine: 2,000 double-entry payments a second for 15 s, a kill of the primary, and `synod verify` | passed, with no payment missing |
+| `make upgrade`, from 0f3f3aec under load, on the row store and MariaDB | both passed |
+| On those two engines: 0f3f3aec begins an archive, the cluster and the archiver are upgraded at 1,000 payments a second, and the package verifies and restores that archive | passed: no payment missing, and the 200,000 restored rows equal the cluster's |
+
+The simulator passed 14,900 fresh seeds at 6c06bbf6, from 173,000,000 above the start of each range of `make sim`. At d63429f5 `make stories` passed on each engine.
