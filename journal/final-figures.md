@@ -1,13 +1,60 @@
 # The published figures, and which aims they meet
 
-**Problem.** The published searches were from builds without [runners](mariadb-runners.md) and the work on [PostgreSQL's tail](postgres-tail.md), and no other shape of payment had a figure.
+**Problem.** The published searches were from earlier builds, the peers and the last release had one run each, and so had every other shape of payment.
 
-**Decision.** The plan was three alternating searches of every system. A search takes about three minutes, and there were forty. So each server engine got three, Galera and the last release one each,
-and all else a single closed loop of 5 s (sysbench: 10 s). **The comparison with the last release therefore lacks its three alternating runs,** except for the costs below.
+**Decision.** At 6c06bbf6, both server engines, Galera, stock PostgreSQL and the last release took three turns each. The host disturbed all three of MariaDB's searches, so a second sitting added three more, between the shapes' closed loops.
+**All six count, and the published median is the lower middle one: 9,970.** The second sitting alone would give 19,700. We chose to pool them before we saw it, since to keep the better sitting would be to drop runs for the host's sake.
 
-[runs.txt](../bench/results/runs.txt) has every complete run. Those of 78e1eda8 are from one sitting on 32 virtual cores. PostgreSQL's later fix, e8b21094, is unmeasured.
+[runs.txt](../bench/results/runs.txt) has every complete run. Two later changes, to the limit on a large `DROP` and to reading ahead for cascades, are on no payment's path and were not timed.
 
-## The searches
+## The searches at 6c06bbf6
+
+Each cell is the rate that held for 60 s, and in brackets the seconds of processor time that the host took during that search. They ran line by line.
+
+| MariaDB | Galera | MariaDB, 0f3f3aec | PostgreSQL | Stock PostgreSQL |
+|--:|--:|--:|--:|--:|
+| 9,970 (254) | 751 (60) | 1,810 (27) | 4,140 (390) | 1,720 (4) |
+| 9,970 (137) | 2,200 (28) | 2,670 (5) | 11,000 (1) | 2,200 (1) |
+| 3,580 (566) | 2,670 (3) | 2,940 (2) | 9,970 (44) | 2,200 (1) |
+| *second sitting:* 17,000 (39) | | | | |
+| 19,700 (10) | | | | |
+| 20,700 (3) | | | | |
+
+In every column, no search with more stolen time did better. MariaDB's short probes held 19,700 or more in all six searches, and its closed loop stayed between 25,373 and 26,640, so we blame the host and not the build.
+But each of its first three searches lost far more time than the searches just before and after it. It keeps some twenty cores busy where Galera keeps six, so it may provoke a crowded host as well as suffer from one.
+We did not separate those, and a user on shared virtual machines should expect the lower figures. The search adds to the fall: its strides grow, so a bad half minute takes it from 17,900 to 9,970.
+
+## The aims
+
+The shapes' ratios are of closed loops of 5 s at any latency, where the aims ask for 60 s. They are medians of three, or the lower of two for PostgreSQL's last three shapes and stock's `FOR UPDATE`, whose third turn was cut off for lack of time.
+
+| MariaDB, against Galera | Measured | Verdict |
+|---|---|---|
+| a main number of 20,000, and at best 30,000 | 9,970; one search of six held 20,700 | **missed** |
+| five times the best peer in the same sitting | 4.5; 8.2 in closed loops | **missed** |
+| 30,000 with inserts first | 27,644 at any latency | **missed** |
+| four fifths of each with 2 ms between members | 9,500 at any latency, but on 8 cores | unmeasured on 32 |
+| one `CALL`: three times | 3.5, at a p99 of 46 ms against 13 | met |
+| prepared statements: twice | 1.9 | **missed** |
+| `FOR UPDATE`: ahead | 1.02, at a p99 of 664 ms against 16 | level, so not shown |
+| sysbench: ahead | 1.01, and 0.95 in the one pair that the host left alone | level, so not shown |
+| an ORM's service: ahead | 0.77 | **missed** |
+| reads: 0.3 of a plain server at 64 connections | 0.25 of Galera's unconfirmed reads; one run at 78e1eda8 had 0.31 | **missed** |
+| reads: 0.5 with enough connections | 0.33 | **missed** |
+| the router costs a tenth; a replica applies twice the main number; overload keeps nine tenths | | unmeasured on this build |
+
+| PostgreSQL, against quorum commit | Measured | Verdict |
+|---|---|---|
+| a main number of 12,000 | 9,970; 11,000 at best | **missed** |
+| four times the stock number | 4.5 | met |
+| one call holds 20,000 | 18,459 in a closed loop | **missed** |
+| `FOR UPDATE`: no slower | 1.07 and 1.09 in two pairs; a third run, which had no partner, was below both of stock's | level |
+| pgbench's TPC-B: no slower | [ahead in one short run](postgres-wake-ups.md); sysbench makes only **0.37** | not shown |
+| reads: 0.3 at 64 connections, and 0.5 with enough | 0.58 and 0.78 | met |
+
+No single `make bench` made all of this: it was run in pieces, and only the main payment was searched. The row store was compared with the baseline, but not with 0f3f3aec.
+
+## The searches at 78e1eda8
 
 They are in the order in which they ran. *Stolen* is the processor time that the host took during the whole search.
 
@@ -63,33 +110,6 @@ The search has a weakness: it never climbs again after its probes. So half a min
 | stolen, s | 0, 0, 0 | 8, 1, 3 |
 
 In single runs, strong reads rose from 45,965 to 55,628 a second at 64 connections, and fell from 85,803 to 74,583 at 1,000. The host took 2 s from the old build and 26 s from the new.
-
-## The aims
-
-The aims ask for medians of three runs of 60 s. Only the two main numbers have that, so *once* marks a verdict that rests on single runs. The shapes' ratios are of closed loops, at any latency.
-
-| MariaDB, against Galera | Measured | Verdict |
-|---|---|---|
-| a main number of 20,000, and at best 30,000 | 17,000 | **missed** |
-| five times the best peer | 6.7; the other two peers' closed loops are below Galera's search | met once |
-| 30,000 with inserts first | 23,522 at any latency | **missed** |
-| four fifths of each with 2 ms between members | 9,500 at any latency, but on 8 cores | unmeasured on 32 |
-| one `CALL`: three times | 3.1, at a p99 of 53 ms against 14 | met once |
-| prepared statements: twice | 1.8 | **missed** |
-| `FOR UPDATE`: ahead | 1.04, at a p99 of 724 ms against 52 | level, so not shown |
-| sysbench; an ORM's service: ahead | 0.86; 0.79 | **missed** |
-| reads: 0.3 of a plain server at 64 connections | 0.31 of Galera's unconfirmed reads | met once |
-| reads: 0.5 with enough connections | 0.30 | **missed** |
-| the router costs a tenth; a replica applies twice the main number; overload keeps nine tenths | | unmeasured on this build |
-
-| PostgreSQL, against quorum commit | Measured | Verdict |
-|---|---|---|
-| a main number of 12,000 | 9,040 | **missed** |
-| four times the stock number | 4.4 in closed loops; 4.1 times an earlier sitting's search | unmeasured side by side |
-| one call holds 20,000 | 22,599 in a closed loop, at a p99 of 10.2 ms | unmeasured for 60 s; 30,000 is missed |
-| `FOR UPDATE`: no slower | 1.19 | met once |
-| pgbench's TPC-B: no slower | not run; sysbench makes only **0.38** | unmeasured on this build |
-| reads: 0.3 at 64 connections, and 0.5 with enough | 0.52 and 0.72 | met once |
 
 ## Figures that were replaced
 
@@ -165,4 +185,45 @@ system=synod-mariadb row=main commit=df44124e date=2027-01-08T20:55Z machine=32-
 system=synod-postgres row=main commit=df44124e date=2027-01-08T20:58Z machine=32-AMD-EPYC load=17.3 rate=2540 seconds=60 conns=1000 probed=9970 p50=3.143 p99=8.027 p999=15.991 cpu=1020 bytes=1078 lag=0.02 max=16065 max_conns=64 max_p99=9.391 max_lag=0.02 stolen=3
 system=synod row=steady commit=5a2f626 date=2027-01-04T21:23Z machine=32-AMD-EPYC load=16.3 seconds=308 offered=60000 rate=60000 slowest=67.263 p50=2.231 p99=6.439 p999=10.631 cpu=102 bytes=207 lag=0.02 log_mb=403/403/403/403/403/403/403/403/403/403 store_mb=407/1331/1488/1900/1771/2629/2481/2847/3155/3582 memory_mb=567/732/775/794/831/871/888/902/918/947
 system=synod row=main commit=6a2f2d63 date=2027-01-08T23:38Z machine=32-AMD-EPYC load=12.5 rate=81200 seconds=60 conns=1000 probed=109000 p50=2.339 p99=8.391 p999=13.159 cpu=109 bytes=220 lag=0.02 max=144976 max_conns=1000 max_p99=13.719 max_lag=0.14 stolen=112
+```
+
+These are the runs that those of 6c06bbf6 replaced:
+
+```text
+system=postgres row=main commit=47005a8a date=2027-01-08T18:13Z machine=32-AMD-EPYC load=12.7 rate=2200 seconds=60 conns=32 probed=2310 p50=1.934 p99=9.127 p999=78.911 cpu=816 bytes=1193 lag=0.16 max=3017 max_conns=64 max_p99=369.407 max_lag=0.15 stolen=0
+system=synod-mariadb row=main commit=78e1eda8 date=2027-01-09T00:48Z machine=32-AMD-EPYC load=13.7 rate=17000 seconds=60 conns=1000 probed=17000 p50=3.021 p99=7.555 p999=16.175 cpu=861 bytes=968 lag=0.02 max=22554 max_conns=512 max_p99=39.775 max_lag=0.02 stolen=36
+system=galera row=main commit=78e1eda8 date=2027-01-09T00:50Z machine=32-AMD-EPYC load=28.1 rate=2540 seconds=60 conns=16 probed=2940 p50=2.465 p99=6.719 p999=10.887 cpu=974 bytes=952 lag=0.04 max=3619 max_conns=16 max_p99=15.879 max_lag=0.03 stolen=1
+system=synod-postgres row=main commit=78e1eda8 date=2027-01-09T00:55Z machine=32-AMD-EPYC load=9.1 rate=9040 seconds=60 conns=1000 probed=9490 p50=2.639 p99=6.155 p999=46.335 cpu=782 bytes=704 lag=0.02 max=15423 max_conns=128 max_p99=14.175 max_lag=0.02 stolen=14
+system=other-mariadb row=main commit=0f3f3aec date=2027-01-09T00:58Z machine=32-AMD-EPYC load=12.6 rate=3410 seconds=60 conns=1000 probed=3410 p50=1.8 p99=8.543 p999=16.095 cpu=1625 bytes=1023 lag=0.02 max=4136 max_conns=128 max_p99=538.111 max_lag=0.02 stolen=1
+system=synod-mariadb row=main commit=78e1eda8 date=2027-01-09T01:00Z machine=32-AMD-EPYC load=12.6 rate=17900 seconds=60 conns=1000 probed=20700 p50=2.603 p99=6.219 p999=13.231 cpu=844 bytes=969 lag=0.02 max=26018 max_conns=256 max_p99=17.295 max_lag=0.02 stolen=7
+system=synod-postgres row=main commit=78e1eda8 date=2027-01-09T01:03Z machine=32-AMD-EPYC load=21.6 rate=9040 seconds=60 conns=1000 probed=9040 p50=2.631 p99=6.059 p999=33.759 cpu=790 bytes=890 lag=0.03 max=14876 max_conns=128 max_p99=15.479 max_lag=0.02 stolen=16
+system=synod-mariadb row=for-update commit=78e1eda8 date=2027-01-09T01:06Z machine=32-AMD-EPYC load=19.5 max=3779 max_conns=256 max_p99=723.967 max_lag=0.02 stolen=0
+system=galera row=for-update commit=78e1eda8 date=2027-01-09T01:06Z machine=32-AMD-EPYC load=17.5 max=3642 max_conns=32 max_p99=52.287 max_lag=0.03 stolen=0
+system=synod-postgres row=for-update commit=78e1eda8 date=2027-01-09T01:07Z machine=32-AMD-EPYC load=16.6 max=3982 max_conns=16 max_p99=21.919 max_lag=0.02 stolen=4
+system=postgres row=for-update commit=78e1eda8 date=2027-01-09T01:08Z machine=32-AMD-EPYC load=19.7 max=3346 max_conns=16 max_p99=35.391 max_lag=0.15 stolen=0
+system=synod-mariadb row=call commit=78e1eda8 date=2027-01-09T01:08Z machine=32-AMD-EPYC load=16.4 max=12212 max_conns=128 max_p99=52.767 max_lag=0.02 stolen=19
+system=galera row=call commit=78e1eda8 date=2027-01-09T01:08Z machine=32-AMD-EPYC load=21.8 max=3968 max_conns=16 max_p99=13.655 max_lag=0.03 stolen=0
+system=synod-postgres row=call commit=78e1eda8 date=2027-01-09T01:09Z machine=32-AMD-EPYC load=17.3 max=22599 max_conns=128 max_p99=10.159 max_lag=0.02 stolen=1
+system=postgres row=call commit=78e1eda8 date=2027-01-09T01:09Z machine=32-AMD-EPYC load=18.8 max=3762 max_conns=16 max_p99=35.455 max_lag=0.15 stolen=0
+system=synod-mariadb row=main commit=78e1eda8 date=2027-01-09T01:10Z machine=32-AMD-EPYC load=15.2 rate=3760 seconds=60 conns=1000 probed=3760 p50=4.351 p99=9.839 p999=14.391 cpu=906 bytes=983 lag=0.03 max=3921 max_conns=128 max_p99=84.863 max_lag=0.03 stolen=542
+system=synod-postgres row=main commit=78e1eda8 date=2027-01-09T01:12Z machine=32-AMD-EPYC load=14.1 rate=1720 seconds=60 conns=1000 probed=2800 p50=2.243 p99=6.227 p999=24.287 cpu=1312 bytes=1110 lag=0.03 max=8948 max_conns=128 max_p99=28.607 max_lag=0.04 stolen=1060
+system=synod-mariadb row=reads commit=78e1eda8 date=2027-01-09T01:16Z machine=32-AMD-EPYC load=10.2 max=74583 max_conns=1000 max_p99=21.311 max_lag=0.02 pool=55628 stolen=26
+system=other-mariadb row=reads commit=0f3f3aec date=2027-01-09T01:17Z machine=32-AMD-EPYC load=12.3 max=85803 max_conns=1000 max_p99=14.399 max_lag=0.02 pool=45965 stolen=2
+system=galera row=reads commit=78e1eda8 date=2027-01-09T01:17Z machine=32-AMD-EPYC load=20.1 max=245692 max_conns=256 max_p99=3.481 max_lag=0.04 pool=178008 stolen=24
+system=postgres row=main commit=78e1eda8 date=2027-01-09T01:18Z machine=32-AMD-EPYC load=48.8 max=3377 max_conns=32 max_p99=115.711 max_lag=0.15 stolen=0
+system=synod-mariadb row=inserts-first commit=78e1eda8 date=2027-01-09T01:20Z machine=32-AMD-EPYC load=11.1 max=23522 max_conns=256 max_p99=18.831 max_lag=0.02 stolen=10
+system=synod-mariadb row=prepared commit=78e1eda8 date=2027-01-09T01:20Z machine=32-AMD-EPYC load=14.1 max=4722 max_conns=256 max_p99=468.735 max_lag=0.02 stolen=1
+system=galera row=prepared commit=78e1eda8 date=2027-01-09T01:21Z machine=32-AMD-EPYC load=16.3 max=2589 max_conns=16 max_p99=23.343 max_lag=0.04 stolen=0
+system=synod-postgres row=prepared commit=78e1eda8 date=2027-01-09T01:21Z machine=32-AMD-EPYC load=13 max=3640 max_conns=128 max_p99=641.023 max_lag=0.02 stolen=12
+system=postgres row=prepared commit=78e1eda8 date=2027-01-09T01:22Z machine=32-AMD-EPYC load=16.9 max=2458 max_conns=16 max_p99=54.879 max_lag=0.14 stolen=0
+system=synod-mariadb row=oltp commit=78e1eda8 date=2027-01-09T01:22Z machine=32-AMD-EPYC load=13.4 max=4428 max_conns=64 max_p99=26.2 max_lag=0.01 stolen=30
+system=galera row=oltp commit=78e1eda8 date=2027-01-09T01:23Z machine=32-AMD-EPYC load=18.9 max=5170 max_conns=64 max_p99=21.89 max_lag=0.02 stolen=2
+system=synod-postgres row=oltp commit=78e1eda8 date=2027-01-09T01:23Z machine=32-AMD-EPYC load=18.1 max=4038 max_conns=128 max_p99=48.34 max_lag=0.01 stolen=0
+system=postgres row=oltp commit=78e1eda8 date=2027-01-09T01:24Z machine=32-AMD-EPYC load=28.7 max=10516 max_conns=64 max_p99=11.45 max_lag=0.11 stolen=1
+system=synod-mariadb row=orm commit=78e1eda8 date=2027-01-09T01:24Z machine=32-AMD-EPYC load=31 max=31023 max_conns=128 max_p99=216.319 max_lag=0.02 stolen=2
+system=galera row=orm commit=78e1eda8 date=2027-01-09T01:25Z machine=32-AMD-EPYC load=28.3 max=39044 max_conns=32 max_p99=15.247 max_lag=0.04 stolen=1
+system=synod-postgres row=orm commit=78e1eda8 date=2027-01-09T01:25Z machine=32-AMD-EPYC load=23 max=26392 max_conns=32 max_p99=6.779 max_lag=0.02 stolen=6
+system=postgres row=orm commit=78e1eda8 date=2027-01-09T01:26Z machine=32-AMD-EPYC load=19.5 max=31091 max_conns=32 max_p99=16.767 max_lag=0.16 stolen=1
+system=synod-postgres row=reads commit=78e1eda8 date=2027-01-09T01:26Z machine=32-AMD-EPYC load=15.1 max=95693 max_conns=512 max_p99=18.175 max_lag=0.02 pool=69356 stolen=11
+system=postgres row=reads commit=78e1eda8 date=2027-01-09T01:27Z machine=32-AMD-EPYC load=46.4 max=132128 max_conns=128 max_p99=2.129 max_lag=0.12 pool=134565 stolen=8
 ```

@@ -51,6 +51,6 @@ The test is `mariadb::apply::failovers::the_large_file_of_a_dropped_table_is_fre
 **A try to break it,** by somebody else, on three members with files of 80 MiB, once each: three kinds of rebuild, `TRUNCATE`, `DROP` of a table, a partition and a database, and emptying a partition.
 While a file was still held, all members were crashed, or only the primary, or all were stopped. A table was also rebuilt beside a backup, which was then restored, and beside the rebuilding of a member.
 Every member had the right rows, a second link to a file kept its size, and no file was held 2 s after all served again. No fault was found in this.
-But on a full disk the `DROP` itself gets 1040, though the manual said that it goes on. That is a known issue now.
+But on a full disk the `DROP` itself gets 1040, though the manual said that it goes on. That is a known issue now. Its script gets the same 1040 from 0f3f3aec, so the manual was wrong then too.
 
 **Still open.** Making or altering very many partitions is not judged, and a view counts as half a table in a `DROP DATABASE`. A replica's disk may be slower than the primary's, and 50 tables take over 10 s from about 16 ms a sync.
