@@ -46,6 +46,7 @@ test: ## Run every test
 	@# The upgrade tests would build this themselves, and take the cores from the tests beside them.
 	scripts/next-release
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
+	@$(MAKE) --no-print-directory fixed-bugs
 
 .PHONY: upgrade
 upgrade: build ## Upgrade from the released build under load, member by member, on both engines (needs the git history)
@@ -116,10 +117,13 @@ faults: build ## Check every promise on real processes under faults (SEEDS=1-4 E
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
 
-.PHONY: known-bugs
-known-bugs: build ## Show that each bug of docs/known-issues.md is still there (BUGS=name for fewer; needs root)
-	@scripts/packages test plugins faults
-	tests/known-bugs/run $(SYNOD) $(BUGS)
+.PHONY: fixed-bugs known-bugs
+fixed-bugs: ## Play the script of each fixed bug, which must pass (BUGS=name for fewer; needs root)
+known-bugs: ## Show that each of the README's known issues is still there (BUGS=name for fewer; needs root)
+fixed-bugs known-bugs:
+	@$(MAKE) --no-print-directory build ENGINE=postgres
+	@scripts/packages test plugins faults drivers
+	tests/scenes/run $@ $(SYNOD) $(BUGS)
 
 MEMBERS ?= 3
 SEED    ?= 1

@@ -2,7 +2,7 @@
 
 ## The problem
 
-About forty entries of [the known issues](../docs/known-issues.md) had no test. Many came from reading the code, so nobody knew whether they were real.
+About forty entries of [the known issues](../README.md#known-issues) had no test. Many came from reading the code, so nobody knew whether they were real.
 CI had three minutes to spare, and one expected failure that misses its bug by chance fails the whole run.
 
 ## Options

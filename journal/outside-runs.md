@@ -507,7 +507,7 @@ Each run was made once, and the check was not changed. Each played every fault o
 
 No acknowledged commit was lost, no read or lookup was wrong, and all members ended with the same rows. The writes are the recording clients'. `synod load` made 300 payments a second beside them.
 
-| cause, all on MariaDB | broke | a [known issue](../docs/known-issues.md) |
+| cause, all on MariaDB | broke | a [known issue](../README.md#known-issues) |
 |---|---|---|
 | A former primary had finished a schema change that became void, and was rebuilt: 2, 3, 7 and 4 times, in the table's order | D37 | yes |
 | Seed 9202: a kill beside a follower of three at 400 ms a sync stopped writes for 3.69 s, with 55% of the cores idle | B14 | yes |
@@ -552,7 +552,7 @@ The runs of 46296382 used that commit's check, which had no builds and no reader
 
 No acknowledged commit was lost, no read or lookup was wrong, and all members ended with the same rows. MariaDB with five members was not run on d62ee45d.
 
-| cause | broke | a [known issue](../docs/known-issues.md) |
+| cause | broke | a [known issue](../README.md#known-issues) |
 |---|---|---|
 | MariaDB: a former primary had finished a schema change that became void, and was rebuilt | D37 | yes |
 | Seed 9301: a `CALL` that was sent just before a power cut got the server's own I/O error, 1030, and committed nothing. Its client read that 0.8 s after the member had booted | D28 | no. The check excuses that error only until the boot, and was left as it is |
@@ -598,7 +598,7 @@ These had `--faults`:
 
 No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
 
-| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+| cause | broke | a [known issue](../README.md#known-issues) at that commit |
 |---|---|---|
 | Seeds 9601 and 9603: a kill beside a follower of three at 400 ms a sync stopped writes for 2.45 and 5.00 s, with cores to spare | B14 | yes |
 | Seed 9603: the third of three primaries that were killed in turn, each while the last was restarting, cost 2.17 s, with 25% of the cores idle | B14 | yes |
@@ -638,7 +638,7 @@ The decks of 6a2f2d63 did not yet have the three scenes of `features.py`. These 
 
 No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
 
-| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+| cause | broke | a [known issue](../README.md#known-issues) at that commit |
 |---|---|---|
 | Seed 9701: `kill-in-a-rebuild` killed the primary just after a `CREATE VIEW` had taken effect there, while only two stores had the rows. The change was void. The former primary stopped at it, status named a dispute, and that member was rebuilt unaided | B3, D37 | yes |
 | Seeds 9701, 9704 and 9705: a kill beside a follower of three at 400 ms a sync stopped writes for 3.74, 4.15 and 2.45 s, with cores to spare | B14 | yes |
@@ -711,7 +711,7 @@ Seed 9915 had `--set mariadb.runners=2`. The two builds differ only in the Maria
 
 No acknowledged commit was lost, no read had wrong rows, no lookup was wrong, and all members ended with the same rows.
 
-| cause | broke | a [known issue](../docs/known-issues.md) at that commit |
+| cause | broke | a [known issue](../README.md#known-issues) at that commit |
 |---|---|---|
 | Seeds 9911, 9914 and 9915: a kill beside a follower of three at 400 ms a sync stopped writes for 5.73, 4.12, 2.45 and 3.35 s, with cores to spare | B14 | yes |
 | Seeds 9911 and 9915: the primaries were killed in turn, and a failover took 1.28 and 1.40 s. With no idle core, another of 9911 took 3.13 s | B14 | yes, but listed only for MariaDB |

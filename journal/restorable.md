@@ -71,7 +71,7 @@ only read at the time of the backup.
 
 - That the server drops an event whose time has passed as it starts, before the log could alter it. Its source reads so, but in two trials it did not.
 - That the applier's error names the missing definer. It has only numbers, so the definers are looked up.
-- That a `GRANT` to two accounts, one of them missing, still reaches the other. It reaches only those before the missing one, and so does a `REVOKE`. A stand-in for the account would not mend the latter, since it lacks the right. So that is a [known issue](../docs/known-issues.md).
+- That a `GRANT` to two accounts, one of them missing, still reaches the other. It reaches only those before the missing one, and so does a `REVOKE`. A stand-in for the account would not mend the latter, since it lacks the right. So that is a [known issue](../README.md#known-issues).
 - That `CHECK TABLE` or `CHECKSUM TABLE` fails on a damaged page of a compressed long value. Both succeed, the second with another sum, and
   InnoDB only writes a line to its log. So the restore reads that log.
 - That `innodb_sys_tablespaces` says which tables are compressed. Just after a start it did not list the table, so the files' first pages are read.

@@ -46,7 +46,7 @@ Within an hour, on the commits that followed. The first two are probably the sig
 - History partitions that each member adds by itself, a `?` in a prepared trigger, and a hash key on a partitioned table.
 - Several mistakes in that day's own fixes, of which two stopped all writes.
 
-[Known issues](../docs/known-issues.md) has what is left. Until [many more seeds are clean](#at-c73c8a10), CI runs the fuzzer only on the row store.
+[Known issues](../README.md#known-issues) has what is left. Until [many more seeds are clean](#at-c73c8a10), CI runs the fuzzer only on the row store.
 
 ## Where it stands
 

@@ -1,0 +1,42 @@
+"""On each replica, a client asks for a large result and stops reading it, as a pager, a paused export or a frozen client does.
+The table is changed and vacuumed on the primary, which then crashes. A query that holds up replay must be cancelled after 200 ms,
+and a new primary must take writes within 10 s.
+
+A backend that waits to write to its client ignores the cancel. Replay waits for it without end, and no member can take over until
+those clients go away. The control's clients read their results.
+"""
+
+import time
+
+from lib import CONTROL, verdict, wait
+from pgmember import Members
+
+cluster = Members().create()
+cluster.sql(
+    "CREATE TABLE payment AS SELECT id, repeat('x', 16000000) note FROM generate_series(1, 4) id",
+    "CREATE TABLE probe (id int)",
+)
+primary, replicas = cluster.roles()
+readers = []
+for member in replicas:
+    cluster.catch_up(member)
+    readers.append(cluster.connect(member))
+    if CONTROL:
+        readers[-1].execute("SELECT * FROM payment")
+    else:
+        readers[-1].pgconn.send_query(b"SELECT * FROM payment")
+time.sleep(2)
+cluster.sql("UPDATE payment SET note = '' WHERE id = 1", "VACUUM payment", "INSERT INTO probe VALUES (1)")
+time.sleep(3)
+status = cluster.synod("status").split("\n")[0]
+cluster.crash(primary)
+began = time.monotonic()
+writes = lambda: cluster.sql("INSERT INTO probe VALUES (2)", connect_timeout=2) == []
+if wait(writes, 60):
+    gap = time.monotonic() - began
+    verdict(gap > 10, f"writes stopped for {gap:.1f} s")
+for reader in readers:
+    reader.close()
+verdict(
+    True, f"no write for 60 s; writes once the readers had gone: {wait(writes, 20)}; status before the crash: {status}"
+)
