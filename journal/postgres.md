@@ -70,7 +70,7 @@ record to free its buffers. That is allowed once everything before it is chosen,
 | Run only the server as `postgres`, and pass it open descriptors | Chosen. It reaches its data, settings and library as `/proc/self/fd/N`, whatever the permissions on the way |
 
 The short paths also avoid two limits: 107 bytes for a socket, and 95 for a worker's library on 15 and 16. The store follows no link inside
-the server's folders. The server does get a copy of the member's TLS key, to serve clients with. A key of its own is a next step.
+the server's folders. The server first got a copy of the member's TLS key, and now has [one of its own](bugs/postgres-sql-reads-the-members-key.md).
 
 **A trial, since a start proves too little.** A standby writes no WAL, so its start cannot show that the server's writes meet the barrier. Finding
 out at the first promotion would be too late. So a new pair of server and library first runs on a throwaway database, and the barrier must have

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData,
@@ -15,7 +16,7 @@ use crate::certificate::encode_serial;
 use crate::error::{unusable, unusable_key};
 use crate::preauth::{Secret, random};
 use crate::tls::{ANY_MEMBER, dns_name};
-use crate::{AuthorityId, CertificateInfo, Credentials, Error, Identity};
+use crate::{AuthorityId, CertificateInfo, Credentials, Error, Identity, sql_certificate};
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 const AUTHORITY_LIFETIME: Duration = YEAR.saturating_mul(10);
@@ -90,7 +91,7 @@ impl Authority {
         self.details.issuer
     }
 
-    /// A certificate for `identity`, with a fresh key.
+    /// A certificate for `identity`, with a fresh key. A member's key comes with its [`sql_certificate`].
     pub fn issue(&self, identity: Identity, options: &CertificateOptions) -> Result<Certificate, Error> {
         if let Some(host) = options.hosts.iter().find(|host| is_identity(host)) {
             return Err(Error::Setup(format!("`{host}` cannot be a host: names in .synod are identities")));
@@ -98,19 +99,35 @@ impl Authority {
         let mut names = vec![dns_name(identity, self.cluster)];
         names.extend(matches!(identity, Identity::Member(_)).then(|| ANY_MEMBER.to_string()));
         names.extend_from_slice(&options.hosts);
+        let (name, both) = (dns_name(identity, self.cluster), vec![ServerAuth, ClientAuth]);
+        let (certificate, key) = self.sign(name, names, both, options)?;
+        let mut key =
+            key.serialize_pem() + &Secret::issue(self.issuer.key().serialized_der(), identity).to_pem();
+        if let Identity::Member(member) = identity {
+            let name = format!("SQL of member {member} of Synod cluster {}", self.cluster);
+            let (certificate, own_key) = self.sign(name, options.hosts.clone(), vec![ServerAuth], options)?;
+            key += &sql_certificate::to_pem(certificate.der(), own_key.serialized_der());
+        }
+        Ok(Certificate { certificate: certificate.pem(), key })
+    }
+
+    fn sign(
+        &self,
+        common_name: String,
+        names: Vec<String>,
+        purposes: Vec<ExtendedKeyUsagePurpose>,
+        options: &CertificateOptions,
+    ) -> Result<(rcgen::Certificate, KeyPair), Error> {
         let mut params = CertificateParams::new(names).map_err(unusable("host name"))?;
-        params.distinguished_name.push(DnType::CommonName, dns_name(identity, self.cluster));
+        params.distinguished_name.push(DnType::CommonName, common_name);
         params.serial_number = Some(encode_serial(options.serial, random()).into());
         let expires = SystemTime::now() + options.lifetime.min(AUTHORITY_LIFETIME);
         params.not_after = expires.min(self.details.expires).into();
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages = purposes;
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(unusable_key("CA key"))?;
-        let secret = Secret::issue(self.issuer.key().serialized_der(), identity);
-        Ok(Certificate { certificate: certificate.pem(), key: key.serialize_pem() + &secret.to_pem() })
+        Ok((params.signed_by(&key, &self.issuer).map_err(unusable_key("CA key"))?, key))
     }
 
     /// Credentials with a newly issued certificate that never touches a disk.

@@ -26,6 +26,7 @@ mod receiver;
 pub mod revocation_list;
 mod sender;
 mod socket;
+pub mod sql_certificate;
 mod syn_filter;
 mod timer;
 mod tls;

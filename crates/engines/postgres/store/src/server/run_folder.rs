@@ -8,7 +8,8 @@ use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::Command;
 
-use synod_config::Config;
+use synod_config::{Config, TlsFiles};
+use synod_net::{Certificate, sql_certificate};
 use synod_postgres_shared::{Inheritance, STORE_ROLE, probe};
 
 use super::account::pass_on;
@@ -83,11 +84,13 @@ impl RunFolder {
             milliseconds(store.idle_transaction_timeout)
         );
         if let Some(tls) = &config.tls {
-            settings += &format!("ssl = on\nssl_cert_file = '{}'\n", self.copy(&tls.cert, "cert.pem")?);
-            settings += &format!("ssl_key_file = '{}'\n", self.copy(&tls.key, "key.pem")?);
+            let Certificate { certificate, key } = certificate_for_sql(tls)?;
+            settings +=
+                &format!("ssl = on\nssl_cert_file = '{}'\n", self.put("cert.pem", certificate.into())?);
+            settings += &format!("ssl_key_file = '{}'\n", self.put("key.pem", key.into())?);
         }
         if let Some(file) = &config.postgres.options_file {
-            settings += &format!("include '{}'\n", self.copy(file, "options.conf")?);
+            settings += &format!("include '{}'\n", self.put("options.conf", read(file)?)?);
         }
         let remote = if store.require_tls { "hostssl" } else { "host" };
         // The method `md5` uses SCRAM too, unless an adopted role has only the older kind of password.
@@ -103,9 +106,7 @@ impl RunFolder {
     }
 
     /// The server's account may be unable to read the operator's own file.
-    fn copy(&self, from: &Path, name: &str) -> Result<String, Error> {
-        let content = fs::read(from)
-            .map_err(|error| Error::Refused(format!("cannot read {}: {error}", from.display())))?;
+    fn put(&self, name: &str, content: Vec<u8>) -> Result<String, Error> {
         self.folder.write(name, content, self.account)?;
         Ok(self.folder.join(name).display().to_string())
     }
@@ -135,4 +136,23 @@ impl RunFolder {
             ),
         ]);
     }
+}
+
+/// Only the authority can issue one that clients accept. Until it has, they are served with the member's own.
+fn certificate_for_sql(tls: &TlsFiles) -> Result<Certificate, Error> {
+    let text = |file| read(file).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    let key = text(&tls.key)?;
+    if let Some(certificate) = sql_certificate::from_pem(&key) {
+        return Ok(certificate);
+    }
+    tracing::warn!(
+        "{} has no certificate for SQL, so PostgreSQL's superusers can read this member's key: run `synod cert renew`, \
+         and then `synod cert revoke`",
+        tls.key.display()
+    );
+    Ok(Certificate { certificate: text(&tls.cert)?, key })
+}
+
+fn read(file: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(file).map_err(|error| Error::Refused(format!("cannot read {}: {error}", file.display())))
 }
