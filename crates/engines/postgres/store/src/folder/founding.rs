@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use synod_config::Config;
-use synod_postgres_shared::Inheritance;
+use synod_postgres_shared::{Inheritance, STORE_ROLE};
 use synod_types::Tip;
 
 use super::open_folder::OpenFolder;
@@ -32,6 +32,9 @@ const FUNCTIONS: [&str; 6] = [
 /// The databases that `initdb` makes. Every later one is a copy of one of them, and so has the functions too.
 const FIRST_DATABASES: [&str; 3] = ["template0", "template1", "postgres"];
 
+/// The OID of the role that `initdb` makes.
+const BOOTSTRAP_SUPERUSER: u32 = 10;
+
 /// A role that a new cluster has.
 pub struct Role<'a> {
     /// Its name.
@@ -53,8 +56,27 @@ impl Role<'_> {
     }
 
     fn attributes(&self) -> String {
-        let rights = if self.is_superuser { "SUPERUSER" } else { "CREATEDB" };
-        format!("LOGIN {rights} PASSWORD {}", quote(self.password, '\''))
+        let rights = if self.is_superuser { "SUPERUSER" } else { "NOSUPERUSER CREATEDB" };
+        format!("LOGIN {rights} PASSWORD {} VALID UNTIL 'infinity'", quote(self.password, '\''))
+    }
+
+    /// One line of SQL that fails if this role owns the catalogs or is the store's, and so could never be an ordinary one.
+    fn refuse_built_in(&self) -> String {
+        let text = quote(self.name, '\'');
+        format!(
+            "DO $$BEGIN IF {text} IN ('{STORE_ROLE}', pg_get_userbyid({BOOTSTRAP_SUPERUSER})) THEN \
+             RAISE 'the role % must stay a superuser: name another with --user', {text}; END IF; END$$;\n"
+        )
+    }
+
+    /// One line of SQL that renames an ordinary role of this name. Its members and its functions would get a superuser's rights.
+    fn displace_ordinary(&self) -> String {
+        let text = quote(self.name, '\'');
+        format!(
+            "DO $$DECLARE other oid := (SELECT oid FROM pg_roles WHERE rolname = {text} AND NOT rolsuper); \
+             BEGIN IF other IS NOT NULL THEN \
+             EXECUTE format('ALTER ROLE %I RENAME TO %I', {text}, concat({text}, '_', other)); END IF; END$$;\n"
+        )
     }
 }
 
@@ -70,7 +92,11 @@ pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Resul
             .ask(&programs, &format!("BEGIN; {} COMMIT", String::from_iter(roles.iter().map(create))))
             .map(drop);
     }
-    let mut sql = String::from_iter(roles.iter().map(|role| Role::ensure(role.name, &role.attributes())));
+    // The operator has named the first role, and the others are Synod's.
+    let mut sql =
+        String::from_iter(roles.iter().filter(|role| !role.is_superuser).map(Role::refuse_built_in));
+    sql.extend(roles.iter().skip(1).map(Role::displace_ordinary));
+    sql.extend(roles.iter().map(|role| Role::ensure(role.name, &role.attributes())));
     let (timelines, tried) = if holds_rows(dir) {
         Saved::load(dir).map(|saved| (saved.timelines, saved.tried))?
     } else {
