@@ -12,7 +12,7 @@ async fn start_without_comparing(options: &str) -> Cluster {
 async fn a_comparison_under_payments_logs_in_once_for_each_database() {
     let cluster = start_without_comparing("log_connections = on").await;
     let (primary, session) = (cluster.primary().await, Session::on_primary(&cluster).await);
-    let databases = session.try_run("SELECT FROM pg_database WHERE datallowconn").await.unwrap().len();
+    let databases = session.try_run("SELECT FROM pg_database").await.unwrap().len();
     let payments = Payments::start(&cluster).await;
     let replica = store(cluster.others(primary)[0]);
     let logins = || cluster.output(replica).matches("connection authorized: user=synod_store ").count();

@@ -7,6 +7,7 @@ use std::process::Command;
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/skey.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
+    access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h optimizer/optimizer.h storage/sinval.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
@@ -25,6 +26,10 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     GetCurrentCommandId IsTransactionState IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
     GetConfigOption PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     DefineCustomBoolVariable SetConfigOption \
+    DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 \
+    SearchSysCache1 ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
+    GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
+    heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
     ProcessUtility_hook standard_ProcessUtility TransactionStmt CreatedbStmt DefElem ExecutorEnd_hook standard_ExecutorEnd \
     MyProcPort RmgrTable ParseCommitRecord XLOG_XACT_OPMASK XLOG_XACT_COMMIT XLOG_XACT_COMMIT_PREPARED \

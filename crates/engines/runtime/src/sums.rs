@@ -114,8 +114,16 @@ impl Moment {
 fn sum_tables(snapshot: &impl Snapshot) -> io::Result<TableSums> {
     let mut sums = BTreeMap::new();
     for (table, definition) in snapshot.definitions()?.into_iter().filter(|it| it.0 != TableList::catalog()) {
-        let (mut range, mut sum) =
-            (RowRange { table, after: None, rows: RANGE_ROWS, is_as_stored: true }, definition);
+        let (mut range, mut sum) = (
+            RowRange {
+                table,
+                after: None,
+                rows: RANGE_ROWS,
+                is_as_stored: true,
+                wants_parts_as_stored: true,
+            },
+            definition,
+        );
         loop {
             let digest = snapshot.sum(&range)?;
             let Some(last) = digest.last else { break };

@@ -42,7 +42,8 @@ pub enum Prepared {
 }
 
 impl Connection {
-    pub async fn open(protocol: Protocol, options: &Options) -> Result<Self, Error> {
+    /// On PostgreSQL, one that `is_wary` looks only in its user's own schema, and takes no settings from its database.
+    pub async fn open(protocol: Protocol, options: &Options, is_wary: bool) -> Result<Self, Error> {
         if protocol == Protocol::Mysql {
             return Ok(Self::Mysql(mysql::Connection::open(options).await?.into()));
         }
@@ -51,8 +52,15 @@ impl Connection {
         let mut login = tokio_postgres::Config::new();
         login.user(&options.user).password(&options.password);
         login.dbname(options.database.as_deref().unwrap_or("postgres"));
+        if is_wary {
+            login.application_name(synod_postgres_shared::own_session::APPLICATION);
+        }
         let (client, connection) = login.connect_raw(socket, NoTls).await.map_err(translate)?;
-        Ok(Self::Postgres { client, driver: JoinSet::from_iter([connection]) })
+        let driver = JoinSet::from_iter([connection]);
+        if is_wary {
+            client.batch_execute(r#"SET search_path = "$user""#).await.map_err(translate)?;
+        }
+        Ok(Self::Postgres { client, driver })
     }
 
     pub async fn takes_writes(&mut self) -> Result<bool, Error> {

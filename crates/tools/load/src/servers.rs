@@ -28,6 +28,18 @@ const RETRY: Duration = Duration::from_millis(50);
 /// Connections that make and check the tables.
 const CLIENTS: usize = 8;
 
+/// Gives a row if a superuser has logged in to an ordinary role's database. That role could put its own tables and operators
+/// in the way, and have their functions run as the superuser.
+const IS_GUEST: &str = "SET search_path = pg_catalog;
+    SELECT 1 FROM pg_database JOIN pg_roles owner ON owner.oid = datdba, pg_roles guest
+    WHERE datname = current_database() AND NOT owner.rolsuper AND guest.rolname = session_user AND guest.rolsuper";
+
+const MAKE_OWN_SCHEMA: &str = "SET search_path = pg_catalog; DO $$BEGIN
+    CREATE SCHEMA IF NOT EXISTS AUTHORIZATION SESSION_USER;
+    IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = session_user AND pg_get_userbyid(nspowner) = nspname) THEN
+        RAISE 'the schema % belongs to another role: log in as an ordinary one, with --user', session_user;
+    END IF; END$$";
+
 /// The servers that might take writes.
 #[derive(Clone)]
 pub struct Servers {
@@ -35,6 +47,8 @@ pub struct Servers {
     protocol: Protocol,
     /// The options for logging in, which are the same for every server apart from the address.
     login: Options,
+    /// See [`Connection::open`].
+    is_wary: bool,
     /// The index of the one that took writes at the start.
     pub first: usize,
     /// How long any one answer may take.
@@ -52,8 +66,14 @@ impl Servers {
         let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
         let tls = args.tls_ca.as_ref().map(trust).transpose().context("cannot use the file in --tls-ca")?;
         let login = Options { tls, ..Options::new("", &target.user, &target.password) };
-        let mut servers =
-            Self { addresses: target.addresses.clone(), protocol, login, first: 0, timeout: args.timeout };
+        let mut servers = Self {
+            addresses: target.addresses.clone(),
+            protocol,
+            login,
+            is_wary: true,
+            first: 0,
+            timeout: args.timeout,
+        };
         let (first, connection) = servers.primary(FIRST_CONNECT_TIMEOUT).await.with_context(|| {
             let addresses = target.addresses.borrow().join(" or ");
             let protocol = crate::args::spelled(protocol);
@@ -63,6 +83,10 @@ impl Servers {
 
         if protocol == Protocol::Postgres {
             servers.login.database.clone_from(&target.database);
+            servers.is_wary = !RetryingClient::new(&servers).query(IS_GUEST).await?.rows.is_empty();
+            if servers.is_wary {
+                RetryingClient::new(&servers).query(MAKE_OWN_SCHEMA).await?;
+            }
             return Ok(servers);
         }
         let database = target.database.as_deref().unwrap_or(OWN_DATABASE);
@@ -83,7 +107,7 @@ impl Servers {
     pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
         let options = Options { address: self.addresses.borrow()[index].clone(), ..self.login.clone() };
         within(self.timeout, async {
-            let mut connection = Connection::open(self.protocol, &options).await?;
+            let mut connection = Connection::open(self.protocol, &options, self.is_wary).await?;
             match connection.takes_writes().await? {
                 true => Ok(connection),
                 false => Err(ServerError::new(code::NOT_PRIMARY, "HY000", "this server is read-only").into()),

@@ -43,7 +43,7 @@ pub fn snapshot(server: &OrdinaryServer) -> Rows {
 }
 
 pub fn first_rows(table: &(String, String), rows: usize) -> RowRange {
-    RowRange { table: table.clone(), after: None, rows, is_as_stored: true }
+    RowRange { table: table.clone(), after: None, rows, is_as_stored: true, wants_parts_as_stored: true }
 }
 
 /// Goes through a table one row at a time, and returns each row's name and hash.

@@ -21,6 +21,7 @@ mod lsn_bells;
 mod mapping;
 mod memory;
 mod note;
+pub mod own_session;
 pub mod probe;
 mod recent_commits;
 pub mod shrunk;
@@ -47,4 +48,4 @@ pub use turns::Turns;
 pub const STORE_ROLE: &str = "synod_store";
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 5;
+pub const PROTOCOL: u32 = 6;

@@ -41,5 +41,7 @@ pub use folder::holds_rows;
 pub use offline::adoption::{Origin, follow_origin};
 pub use offline::restore::{replay, settle};
 pub use server::Programs;
+pub use server::session_options;
 pub use sessions::serve;
+pub use synod_postgres_shared::own_session::APPLICATION;
 pub use wal::{Ending, Entry};

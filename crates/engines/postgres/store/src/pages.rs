@@ -3,6 +3,8 @@
 //! A primary has no snapshot at an exact position, and a standby could keep one only by holding up its replay. So each range
 //! is read as it is at the time, and the runtime looks again at the [`Part`]s that differ. Physical WAL puts a row in the same
 //! place on every member, so no table needs a key.
+//!
+//! The library does the reading. SQL that named a user's table would run that user's functions as a superuser.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use postgres::types::Type;
 use postgres::{Client, Row};
 use synod_postgres_shared::PAGE_BYTES;
+use synod_postgres_shared::own_session::{PAGE_SUMS, SUMMED_PAGES};
 use synod_runtime::{Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
 use synod_types::codec;
 use tokio::runtime::Handle;
@@ -21,26 +24,19 @@ use crate::instance::Instance;
 use crate::server::Server;
 
 const RANGE_PAGES: u32 = 128;
-/// Each statement has a snapshot of its own. While one lasts, a busy row's old versions pile up and slow its writers.
-const STATEMENT_PAGES: u32 = 8;
-/// A replica's replay or a client can cancel a query, and a table can be dropped or renamed between two.
+/// A replica's replay or a client can cancel a query, and a table or a database can be dropped between two.
 const TRIES: usize = 10;
 
-/// The last keeps a table's owner from swapping in a view, whose functions would run as the store.
 const SETTINGS: &str =
-    "SET enable_seqscan = off; SET enable_bitmapscan = off; SET idle_session_timeout = '30s';
-    SET restrict_nonsystem_relation_kind = 'view, foreign-table'";
+    "SET enable_seqscan = off; SET enable_bitmapscan = off; SET idle_session_timeout = '30s'";
 
-const NEXT_DATABASE: &str = "SELECT oid, datname::text FROM pg_database WHERE oid >= $1 AND datallowconn AND datconnlimit <> -2 ORDER BY 1 LIMIT 1";
+/// That limit marks one whose `DROP` has begun.
+const NEXT_DATABASE: &str = "SELECT oid, namesend(datname) FROM pg_database WHERE oid >= $1 AND datconnlimit <> -2 ORDER BY 1 LIMIT 1";
 
-/// A long value is left to its TOAST table, so that a range is always little work.
-const NEXT_TABLE: &str = r#"SELECT oid, oid::regclass::text, pg_relation_size(oid),
-    (SELECT string_agg(format('CASE WHEN pg_column_size(%1$I) <= 2000 THEN format(''%%L'', %1$I) END COLLATE "C"', attname),
-        ',' ORDER BY attnum)
-     FROM pg_attribute
-     WHERE attrelid = c.oid AND (attnum > 0 OR attname IN ('ctid', 'xmin')) AND NOT attisdropped AND attgenerated <> 'v')
-    FROM pg_class c WHERE oid <= $1 AND relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND pg_relation_size(oid) > 0
-    ORDER BY 1 DESC LIMIT 1"#;
+/// A value that lies outside its row is summed with its TOAST table, so that a range is always little work.
+const NEXT_TABLE: &str = "SELECT oid, textsend(oid::regclass::text), pg_relation_size(oid)
+    FROM pg_class WHERE oid <= $1 AND relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND pg_relation_size(oid) > 0
+    ORDER BY 1 DESC LIMIT 1";
 
 /// To the runtime, all pages are the rows of one table.
 #[derive(Clone)]
@@ -100,12 +96,12 @@ impl Pages {
             None => (0, self.server.any_session()?),
         };
         while let Some(database) = find(&mut session, NEXT_DATABASE, place.0)? {
-            let (oid, database): (u32, String) = (database.get(0), database.get(1));
+            let (oid, database): (u32, String) = (database.get(0), name_in(&database));
             if oid != place.0 {
                 place = Place(oid, 0, 0);
             }
             if std::mem::replace(&mut current, oid) != oid {
-                session = self.server.session(&database)?;
+                session = self.server.session_in(oid)?;
                 session.batch_execute(SETTINGS)?;
             }
             if let Some(digest) = read_table(&mut session, &database, place)? {
@@ -115,7 +111,7 @@ impl Pages {
             let Some(next) = oid.checked_add(1) else { break };
             place = Place(next, 0, 0);
         }
-        Ok(RangeDigest::default())
+        Ok(RangeDigest { parts: Some(Vec::new()), has_parts_as_stored: true, ..RangeDigest::default() })
     }
 }
 
@@ -124,19 +120,19 @@ fn find(session: &mut Client, sql: &str, oid: u32) -> Result<Option<Row>, Error>
     Ok(session.query_typed(sql, &[(&oid, Type::OID)])?.pop())
 }
 
+/// A name can be in any encoding, and is only shown to the operator.
+fn name_in(row: &Row) -> String {
+    String::from_utf8_lossy(row.get(1)).into_owned()
+}
+
 fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Option<RangeDigest>, Error> {
     let Some(table) = find(session, NEXT_TABLE, !from.1)? else { return Ok(None) };
-    let (oid, name, bytes, values): (u32, &str, i64, &str) =
-        (table.get(0), table.get(1), table.try_get(2)?, table.try_get(3)?);
+    let (oid, name, bytes): (u32, String, i64) = (table.get(0), name_in(&table), table.try_get(2)?);
     let first = if !oid == from.1 { from.2 } else { 0 };
     let (last, left) = (first | (RANGE_PAGES - 1), (bytes as u64 / PAGE_BYTES).saturating_sub(first.into()));
-    let pages = String::from_iter((first..=last).step_by(STATEMENT_PAGES as usize).map(|from| {
-        let to = last.min(from.saturating_add(STATEMENT_PAGES - 1));
-        format!(
-            "SELECT (ctid::text::point)[0]::int8, count(*), bit_xor(hash_array_extended(ARRAY[{values}], 0)) FROM ONLY {name}
-             WHERE ctid >= '({from},0)' AND ctid <= '({to},65535)' AND tableoid = {oid} GROUP BY 1 ORDER BY 1;"
-        )
-    }));
+    let (setting, starts) = (PAGE_SUMS.to_string_lossy(), (first..=last).take(left as usize));
+    let sum_from = |page| format!("SELECT set_config('{setting}', '{oid} {page}', true);");
+    let pages = String::from_iter(starts.step_by(SUMMED_PAGES as usize).map(sum_from));
     let parts = Vec::from_iter(numbers(session, &pages)?.into_iter().map(|[page, rows, hash]| {
         let key = Place(from.0, !oid, page as u32).key();
         Part { key, name: format!("{database}.{name}, page {page}"), rows, hash }
@@ -147,20 +143,21 @@ fn read_table(session: &mut Client, database: &str, from: Place) -> Result<Optio
         last: Some(Place(from.0, !oid, if left > RANGE_PAGES.into() { last } else { u32::MAX }).key()),
         bytes: left.min(RANGE_PAGES.into()) * PAGE_BYTES,
         parts: Some(parts),
+        has_parts_as_stored: true,
     }))
 }
 
-/// The rows of several statements, which go in one request.
+/// The sums of several statements, which go in one request. Each has a snapshot of its own.
 fn numbers(session: &mut Client, sql: &str) -> Result<Vec<[u64; 3]>, Error> {
-    let mut rows = Vec::new();
+    let mut numbers = Vec::new();
     for message in session.simple_query(sql)? {
         if let postgres::SimpleQueryMessage::Row(row) = message {
-            let number =
-                |column| row.get(column).unwrap_or_default().parse::<i64>().map_err(io::Error::other);
-            rows.push([number(0)?, number(1)?, number(2)?].map(i64::cast_unsigned));
+            for number in row.get(0).unwrap_or_default().split_whitespace() {
+                numbers.push(number.parse().map_err(io::Error::other)?);
+            }
         }
     }
-    Ok(rows)
+    Ok(numbers.as_chunks().0.to_vec())
 }
 
 impl Snapshot for Pages {
@@ -169,6 +166,9 @@ impl Snapshot for Pages {
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
+        if !range.wants_parts_as_stored {
+            return Err(io::Error::other(Part::OTHER_SUMS));
+        }
         let place = range.after.as_deref().map_or(Place(0, 0, 0), Place::after);
         let digest = (1..TRIES).fold(self.read(place), |digest, _| digest.or_else(|_| self.read(place)));
         // A standby shows WAL a moment before it reports that, and the next position must cover all that was read.

@@ -45,14 +45,28 @@ impl Snapshot for RowSnapshot {
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
         let (_, keys) = self.locate(range)?;
         let Digest { rows, hash, last } = self.0.digest(&keys, range.rows).map_err(io::Error::other)?;
-        Ok(RangeDigest { rows, hash, last: last.map(|key| key.as_bytes().into()), bytes: 0, parts: None })
+        Ok(RangeDigest {
+            rows,
+            hash,
+            last: last.map(|key| key.as_bytes().into()),
+            bytes: 0,
+            parts: None,
+            has_parts_as_stored: false,
+        })
     }
 
     fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
         let Ok((_, keys)) = self.locate(range) else { return Ok(RangeDigest::default()) };
         let sum = self.0.digest_within(&keys, range.rows, RangeDigest::ENOUGH_BYTES);
         let (Digest { rows, hash, last }, bytes) = sum.map_err(io::Error::other)?;
-        Ok(RangeDigest { rows, hash, last: last.map(|key| key.as_bytes().into()), bytes, parts: None })
+        Ok(RangeDigest {
+            rows,
+            hash,
+            last: last.map(|key| key.as_bytes().into()),
+            bytes,
+            parts: None,
+            has_parts_as_stored: false,
+        })
     }
 
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>> {

@@ -266,6 +266,7 @@ impl Snapshot for Lines {
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
         Ok(self.rows(range).fold(RangeDigest::default(), |digest, Sample { key, row, .. }| RangeDigest {
             parts: None,
+            has_parts_as_stored: false,
             rows: digest.rows + 1,
             hash: xxh3_64_with_seed(row.as_bytes(), digest.hash),
             last: Some(key),

@@ -15,14 +15,21 @@ impl Participants {
         range: RowRange,
         first: Vec<RangeDigest>,
     ) -> Result<Result<RangeDigest, Found>, VerifyError> {
+        if first.iter().any(|it| it.has_parts_as_stored)
+            && let Some(older) = first.iter().position(|it| !it.has_parts_as_stored)
+        {
+            return Err(VerifyError { member: self.members()[older], why: Part::OTHER_SUMS.into() });
+        }
         let mut suspects = side_by_side(&first);
-        suspects.retain(|_, versions| versions.iter().any(|it| *it != versions[0]));
+        suspects.retain(|_, versions| contents(versions).windows(2).any(|pair| pair[0] != pair[1]));
         for _ in 0..2 {
             if !suspects.is_empty() {
                 self.take_snapshots().await?;
                 let digests: Vec<RangeDigest> = self.ask(&Request::Sum(range.clone())).await?;
                 let again = side_by_side(&digests);
-                suspects.retain(|key, versions| again.get(key) == Some(versions));
+                suspects.retain(|key, versions| {
+                    again.get(key).is_some_and(|it| contents(it) == contents(versions))
+                });
             }
         }
         let Some((_, versions)) = suspects.pop_first() else { return Ok(Ok(shortest(&first).clone())) };
@@ -34,8 +41,13 @@ impl Participants {
             subject: versions.iter().flatten().next().expect("some store has it").name.clone(),
             versions: self.members().into_iter().zip(versions.iter().map(describe)).collect(),
         };
-        Ok(Err(Found { difference, groups: self.groups(&versions), local_key: None }))
+        Ok(Err(Found { difference, groups: self.groups(&contents(&versions)), local_key: None }))
     }
+}
+
+/// What is compared of each store's version of a part.
+fn contents(versions: &[Option<&Part>]) -> Vec<Option<(u64, u64)>> {
+    versions.iter().map(|version| version.map(|part| (part.rows, part.hash))).collect()
 }
 
 /// The one that ends first. All stores have looked that far.

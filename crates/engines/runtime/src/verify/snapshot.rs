@@ -67,6 +67,9 @@ pub struct RowRange {
     /// they are stored.
     #[serde(default, with = "Added::<230, 3>")]
     pub is_as_stored: bool,
+    /// Always true. A caller of 97bbc832 would take [`Part`]s that are summed in different ways for different rows.
+    #[serde(default, with = "Added::<1690>")]
+    pub wants_parts_as_stored: bool,
 }
 
 /// The hash of a [`RowRange`].
@@ -85,6 +88,9 @@ pub struct RangeDigest {
     /// how far to read, and its keys sort as bytes.
     #[serde(default, with = "Added::<481>")]
     pub parts: Option<Vec<Part>>,
+    /// Set with the parts, except by a store of 97bbc832, which sums their values as text.
+    #[serde(default, with = "Added::<1691>")]
+    pub has_parts_as_stored: bool,
 }
 
 /// Some rows that lie together on every member, as on a page.
@@ -92,7 +98,7 @@ pub struct RangeDigest {
 pub struct Part {
     /// Where it lies.
     pub key: Vec<u8>,
-    /// The same for an operator.
+    /// The same for an operator. It is not compared, since a name can change and come back.
     pub name: String,
     /// How many rows it has.
     pub rows: u64,
@@ -112,6 +118,12 @@ pub struct Sample {
     /// It comes from the member's own configuration or build, and not from the log, so a rebuild would not change it.
     #[serde(default, with = "Added::<33>")]
     pub is_local: bool,
+}
+
+impl Part {
+    /// Why there is no comparison between builds that sum parts in different ways.
+    pub const OTHER_SUMS: &str =
+        "these releases sum pages differently: upgrade every store, and use the new `synod` for commands";
 }
 
 impl RangeDigest {

@@ -65,7 +65,13 @@ impl Cursor {
     }
 
     fn range(&self, rows: usize) -> RowRange {
-        RowRange { table: self.table.clone(), after: self.after.clone(), rows, is_as_stored: true }
+        RowRange {
+            table: self.table.clone(),
+            after: self.after.clone(),
+            rows,
+            is_as_stored: true,
+            wants_parts_as_stored: true,
+        }
     }
 }
 

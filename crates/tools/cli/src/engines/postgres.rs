@@ -162,7 +162,9 @@ impl SqlClient for Psql {
             &login.user,
         ]);
         // Only a primary hands out IDs, and its answers wait for a majority.
-        psql.args(["--dbname", "postgres", "--command", "SELECT synod_txn_id()"]);
+        psql.args(["--dbname", "postgres", "--command", "SELECT pg_catalog.synod_txn_id()"]);
+        psql.env("PGOPTIONS", synod_postgres::session_options())
+            .env("PGAPPNAME", synod_postgres::APPLICATION);
         psql.env("PGPASSWORD", &login.password).env("LC_ALL", "C").kill_on_drop(true);
         let trusted = authority.map(as_file).transpose().map_err(LoginFailure::Lasting)?;
         if let Some(file) = &trusted {

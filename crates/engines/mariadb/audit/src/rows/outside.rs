@@ -103,7 +103,13 @@ impl Comparison {
             let table = Table::read(&mut sides[0], &name)?;
             while table.exists() {
                 let after = progress.last.clone();
-                let range = RowRange { table: name.clone(), after, rows: RANGE_ROWS, is_as_stored: true };
+                let range = RowRange {
+                    table: name.clone(),
+                    after,
+                    rows: RANGE_ROWS,
+                    is_as_stored: true,
+                    wants_parts_as_stored: true,
+                };
                 let [old, new] = on_both(sides, |sql| table.digest(sql, &range))?;
                 if old.hash != new.hash {
                     return describe_first_difference(sides, &table, range).map(Some);

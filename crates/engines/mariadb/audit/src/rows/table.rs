@@ -170,7 +170,14 @@ impl Table {
             }
             rows = self.rows_to_fill(sum);
         }
-        Ok(RangeDigest { rows: sum.rows, hash: sum.hash, last, bytes: sum.bytes, parts: None })
+        Ok(RangeDigest {
+            rows: sum.rows,
+            hash: sum.hash,
+            last,
+            bytes: sum.bytes,
+            parts: None,
+            has_parts_as_stored: false,
+        })
     }
 
     /// How many more rows to read at once. Where some may be megabytes, those so far say little about the next.
@@ -191,7 +198,14 @@ impl Table {
         let mut hash = Xxh3::new();
         rows.iter().for_each(|row| hash.update(&encode(row)));
         let last = rows.last().map(|row| encode(&row[..self.key.len()]));
-        Ok(RangeDigest { rows: rows.len() as u64, hash: hash.digest(), last, bytes: 0, parts: None })
+        Ok(RangeDigest {
+            rows: rows.len() as u64,
+            hash: hash.digest(),
+            last,
+            bytes: 0,
+            parts: None,
+            has_parts_as_stored: false,
+        })
     }
 
     pub fn first_row(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<Option<Sample>> {

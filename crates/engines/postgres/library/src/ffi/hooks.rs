@@ -50,6 +50,7 @@ extern "C" fn _PG_init() {
     or_raise(interposed::prove().and_then(|()| reading::prove()));
     super::server::define_settings();
     super::server::define_strong_reads();
+    super::sums::install();
     socket::install();
     yielding::install();
     super::roles::watch();
@@ -121,6 +122,7 @@ unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
         }
         if status == pg::STATUS_OK as c_int {
             or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));
+            super::own_session::after_authentication(&*port);
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! - `server`, `wal`, `snapshot`, `socket`, `memory`, `roles` and `process` are safe calls into the server and the C library.
 //! - `hooks`, `interposed`, `keyed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
+//! - `own_session` and `sums` serve Synod's own sessions, so that these run nothing of a user's.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
@@ -10,6 +11,7 @@ mod hooks;
 mod interposed;
 mod keyed;
 pub mod memory;
+mod own_session;
 pub mod process;
 mod reading;
 pub mod roles;
@@ -19,6 +21,7 @@ mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
+mod sums;
 pub mod wal;
 mod yielding;
 

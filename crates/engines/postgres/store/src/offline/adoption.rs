@@ -21,7 +21,7 @@ use crate::folder::saved::Saved;
 use crate::folder::{DATA, checkpoint, major_version, sealed};
 use crate::instance::Instance;
 use crate::progress::Mark;
-use crate::server::{tools, trial};
+use crate::server::{session_options, tools, trial};
 use crate::wal::Timelines;
 use crate::{Error, Programs};
 
@@ -98,11 +98,16 @@ impl Origin {
                 (current_setting('primary_conninfo', true) || current_setting('restore_command', true) <> '',
                     '`primary_conninfo` or `restore_command` is set'),
                 ((SELECT count(*) > 2 FROM pg_tablespace), 'it has tablespaces: move their tables, and drop them'),
+                ('{STORE_ROLE}' IN (SELECT rolname FROM pg_roles WHERE NOT rolsuper),
+                    'it has an ordinary role named {STORE_ROLE}, which would become a superuser: rename that'),
                 ({} NOT IN (SELECT datname FROM pg_database), 'it has no such database as --database names')
              ) AS obstacles (applies, why) WHERE applies",
             tools::quote(database, '\'')
         );
-        match self.ask(programs, &obstacles)?.replace('\n', "; ") {
+        let unanswered = |error| {
+            Error::Refused(format!("an adoption needs a superuser's login to PostgreSQL {major}: {error}"))
+        };
+        match self.ask(programs, &obstacles).map_err(unanswered)?.replace('\n', "; ") {
             none if none.is_empty() => {
                 self.ask(programs, &Role::ensure(STORE_ROLE, "LOGIN SUPERUSER")).map(drop)
             }
@@ -114,6 +119,9 @@ impl Origin {
     pub(crate) fn ask(&self, programs: &Programs, sql: &str) -> Result<String, Error> {
         let mut psql = self.client(programs, "psql");
         psql.args(["--no-psqlrc", "--quiet", "--tuples-only", "--no-align", "--set=ON_ERROR_STOP=1"]);
+        let newer = if programs.major >= 17 { " -c event_triggers=off -c transaction_timeout=0" } else { "" };
+        psql.env("PGOPTIONS", session_options() + newer);
+        // The URL may have options of its own, which replace those.
         Ok(tools::run(psql, &format!("SET search_path = pg_catalog; {sql}"))?.trim().into())
     }
 
@@ -174,16 +182,28 @@ pub(crate) fn add_functions(instance: &Instance) -> Result<(), Error> {
             std::thread::sleep(LOOK_EVERY);
             continue;
         }
-        let mut first = server.any_session()?;
-        first.batch_execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")?;
-        for database in first.query("SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 ORDER BY oid DESC", &[])? {
-            let mut session = server.session(database.get(0))?;
-            if session.query_one("SELECT to_regproc('synod_role') IS NULL", &[])?.get(0) {
-                session.batch_execute(&functions_sql())?;
-            }
+        let databases = "SELECT oid FROM pg_database WHERE datconnlimit <> -2 ORDER BY oid DESC";
+        for database in server.any_session()?.query(databases, &[])? {
+            declare_functions(&mut server.session_in(database.get(0))?)?;
         }
-        first.batch_execute("ALTER DATABASE template0 ALLOW_CONNECTIONS false")?;
         server.data.remove(LACKS_FUNCTIONS)?;
     }
     Ok(())
+}
+
+/// No setting keeps every event trigger from firing before version 17. So they are disabled, as only this transaction sees.
+fn declare_functions(session: &mut postgres::Client) -> Result<(), postgres::Error> {
+    let mut transaction = session.transaction()?;
+    if transaction.query_one("SELECT to_regproc('synod_role') IS NULL", &[])?.get(0) {
+        let triggers = transaction.query("SELECT oid, evtenabled FROM pg_event_trigger FOR UPDATE", &[])?;
+        let switch = "UPDATE pg_event_trigger SET evtenabled = $2 WHERE oid = $1";
+        for trigger in &triggers {
+            transaction.execute(switch, &[&trigger.get::<_, u32>(0), &b'D'.cast_signed()])?;
+        }
+        transaction.batch_execute(&functions_sql())?;
+        for trigger in &triggers {
+            transaction.execute(switch, &[&trigger.get::<_, u32>(0), &trigger.get::<_, i8>(1)])?;
+        }
+    }
+    transaction.commit()
 }

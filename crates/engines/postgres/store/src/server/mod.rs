@@ -15,3 +15,4 @@ pub use self::link::Lock;
 pub use self::process::Server;
 pub use self::programs::Programs;
 pub use self::run_folder::RunFolder;
+pub use self::session::session_options;

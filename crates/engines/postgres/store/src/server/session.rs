@@ -2,30 +2,44 @@
 
 use postgres::error::SqlState;
 use postgres::{Client, NoTls};
-use synod_postgres_shared::STORE_ROLE;
+use synod_postgres_shared::{STORE_ROLE, own_session};
 
 use super::Server;
 use crate::Error;
 
-/// A database's owner can give it other defaults, which must neither run code as the store nor change how values read.
-const SETTINGS: &str = "role=none search_path=pg_catalog statement_timeout=0 lock_timeout=5s jit=off timezone=UTC \
-    datestyle=ISO intervalstyle=postgres extra_float_digits=3 bytea_output=hex lc_monetary=C quote_all_identifiers=off \
-    default_transaction_read_only=off max_parallel_workers_per_gather=0 synod.strong_reads=off";
+/// What Synod's own SQL relies on, whatever the server's defaults are. On a member, the library also keeps every setting of
+/// a database or a role from such a session, and every login trigger.
+const SETTINGS: &str = "role=none search_path=pg_catalog local_preload_libraries= statement_timeout=0 lock_timeout=5s \
+    idle_session_timeout=0 idle_in_transaction_session_timeout=0 default_transaction_read_only=off jit=off \
+    standard_conforming_strings=on quote_all_identifiers=off max_parallel_workers_per_gather=0";
+
+/// The OID of the `template1` that `initdb` makes.
+const TEMPLATE1: u32 = 1;
+
+/// The `options` with which each of Synod's own sessions logs in.
+pub fn session_options() -> String {
+    let options: String = SETTINGS.split_whitespace().map(|setting| format!("-c {setting} ")).collect();
+    options + r"-c default_transaction_isolation=read\ committed"
+}
 
 impl Server {
-    /// Logs in as a superuser. It blocks, and so does the session.
+    /// Logs in as a superuser. It blocks, and so does the session. Text comes in the database's own encoding.
     pub fn session(&self, database: &str) -> Result<Client, postgres::Error> {
-        let options: String = SETTINGS.split_whitespace().map(|setting| format!("-c {setting} ")).collect();
         let mut login = Client::configure();
-        login.options(&(options + r"-c default_transaction_isolation=read\ committed"));
+        login.options(&(session_options() + " -c synod.strong_reads=off"));
         login.host_path(self.run.folder().path()).port(self.port).user(STORE_ROLE).dbname(database);
         login.connect(NoTls)
     }
 
-    /// The same in any database. A superuser can drop, rename or close each of them.
+    /// The same in the database with that OID, even if it is closed to clients.
+    pub fn session_in(&self, database: u32) -> Result<Client, postgres::Error> {
+        self.session(&own_session::alias_of(database))
+    }
+
+    /// The same in any database. A superuser can drop each of them.
     pub fn any_session(&self) -> Result<Client, postgres::Error> {
-        let others = ["postgres"].into_iter().chain(self.database.as_deref());
-        others.fold(self.session("template1"), |session, other| session.or_else(|_| self.session(other)))
+        let others = ["template1", "postgres"].into_iter().chain(self.database.as_deref());
+        others.fold(self.session_in(TEMPLATE1), |session, other| session.or_else(|_| self.session(other)))
     }
 
     /// Has the server make a checkpoint, or a standby a restart point.

@@ -105,6 +105,8 @@ pub fn run_alone_in(programs: &Programs, dir: &Path, database: &str, sql: &str) 
     data.remove(shrunk::LIST)?;
     let mut server = alone(programs, &data, &run);
     server.arg(format!("--{}={}", LIMITS[0].0, control_data(programs, &data)?.limits[0]));
+    // In this mode the server itself ignores event triggers, and the settings of databases and roles.
+    server.args(["--search_path=pg_catalog", "--default_transaction_read_only=off"]);
     run_alone(server, database, sql)?;
     // Each start writes its own. Without these, nobody can start the server by hand and so write outside the log.
     ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"].into_iter().try_for_each(|file| data.remove(file))?;
