@@ -1,4 +1,5 @@
-//! Keeps users' stored programs from running in the threads that have every privilege: appliers, and our own sessions.
+//! Keeps users' stored programs from running in the threads that have every privilege: appliers, our own sessions, and those
+//! of `synod follow`.
 //!
 //! The server calls a `DETERMINISTIC` function as it makes or opens a view, to learn a column's type. A view's file holds no
 //! types, so nothing needs the answer. There a function gives NULL at once, which is no error, and the view is still made.
@@ -24,6 +25,9 @@ const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_str
 /// How long a session's schema change may spend in functions. All writes wait meanwhile, and no `KILL` reaches it.
 const LIMIT: Duration = Duration::from_secs(5);
 
+/// The account of `synod follow`, which repeats the schema changes of every user of the old server.
+const FOLLOWER: &str = "synod_follower";
+
 static RUN: Wrapped<RunInstruction> = Wrapped::new(methods::RUN_INSTRUCTION);
 
 thread_local! {
@@ -48,7 +52,10 @@ fn begin_instruction(thread: &Thread) {
 
 fn may_run_programs(thread: &Thread) -> bool {
     // The search for fields runs a block of its own, and opens nothing of a user's.
-    if thread.connection() == 0 { search::is_searching() } else { !thread.is_applier() }
+    if thread.connection() == 0 {
+        return search::is_searching();
+    }
+    !thread.is_applier() && thread.user() != FOLLOWER
 }
 
 unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: *mut c_uint) -> c_int {
