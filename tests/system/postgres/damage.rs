@@ -205,10 +205,10 @@ async fn what_the_server_shrinks_itself_just_before_a_crash_is_no_damage() {
 
 #[tokio::test]
 async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
-    let cluster = start().await;
+    let cluster = start_with(setup().set("store.compare_interval=0s"), "").await;
     let member = cluster.others(cluster.primary().await)[0];
     cluster.stop(store(member)).await;
-    // This is `pg_proc` in `template0`, which admits no session.
+    // This is `pg_proc` in `template0`, which only the comparison would read.
     overwrite(&data_directory(&cluster, member).join("base/4/1255"), 8000, b"harm");
     cluster.restart(store(member)).await;
     checkpoint_everywhere(&cluster).await;
@@ -219,7 +219,8 @@ async fn the_scrub_finds_a_damaged_page_that_nobody_reads() {
 /// A base backup would pass over the first, since the page claims to be newer than the backup.
 #[tokio::test]
 async fn the_scrub_finds_a_damaged_header_and_a_blanked_page_and_makes_no_checkpoint() {
-    let cluster = start_with(setup().set("store.scrub_interval=1s").set(LONG_LEASE), "").await;
+    let only_scrubbing = setup().set("store.scrub_interval=1s").set("store.compare_interval=0s");
+    let cluster = start_with(only_scrubbing.set(LONG_LEASE), "").await;
     let (primary, member) = (cluster.primary().await, cluster.others(cluster.primary().await)[0]);
     let data = data_directory(&cluster, member);
     for (harm, words) in
