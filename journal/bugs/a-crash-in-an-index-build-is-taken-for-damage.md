@@ -11,4 +11,4 @@ Waiting would not help: InnoDB had still not freed such an index after a further
 
 **Test.** `a_blank_page_is_lost_only_once_its_index_is_finished`, in the audit crate, uses a file that it makes itself. The file of a real crash also raised the alarm before the fix, and not after it.
 
-**Cost.** Only a table's first 42 indexes are covered, since the others' segments are listed on another page.
+At first only a table's first 42 indexes [were covered](crash-in-a-late-index-costs-the-rows.md).

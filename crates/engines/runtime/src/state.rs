@@ -170,6 +170,8 @@ pub(crate) struct State<E: Engine> {
     pub no_donor_at: Mutex<Option<Position>>,
     /// The rows are a copy of a stopped store's files, and are not used yet.
     pub has_stopped_copy: Mutex<bool>,
+    /// They are a copy of a running store's files, and nobody has vouched for them.
+    pub may_be_torn: Mutex<bool>,
     /// A peer has been told that no rows are to be had here, so it may have taken a copy of its own into use.
     pub has_denied_rows: Mutex<bool>,
     pub comparison: Shared,
@@ -212,6 +214,7 @@ impl<E: Engine> State<E> {
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),
             has_stopped_copy: Mutex::default(),
+            may_be_torn: Mutex::default(),
             has_denied_rows: Mutex::default(),
             comparison: Shared::default(),
             kept: Mutex::default(),
@@ -243,6 +246,11 @@ impl<E: Engine> State<E> {
     pub fn tips(&self) -> Vec<Tip> {
         let (given, applied) = (*self.last_given.lock(), self.engine().applied());
         if given.position > applied.position { vec![applied, given] } else { vec![applied] }
+    }
+
+    /// Whether the rows wait to be replaced, since they may lack commits or contradict a ruling.
+    pub fn may_never_serve(&self) -> bool {
+        *self.may_be_torn.lock() || matches!(*self.condition.lock(), Condition::Overruled(_))
     }
 
     /// The record that the rows could not apply.

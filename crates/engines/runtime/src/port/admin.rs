@@ -23,7 +23,7 @@ pub struct StoreStatus {
     pub applied: Position,
     /// The last transaction in its rows, by which they can be compared with a log.
     pub tip: Tip,
-    /// The last position in its engine's files.
+    /// The last position in its engine's files, or 0 if those may never serve.
     pub flushed: Position,
     /// Its log node hears from a primary, and it is less than about a lease period behind that node.
     pub is_fresh: bool,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use synod_client::View;
 use synod_net::{Connection, Credentials, Identity, Listener};
 use synod_telemetry::Histogram;
-use synod_types::{Build, Level};
+use synod_types::{Build, Level, Position};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -147,7 +147,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         applied,
         last_rewrite: Some(engine.last_rewrite()),
         tip,
-        flushed: engine.flushed(),
+        flushed: if state.may_never_serve() { Position(0) } else { engine.flushed() },
         mismatch: state.mismatch(),
         copied_through: state.provenance.look(|it| it.copied_through),
         lineage: Some(state.lineage()),

@@ -16,6 +16,7 @@ mod repair;
 mod report;
 mod settle;
 mod space;
+mod vetting;
 mod vitals;
 mod watchdog;
 
@@ -25,6 +26,7 @@ use std::time::Duration;
 use synod_client::{Attachment, Client, Credentials, View};
 use synod_config::Config;
 use synod_types::{Addresses, DiskSpace, Level, MemberId, Membership, Position};
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -185,13 +187,31 @@ impl<E: Engine> Supervisor<E> {
     }
 
     async fn cycle(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
-        let mut attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
-        let mut reports = JoinSet::new();
-        reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
+        let folder = self.files.folder();
+        *self.state.has_stopped_copy.lock() = folder.is_stopped_copy();
+        *self.state.may_be_torn.lock() = folder.is_doubted() && !folder.is_stopped_copy();
+        let attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
+        let (mut reports, counted) = (JoinSet::new(), Arc::new(SetOnce::new()));
+        reports.spawn(report::run(attachment.reporter(), attachment.period(), self, counted.clone()));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
+        let vetting = async {
+            self.until_rows_count().await;
+            let _ = counted.set(());
+            std::future::pending().await
+        };
+        tokio::select! {
+            end = self.run_attached(carryover, attachment) => end,
+            never = vetting => never,
+        }
+    }
+
+    async fn run_attached(
+        &self,
+        carryover: &mut Carryover,
+        mut attachment: Attachment,
+    ) -> Result<(), Interruption> {
         self.interruptible(self.until_level_is_served()).await?;
         let peers = self.peers(carryover);
-        *self.state.has_stopped_copy.lock() = self.files.folder().is_stopped_copy();
         if self.files.folder().is_doubted() {
             // Rows that are ahead of the log are kept for the operator, and a rebuild would delete them.
             self.interruptible(follow::confirm_beyond_rows(self)).await??;
@@ -316,8 +336,8 @@ impl<E: Engine> Supervisor<E> {
         let donors = with_stores.map(|(id, at)| (id, at.store)).collect();
         let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
-            if matches!(fetched, Fetched::NobodyHasRows) && self.files.folder().is_doubted() {
-                return self.do_without_donor(carryover).await;
+            if self.files.folder().is_doubted() {
+                return self.do_without_donor(carryover, matches!(fetched, Fetched::NobodyHasRows)).await;
             }
             let engine = self.state.engine();
             if let Some(spare) = self.files.folder().spare().filter(|_| engine.position() == Position(0)) {
@@ -353,12 +373,19 @@ impl<E: Engine> Supervisor<E> {
         Ok(())
     }
 
-    /// Decides about copied rows that no peer can replace. A stopped store's are used. Those that may be torn give way to a log
-    /// that is still whole, and otherwise wait for a peer or for the operator.
-    async fn do_without_donor(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
+    /// Decides about copied rows that no peer has replaced. A stopped store's are used once all peers have said that they have
+    /// none. Those that may be torn give way to a log that is still whole, and otherwise wait for a peer or for the operator.
+    async fn do_without_donor(
+        &self,
+        carryover: &mut Carryover,
+        nobody_has_rows: bool,
+    ) -> Result<(), Interruption> {
         let (folder, engine) = (self.files.folder(), self.state.engine());
         let is_log_whole = self.interruptible(self.log.status()).await??.history.trimmed == Position(0);
         let may_be_torn = !folder.is_stopped_copy() && engine.position() > Position(0);
+        if !(nobody_has_rows || may_be_torn && is_log_whole) {
+            return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
+        }
         if may_be_torn && !is_log_whole {
             tracing::warn!(
                 "no peer has rows to send, and these may be a torn copy that lacks acknowledged commits; serving nothing. \

@@ -34,11 +34,11 @@ def attempt(cluster):
 
     status, _ = cluster.command("member", "remove", 3, "--wait", "20s")
     is_served = wait(lambda: cluster.ask("SELECT COUNT(*) FROM t", timeout=3) == ((300,),), 30)
-    if not is_served:
+    if status or not is_served:
         said = cluster.output(1).splitlines()[-1][:160]
         verdict(
-            is_trimmed(),
-            f"remove exits with {status}, and no payment is served; the log is trimmed: {is_trimmed()}; {said}",
+            True,
+            f"remove exits with {status}; the payments are served: {is_served}; the log is trimmed: {is_trimmed()}; {said}",
         )
     cluster.remove()
 
