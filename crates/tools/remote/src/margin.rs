@@ -4,7 +4,7 @@
 //! does not answer counts for nothing in either, since its disk may be gone.
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Holdings, MemberId};
+use synod_types::{Holdings, MemberId, NodeId};
 
 use super::{ClusterPoll, MemberReport, Obstacle};
 
@@ -14,7 +14,7 @@ pub struct Margin {
     /// How many can be lost with a majority of the voters left. `None` if there is no majority now.
     pub votes: Option<usize>,
     /// How many can be lost with every commit still possible to rebuild. `None` if the members that
-    /// answer lack some already.
+    /// answer may lack some already.
     pub data: Option<usize>,
 }
 
@@ -25,13 +25,13 @@ impl Margin {
             member.voter && member.log_error.is_none() && member.obstacle != Some(Obstacle::CutOff)
         };
         let majority = voters / 2 + 1;
-        // A standby may lack the latest commits, so it counts only once it is all that there is.
-        let counts =
-            |member: &&MemberReport| member.kind.may_vote() || !members.iter().any(|it| is_heard(&it));
+        // A standby may lack the latest commits.
+        let counts = |member: &&MemberReport| member.kind.may_vote();
         let held: Vec<_> =
             members.iter().filter(counts).filter_map(|member| holdings(poll, member)).collect();
         // However many copies there are, the very latest commit may be on only a majority.
         let data = Holdings::failures_survived(&held, poll.head()).map(|data| data.min(majority - 1));
+        let data = data.filter(|_| knows_the_head(poll));
         Self { votes: members.iter().filter(is_heard).count().checked_sub(majority), data }
     }
 
@@ -49,7 +49,7 @@ impl Margin {
             members.iter().any(|member| member.log_error.is_some() || member.store_error.is_some());
         match self.data {
             None if is_any_silent => Some(format!(
-                "DATA AT RISK: what answers does not add up to every commit. The rest may be on {}: start \
+                "DATA AT RISK: what answers may not add up to every commit. The rest may be on {}: start \
                  what is down, and erase nothing.",
                 named(|member| member.log_error.is_some() || member.store_error.is_some())
             )),
@@ -83,7 +83,7 @@ impl std::fmt::Display for Margin {
         }
         match self.data {
             Some(count) => write!(f, "It can lose {} and keep all its data.", members(count)),
-            None => f.write_str("The members that answer do not hold all its data."),
+            None => f.write_str("The members that answer may not hold all its data."),
         }
     }
 }
@@ -102,9 +102,19 @@ pub(super) fn on_log_only(poll: &ClusterPoll, members: &[MemberReport]) -> Optio
     })
 }
 
-/// Whether that member alone could rebuild every commit. `None` if its log node does not answer.
+/// Whether that member alone could rebuild every commit. `None` if its log node does not answer, or too few others do to tell.
 pub(super) fn holds_a_copy(poll: &ClusterPoll, member: &MemberReport) -> Option<bool> {
-    Some(Holdings::rebuildable_through([&holdings(poll, member)?]) >= poll.head())
+    let has_all_known = Holdings::rebuildable_through([&holdings(poll, member)?]) >= poll.head();
+    (!has_all_known || knows_the_head(poll)).then_some(has_all_known)
+}
+
+/// Whether the voters that do not answer are too few to have chosen anything by themselves.
+fn knows_the_head(poll: &ClusterPoll) -> bool {
+    poll.membership().is_some_and(|membership| {
+        let answers =
+            |voter: &NodeId| poll.0.values().flat_map(|seen| &seen.log).any(|log| log.node == *voter);
+        membership.voters().filter(|voter| !answers(voter)).count() <= membership.voters().count() / 2
+    })
 }
 
 /// The members answer at slightly different moments. One that keeps up with the leader is taken to
