@@ -3,7 +3,7 @@
 //! InnoDB notices a missing file or a bad page only when a statement needs it, and then fails that statement
 //! and carries on. A member could serve such errors for ever, and count as a copy of the data meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -41,8 +41,12 @@ const EXTENT_IN_USE: std::ops::RangeInclusive<u8> = 2..=4;
 /// The state of an extent that one segment has to itself. Its entry then begins with that segment's ID.
 const EXTENT_OF_SEGMENT: u8 = 4;
 
-/// This page lists a file's first 85 segments, two for each index. An entry has an ID, and ends with the segment's single pages.
-const SEGMENTS_PAGE: u64 = 2;
+/// Where a file's first page names the first of its full pages of segments, and the first of the others.
+const SEGMENT_LISTS_AT: [usize; 2] = [122, 138];
+/// Where such a page names the next one of its list.
+const NEXT_SEGMENTS_AT: usize = 44;
+const NO_PAGE: u64 = u32::MAX as u64;
+/// Each lists 85 segments, two for each index. An entry has an ID, and ends with the segment's single pages.
 const SEGMENTS_AT: usize = 50;
 const SEGMENT_BYTES: usize = 192;
 const SEGMENT_PAGES_AT: usize = 64;
@@ -212,25 +216,42 @@ pub fn find_damaged_page(
 /// Whether the page belongs to an index whose root is an empty leaf, so that nothing leads to it. InnoDB fills a new index from the
 /// bottom, and a crash meanwhile leaves pages that it has allocated and will never write.
 fn is_in_unfinished_index(file: &File, number: u64) -> io::Result<bool> {
-    let big = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
     let index = number % PAGES_PER_MAP;
-    let (segments, map) = (read_page(file, SEGMENTS_PAGE)?, read_page(file, number - index)?);
+    let (pages, map) = (pages_of_segments(file)?, read_page(file, number - index)?);
     let extent = &map[EXTENTS_AT + index as usize / 64 * EXTENT_BYTES..];
     let has_page = |segment: &[u8]| match extent[EXTENT_STATE_AT] {
         EXTENT_OF_SEGMENT => segment[..8] == extent[..8],
         _ => segment[SEGMENT_PAGES_AT..].chunks_exact(4).any(|page| big(page) == number),
     };
-    for segment in segments[SEGMENTS_AT..].chunks_exact(SEGMENT_BYTES).filter(|it| !is_zeros(&it[..8])) {
+    let segments = pages.values().flat_map(|page| page[SEGMENTS_AT..].chunks_exact(SEGMENT_BYTES));
+    for segment in segments.filter(|it| !is_zeros(&it[..8])) {
         // A root is the first page of a segment.
         let root = read_page(file, big(&segment[SEGMENT_PAGES_AT..][..4]))?;
         let is_empty = root[TYPE_AT..][..2] == INDEX_TYPE && is_zeros(&root[RECORDS_AT..][..2]);
         let places = ROOT_SEGMENTS_AT.map(|at| (big(&root[at..][..4]), big(&root[at + 4..][..2]) as usize));
-        let own = places.iter().filter(|(page, _)| is_empty && *page == SEGMENTS_PAGE);
-        if own.filter_map(|&(_, at)| segments.get(at..at + SEGMENT_BYTES)).any(has_page) {
+        let mut own = places.iter().filter_map(|(page, at)| pages.get(page)?.get(*at..at + SEGMENT_BYTES));
+        if is_empty && own.any(has_page) {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// The pages that list the file's segments, by their numbers.
+fn pages_of_segments(file: &File) -> io::Result<BTreeMap<u64, Vec<u8>>> {
+    let (first, mut pages) = (read_page(file, 0)?, BTreeMap::new());
+    for at in SEGMENT_LISTS_AT {
+        let mut number = big(&first[at..][..4]);
+        while number != NO_PAGE && !pages.contains_key(&number) {
+            let page = pages.entry(number).or_insert(read_page(file, number)?);
+            number = big(&page[NEXT_SEGMENTS_AT..][..4]);
+        }
+    }
+    Ok(pages)
+}
+
+fn big(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte))
 }
 
 /// InnoDB writes no more to the file of a table that has been dropped or rebuilt.
@@ -460,17 +481,21 @@ mod tests {
     #[test]
     fn a_blank_page_is_lost_only_once_its_index_is_finished() {
         let dir = tempfile::tempdir().unwrap();
-        for (records, is_lost) in [(0, false), (1, true)] {
-            // Page 3 is the root, and page 4 is blank.
+        for (records, listed_on, is_lost) in [(0, 2, false), (1, 2, true), (0, 1, false), (1, 1, true)] {
+            // Pages 2 and 1 list segments, page 3 is the root, and page 4 is blank.
             let mut pages = vec![vec![0; PAGE_BYTES]; 5];
+            pages[0][SEGMENT_LISTS_AT[0] + 3] = 2;
+            pages[0][SEGMENT_LISTS_AT[1]..][..4].fill(0xff);
+            pages[2][NEXT_SEGMENTS_AT + 3] = 1;
+            pages[1][NEXT_SEGMENTS_AT..][..4].fill(0xff);
             pages[0][FLAGS_AT..][..4].copy_from_slice(&USUAL_FLAGS);
             pages[0][EXTENTS_AT + EXTENT_STATE_AT] = 2;
             pages[0][EXTENTS_AT + EXTENT_BITS_AT + 1..][..15].fill(0xff);
             pages[0][EXTENTS_AT + EXTENT_BITS_AT + 1] = 0xfc;
-            let segment = &mut pages[2][SEGMENTS_AT..];
+            let segment = &mut pages[usize::from(listed_on)][SEGMENTS_AT..];
             (segment[7], segment[SEGMENT_PAGES_AT + 3], segment[SEGMENT_PAGES_AT + 7]) = (1, 3, 4);
             pages[3][TYPE_AT..][..2].copy_from_slice(&INDEX_TYPE);
-            pages[3][ROOT_SEGMENTS_AT[1]..][..6].copy_from_slice(&[0, 0, 0, 2, 0, SEGMENTS_AT as u8]);
+            pages[3][ROOT_SEGMENTS_AT[1]..][..6].copy_from_slice(&[0, 0, 0, listed_on, 0, SEGMENTS_AT as u8]);
             pages[3][RECORDS_AT + 1] = records;
             for page in &mut pages[..4] {
                 let (body, checksum) = page.split_last_chunk_mut().unwrap();
