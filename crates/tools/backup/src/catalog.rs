@@ -64,6 +64,9 @@ pub struct Backup {
     /// that did not confirm its backups as it took them.
     #[serde(default)]
     pub needs_witness: bool,
+    /// Whether the whole log or a trusted backup led to the same rows, before that was pruned.
+    #[serde(default)]
+    pub is_borne_out: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) source: Option<Source>,
     #[serde(flatten)]

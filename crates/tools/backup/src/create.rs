@@ -188,6 +188,7 @@ impl Job<'_> {
             standing: Standing::Unconfirmed,
             confirmed_from: None,
             needs_witness: true,
+            is_borne_out: false,
             source: seen.store.as_ref().ok().and_then(|before| Source::of(before, &status)),
             taken_at,
             bytes: manifest.bytes(),

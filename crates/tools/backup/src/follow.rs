@@ -65,7 +65,15 @@ pub(crate) async fn archive_through(
             return Ok(());
         }
     } else {
-        archive.update(|catalog| catalog.begin_stretch(backup.position)).await?;
+        // The cluster may know the place by another path, and keep the log for an archiver that is down.
+        let trimmed =
+            poll.members().filter_map(|(_, seen)| Some(seen.log.as_ref().ok()?.history.trimmed)).min();
+        let begin = |catalog: &mut Catalog| {
+            if catalog.archived() < trimmed {
+                catalog.begin_stretch(backup.position);
+            }
+        };
+        archive.update(begin).await?;
     }
     let archiver = Archiver::new(remote, archive.clone(), RETRY_AFTER);
     tokio::select! {

@@ -32,11 +32,11 @@ pub struct Pruned {
 }
 
 /// Drops what `keep` does not cover, if `restore` succeeds. That is given the oldest backup that stays, and the position of
-/// the next, or else the last that the log reaches from it.
+/// the next, or else the last that the log reaches from it. It says whether what is dropped has borne that backup out.
 pub async fn prune<E: Display>(
     archive: &Archive,
     keep: Keep,
-    restore: impl AsyncFnOnce(&Inventory, &Backup, Position) -> Result<(), E>,
+    restore: impl AsyncFnOnce(&Inventory, &Backup, Position) -> Result<bool, E>,
 ) -> Result<Pruned> {
     // A backup is entered in the catalog before its files are written. So with the listing first, a file that the
     // catalog does not know is not of one that has just begun.
@@ -49,14 +49,17 @@ pub async fn prune<E: Display>(
     let before = &inventory.catalog;
     let Some(oldest) = oldest_kept(before, keep) else { return Ok(Pruned { backups: 0, files: 0 }) };
     let oldest = best_witnessed(&inventory, oldest);
-    if before.whole_backups().any(|backup| is_older(backup, oldest)) {
+    // A log that starts at the founding is as good as a backup.
+    let has_whole_log = inventory.plan_from_founding(oldest, oldest.position).is_some();
+    let mut is_borne_out = false;
+    if has_whole_log || before.whole_backups().any(|backup| is_older(backup, oldest)) {
         let later = before.whole_backups().map(|backup| backup.position).filter(|it| *it > oldest.position);
         let target = later.fold(inventory.reach_of(oldest), Position::min);
         let trial = restore(&inventory, oldest, target).await;
-        trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
+        is_borne_out = trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
     }
     let catalog = loop {
-        match archive.update(|catalog| drop_before(catalog, oldest)).await {
+        match archive.update(|catalog| drop_before(catalog, oldest, is_borne_out)).await {
             // The disk may be full, and no file may go while the catalog counts it.
             Err(Error::Place { .. }) if archive.place.draw_on_reserve() => {}
             updated => break updated?,
@@ -101,13 +104,18 @@ fn oldest_kept(catalog: &Catalog, keep: Keep) -> Option<&Backup> {
 
 /// The oldest backup to keep. That is `wanted`, unless nothing can vouch for its rows and an older one stands better.
 fn best_witnessed<'a>(inventory: &'a Inventory, wanted: &'a Backup) -> &'a Backup {
-    if wanted.standing == Standing::Confirmed || !inventory.witnesses_of(wanted).is_empty() {
+    let standing = |backup: &Backup| match backup.is_trusted_at(inventory.reach_of(backup)) {
+        true => Standing::Confirmed,
+        false => backup.standing.min(Standing::Unconfirmed),
+    };
+    if inventory.witnesses_of(wanted).iter().any(|it| it.is_trusted_at(wanted.position)) {
         return wanted;
     }
     let mut older = inventory.backups();
     older.retain(|it| is_older(it, wanted));
-    let better = older.iter().rev().filter(|it| it.standing > wanted.standing).max_by_key(|it| it.standing);
-    let Some(kept) = better.or(older.last().filter(|_| wanted.standing == Standing::Suspect)) else {
+    let better =
+        older.iter().rev().filter(|it| standing(it) > standing(wanted)).max_by_key(|it| standing(it));
+    let Some(kept) = better.or(older.last().filter(|_| standing(wanted) == Standing::Suspect)) else {
         return wanted;
     };
     tracing::warn!(
@@ -122,8 +130,11 @@ fn is_older(backup: &Backup, other: &Backup) -> bool {
     (backup.position, backup.taken_at) < (other.position, other.taken_at)
 }
 
-fn drop_before(catalog: &mut Catalog, oldest: &Backup) {
+fn drop_before(catalog: &mut Catalog, oldest: &Backup, is_borne_out: bool) {
     catalog.backups.retain(|it| !is_older(it, oldest));
+    if let Some(kept) = catalog.backups.iter_mut().find(|it| it.name() == oldest.name()) {
+        kept.is_borne_out |= is_borne_out;
+    }
     // The last stretch stays even if it ends before the backup, since an archiver goes on from there.
     let last = catalog.log.pop();
     catalog.log.retain(|stretch| stretch.through() > oldest.position);

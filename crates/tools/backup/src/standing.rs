@@ -124,10 +124,28 @@ pub(crate) fn after_rewrites(backup: &Backup, compared: Position, poll: &Cluster
 }
 
 impl Backup {
-    /// Whether the members have confirmed the rows that it gives at `position`.
-    pub fn is_confirmed_at(&self, position: Position) -> bool {
-        self.standing == Standing::Confirmed
-            && self.confirmed_from.is_none_or(|from| from.position <= position)
+    /// From where on a replay or the members have spoken for the rows that it gives.
+    pub fn trusted_from(&self) -> Option<Position> {
+        match self.standing {
+            _ if self.is_borne_out => Some(self.position),
+            Standing::Confirmed => Some(self.confirmed_from.map_or(self.position, |from| from.position)),
+            Standing::Unconfirmed | Standing::Suspect => None,
+        }
+    }
+
+    /// Whether they have spoken for those at `position`.
+    pub fn is_trusted_at(&self, position: Position) -> bool {
+        self.trusted_from().is_some_and(|from| from <= position)
+    }
+
+    /// From where on a restore uses it if no replay can be compared with it. One that has no rows yet needs no witness, nor
+    /// does one from a release that promised none.
+    pub fn accepted_from(&self) -> Option<Position> {
+        if self.needs_witness && self.position > Position(0) {
+            self.trusted_from()
+        } else {
+            Some(self.position)
+        }
     }
 
     /// What it means that a backup is [suspect](Standing::Suspect), for messages.

@@ -78,6 +78,7 @@ impl Fixture {
             standing: Standing::Unconfirmed,
             confirmed_from: None,
             needs_witness: true,
+            is_borne_out: false,
             source: None,
             unknown: Default::default(),
         };
@@ -131,7 +132,7 @@ impl Fixture {
 
     async fn prune(&self, keep: Keep) -> Result<Pruned> {
         let restore = async |inventory: &Inventory, backup: &Backup, position| {
-            inventory.plan(backup, position)?.fetch_rows(TempDir::new()?.path()).await
+            inventory.plan(backup, position)?.fetch_rows(TempDir::new()?.path()).await.map(|()| false)
         };
         prune(&self.archive, keep, restore).await
     }

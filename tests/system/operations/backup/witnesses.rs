@@ -96,6 +96,40 @@ async fn a_backup_is_compared_even_if_it_is_confirmed() {
 }
 
 #[tokio::test]
+async fn confirmed_backups_that_share_a_fault_are_neither_restored_nor_kept_in_place_of_a_right_one() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    place.back_up(&cluster).await;
+    let _archiver = place.follow(&cluster).await;
+    spoil(&cluster, 1).await;
+    cluster.wait_until_settled().await;
+    for balance in [99, 98] {
+        cluster.write(&format!("UPDATE account SET balance = {balance} WHERE id = 2")).await;
+        place.back_up(&cluster).await;
+        place.catch_up(&cluster).await;
+        if balance == 99 {
+            place.try_restore(1, "").await.1.fails(1, "name the one to believe");
+        }
+        place
+            .synod(&format!("backup prune --keep 1 {MODEST}"))
+            .await
+            .fails(1, "has other rows in synod.account");
+    }
+}
+
+for_each_engine!(a_first_backup_stays_restorable_once_the_log_that_bore_it_out_is_pruned);
+async fn a_first_backup_stays_restorable_once_the_log_that_bore_it_out_is_pruned(engine: Engine) {
+    let ((cluster, ..), place) = (ledger(engine, "0s").await, Place::folder());
+    let archiver = place.follow(&cluster).await;
+    place.back_up_unconfirmed(&cluster).await;
+    place.catch_up(&cluster).await;
+    archiver.stop().await;
+    place.synod(&format!("backup prune --keep 1 {MODEST}")).await.ok();
+    assert_balances(&place.restore(1, "").await, "100 100 100").await;
+    assert!(place.synod(&format!("backup verify {MODEST}")).await.ok().contains("Restorable"));
+}
+
+#[tokio::test]
 async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() {
     let ((cluster, _, [_, replica]), place) = (ledger(Engine::ROW_STORE, "1s").await, Place::folder());
     let archiver = place.follow(&cluster).await;

@@ -155,6 +155,7 @@ fn describe(inventory: &Inventory) -> String {
         let note = match catalog.void_in(backup) {
             _ if !backup.is_whole => "; unfinished".into(),
             Some(void) => format!("; of no use, since it holds position {void}, which is void"),
+            None if backup.is_borne_out => "; borne out by a replay".into(),
             None if backup.standing == Standing::Suspect => format!("; suspect, since {}", Backup::SUSPECT),
             None if backup.standing == Standing::Unconfirmed => "; unconfirmed".into(),
             None => backup
@@ -185,7 +186,7 @@ fn to_json(inventory: &Inventory) -> String {
     let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let backups = catalog.backups.iter().map(|it| {
         let taken_at = it.taken_at.to_string();
-        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it), "standing": it.standing, "confirmed_from": it.confirmed_from.map(|from| from.position)})
+        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it), "standing": it.standing, "borne_out": it.is_borne_out, "confirmed_from": it.confirmed_from.map(|from| from.position)})
     });
     let log = catalog.log.iter().filter_map(|it| {
         Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))

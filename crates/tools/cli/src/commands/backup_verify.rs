@@ -7,6 +7,7 @@ use synod_types::Position;
 
 use super::backup::{GAP, Source};
 use super::replay::{Trial, TrialOptions, Unusable};
+use super::witness::{Testimony, do_without_witness};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,6 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     } else {
         let restored = restore_each(&inventory, &args.trial, &backups, &mut failures).await?;
+        let restored = accepted(&inventory, &restored, &mut failures);
         if !restored.ranges().is_empty() {
             say!("Restorable: {restored}.");
         }
@@ -68,42 +70,53 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// A backup that has been restored.
+struct Restored<'a> {
+    backup: &'a Backup,
+    trial: Trial,
+    /// What the next older one has said of it, or the whole log if it has none.
+    testimony: Testimony,
+}
+
 /// Restores each of `backups`, the newest first, and replays the log from it up to the next that was good. So the log is
-/// replayed once in all. It must then have the rows of that one. Returns the positions that were passed through, from
-/// backups that nothing contradicts.
-async fn restore_each(
+/// replayed once in all. It must then have the rows of that one.
+async fn restore_each<'a>(
     inventory: &Inventory,
     options: &TrialOptions,
-    backups: &[Backup],
+    backups: &'a [Backup],
     failures: &mut Vec<String>,
-) -> Result<Coverage> {
+) -> Result<Vec<Restored<'a>>> {
     let replayer = options.replayer(inventory)?;
-    let mut restored = Vec::new();
-    let mut contradicted = Vec::new();
-    let mut next_good: Option<(&Backup, Trial)> = None;
+    let mut restored: Vec<Restored<'a>> = Vec::new();
     let mut next = Position(u64::MAX);
     for backup in backups {
         // If the next backup has failed, the fault may lie in the log after it. Then the log before it is still of use.
         let reach = inventory.reach_of(backup);
         let mut targets =
-            vec![next_good.as_ref().map_or(reach, |(it, _)| reach.min(it.position)), reach.min(next)];
+            vec![restored.last().map_or(reach, |it| reach.min(it.backup.position)), reach.min(next)];
         targets.dedup();
+        let is_first = inventory.witnesses_of(backup).is_empty();
+        let is_met = if is_first { replayer.can_ask_the_log(backup) } else { backups.last() != Some(backup) };
         for target in targets {
-            let meets = next_good.as_ref().filter(|(newer, _)| newer.position == target);
-            let is_met = backups.last() != Some(backup) && !inventory.witnesses_of(backup).is_empty();
-            let summed = is_met.then_some(Moment::Start).into_iter().chain(meets.map(|_| Moment::End));
-            match replayer.try_out(backup, target, &Vec::from_iter(summed)).await {
-                Ok(trial) => {
-                    let reached = trial.position;
-                    say!("Restored backup {}, and replayed the log up to position {reached}.", backup.name());
-                    if let Some((newer, theirs)) = meets
-                        && let Err(error) = trial.bears_out(backup, newer, theirs)
-                    {
-                        failures.push(error.to_string());
-                        contradicted.extend([backup, newer]);
+            let meets = restored.last_mut().filter(|newer| newer.backup.position == target);
+            let summed = [is_met.then_some(Moment::Start), meets.as_ref().map(|_| Moment::End)];
+            match replayer.try_out(backup, target, &Vec::from_iter(summed.into_iter().flatten())).await {
+                Ok(replayed) => {
+                    let (name, reached) = (backup.name(), replayed.trial.position);
+                    say!("Restored backup {name}, and replayed the log up to position {reached}.");
+                    if let Some(newer) = meets {
+                        newer.testimony = replayed.trial.testify(backup, newer.backup, &newer.trial);
+                        if matches!(newer.testimony, Testimony::Silent) {
+                            let newer = newer.backup.name();
+                            failures.push(format!("backup {newer} could not be compared with backup {name}"));
+                        }
                     }
-                    restored.push((backup, reached));
-                    next_good = Some((backup, trial));
+                    let testimony = if is_first {
+                        replayer.ask_the_log(backup, &replayed).await
+                    } else {
+                        Testimony::Silent
+                    };
+                    restored.push(Restored { backup, trial: replayed.into_trial(), testimony });
                     break;
                 }
                 Err(error) if error.is::<Unusable>() => failures.push(format!("{error:#}")),
@@ -112,6 +125,39 @@ async fn restore_each(
         }
         next = backup.position;
     }
-    restored.retain(|(backup, _)| backup.is_confirmed_at(backup.position) || !contradicted.contains(backup));
-    Ok(restored.into_iter().map(|(backup, reached)| backup.position..=reached).collect())
+    Ok(restored)
+}
+
+/// The positions that were passed through, and that a restore would accept.
+fn accepted(inventory: &Inventory, restored: &[Restored<'_>], failures: &mut Vec<String>) -> Coverage {
+    let mut ranges = Vec::new();
+    // From where on the replay that has led to the next backup can be trusted.
+    let mut trusted_from = None;
+    for Restored { backup, trial, testimony } in restored.iter().rev() {
+        let witnesses = inventory.witnesses_of(backup);
+        let is_witness_sure =
+            witnesses.is_empty() || trusted_from.is_some_and(|from| from <= backup.position);
+        let from;
+        (from, trusted_from) = match testimony {
+            Testimony::Agrees if is_witness_sure => (Some(backup.position), Some(backup.position)),
+            Testimony::Agrees | Testimony::Silent => {
+                // A restore would also ask what `--last` has left out.
+                let is_restored = |older: &&Backup| restored.iter().any(|it| it.backup == *older);
+                let refusal = do_without_witness(backup, inventory.reach_of(backup)).err();
+                failures.extend(
+                    refusal.filter(|_| witnesses.iter().all(is_restored)).map(|it| format!("{it:#}")),
+                );
+                (backup.accepted_from(), backup.trusted_from())
+            }
+            Testimony::Contradicts(how) => {
+                failures.push(how.to_string());
+                if !is_witness_sure {
+                    ranges.pop();
+                }
+                (None, None)
+            }
+        };
+        ranges.push(from.filter(|from| *from <= trial.position).map(|from| from..=trial.position));
+    }
+    ranges.into_iter().flatten().collect()
 }

@@ -29,6 +29,7 @@ mod txn;
 mod up;
 mod verify;
 mod vouch;
+mod witness;
 
 use std::io::{self, Write};
 

@@ -7,8 +7,8 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use synod_backup::{Archive, Backup, Inventory, RestorePlan, Standing};
+use anyhow::{Context, Result, anyhow, ensure};
+use synod_backup::{Archive, Backup, Inventory, RestorePlan};
 use synod_config::{Config, EngineKind, Ports, Setting};
 use synod_runtime::{Moment, RowSums};
 use synod_types::{Epoch, Position, Txn};
@@ -22,12 +22,13 @@ use crate::layout::{Folder, FoundingRows, Plan};
 const QUEUED_BATCHES: usize = 4;
 
 /// Makes rows from one archive.
+#[derive(Clone)]
 pub struct Replayer<'a> {
-    inventory: &'a Inventory,
+    pub inventory: &'a Inventory,
     /// The scratch folders are made in this one.
     folder: Folder,
     /// The configuration of the cluster that the rows are for.
-    template: Config,
+    pub template: Config,
 }
 
 /// The rows of one position, and the configuration that a cluster with them must have.
@@ -36,7 +37,7 @@ pub struct Replayed {
     pub template: Config,
     /// The server's options that came with the backup, unless the operator has named others.
     pub options: Option<Options>,
-    trial: Trial,
+    pub trial: Trial,
 }
 
 /// What a replay has shown.
@@ -44,35 +45,14 @@ pub struct Trial {
     /// The position that it has reached.
     pub position: Position,
     /// The sums of the backup's own rows, and of those at the end, if they were asked for and could be had.
-    start: Option<RowSums>,
-    end: Option<RowSums>,
+    pub start: Option<RowSums>,
+    pub end: Option<RowSums>,
 }
 
-impl Trial {
-    /// Whether this trial, of `older`, has ended with the rows with which `trial` of `newer` began. That is false if they
-    /// cannot be compared, and an error if they differ.
-    pub fn bears_out(&self, older: &Backup, newer: &Backup, trial: &Trial) -> Result<bool> {
-        let sums = self.end.as_ref().zip(trial.start.as_ref()).filter(|_| self.position == newer.position);
-        let Some((replayed, copied)) = sums else {
-            tracing::warn!("backup {} could not be compared with backup {}", newer.name(), older.name());
-            return Ok(false);
-        };
-        if let Some(table) = replayed.first_difference(copied) {
-            bail!(
-                "backup {} has other rows in {table}, or another definition of it, than backup {} and the log lead to, so one \
-                 of them is wrong",
-                newer.name(),
-                older.name()
-            );
-        }
-        if let Some(object) = replayed.first_wrong_object(copied) {
-            bail!(
-                "backup {} differs in {object} from what backup {} and the log lead to, so one of them is wrong",
-                newer.name(),
-                older.name()
-            );
-        }
-        Ok(true)
+impl Replayed {
+    /// Throws the rows away.
+    pub fn into_trial(self) -> Trial {
+        self.trial
     }
 }
 
@@ -81,7 +61,7 @@ impl Trial {
 pub struct Unusable(String);
 
 impl Unusable {
-    fn of(backup: &Backup) -> Self {
+    pub fn of(backup: &Backup) -> Self {
         Self(format!("backup {}", backup.name()))
     }
 }
@@ -214,128 +194,14 @@ impl<'a> Replayer<'a> {
         Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options, trial })
     }
 
-    /// The same for rows that are to be used. Unless the members have confirmed them, the backup must have the rows that an
-    /// older one leads to, if there is one that can be replayed. An older one that is unconfirmed too may have the same
-    /// wrong row, so it can only speak against the backup. The whole log is then asked.
-    pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
-        let backup = &plan.backup;
-        let witnesses = self.inventory.witnesses_of(backup).into_iter();
-        let is_sure = |older: &Backup| older.is_confirmed_at(backup.position);
-        let best = witnesses.filter(|it| it.standing != Standing::Suspect).max_by_key(|it| is_sure(it));
-        if backup.is_confirmed_at(plan.position) {
-            return self.run(plan, &[]).await;
-        }
-        let Some(older) = best else { return self.run_first(plan).await };
-        tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
-        let theirs = match self.try_out(older, backup.position, &[Moment::End]).await {
-            Ok(theirs) => theirs,
-            Err(error) => {
-                tracing::warn!("backup {} cannot be compared: {error:#}", backup.name());
-                return self.run_first(plan).await;
-            }
-        };
-        let replayed = self.run(plan, &[Moment::Start]).await?;
-        match theirs.bears_out(older, backup, &replayed.trial) {
-            Ok(agrees) if !backup.needs_witness || (agrees && is_sure(older)) => Ok(replayed),
-            Ok(_) => {
-                drop(replayed);
-                self.run_first(plan).await
-            }
-            Err(error) if is_sure(older) => Err(error.context(Unusable::of(backup))),
-            Err(error) => bail!("{error}: name the one to believe with --backup"),
-        }
-    }
-
-    /// The same for a backup that no other can bear out. All members began with no rows, so a log that starts there counts
-    /// as a confirmed backup does. Only tables are compared, since the accounts of that time are unknown.
-    async fn run_first(&self, plan: &RestorePlan) -> Result<Replayed> {
-        let (backup, name) = (&plan.backup, plan.backup.name());
-        let up_to = |position| self.inventory.plan_from_founding(backup, position);
-        let Some((to_backup, to_end)) = up_to(backup.position).zip(up_to(plan.position)) else {
-            do_without_witness(backup)?;
-            return self.run(plan, &[]).await;
-        };
-        let copied = self.run(plan, &[Moment::Start]).await?;
-        // The server needs the options that have come with the backup.
-        let mut founder = Self::new(self.inventory, self.folder.clone(), self.template.clone());
-        if let Some(options) = &copied.options {
-            (options.name_in)(&mut founder.template, copied.rows.scratch.path().join(options.file_name));
-        }
-        tracing::info!("also replaying the log from the founding, to compare; --backup skips that");
-        let logged = founder.run(&to_backup, &[Moment::End]).await.map(|it| it.trial.end);
-        let logged =
-            logged.inspect_err(|error| tracing::warn!("backup {name} cannot be compared: {error:#}"));
-        let sums = logged.ok().flatten().zip(copied.trial.start.clone());
-        let Some((by_log, by_copy)) = sums else { return do_without_witness(backup).map(|()| copied) };
-        let Some(table) = by_log.first_difference(&by_copy) else { return Ok(copied) };
-        tracing::warn!(
-            "backup {name} has other rows in {table}, or another definition of it, than the log leads to, so the \
-             log alone is restored; --backup restores the backup as it is"
-        );
-        let logged = founder.run(&to_end, &[]).await?;
-        let Config { founded_at, founding_epoch, .. } = logged.template;
-        let template = Config { founded_at, founding_epoch, ..copied.template };
-        Ok(Replayed { template, options: copied.options, ..logged })
-    }
-
-    /// Restores `position` from `backup`, and throws the rows away.
-    pub async fn try_out(&self, backup: &Backup, position: Position, summed: &[Moment]) -> Result<Trial> {
-        let plan = self.plan(backup, position, false).await?;
-        Ok(self.run(&plan, summed).await?.trial)
-    }
-
-    /// Fails unless `backup` can stand in for those before it: it must restore `position`, and must not contradict them.
-    /// If the members have confirmed it, only the last that they confirmed before it has a say. They cannot have seen a
-    /// table that was dropped or emptied before their pass got there.
-    pub async fn prove(&self, backup: &Backup, position: Position) -> Result<()> {
-        let mut witnesses = self.inventory.witnesses_of(backup);
-        if backup.standing == Standing::Confirmed {
-            witnesses.retain(|it| it.standing == Standing::Confirmed);
-            witnesses.reverse();
-        }
-        let summed = if witnesses.is_empty() { &[][..] } else { &[Moment::Start] };
-        let trial = self.try_out(backup, position, summed).await?;
-        let is_in_the_log =
-            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(synod_backup::Error::Damaged { .. }));
-        let mut better = None;
-        for older in witnesses {
-            match self.try_out(older, backup.position, &[Moment::End]).await {
-                Ok(replayed) if replayed.bears_out(older, backup, &trial)? => return Ok(()),
-                Ok(_) => {}
-                Err(error) if error.is::<Unusable>() => {
-                    tracing::warn!("{error:#}");
-                    continue;
-                }
-                Err(error) if is_in_the_log(&error) => tracing::warn!("{error:#}"),
-                Err(error) => return Err(error),
-            }
-            better = better.or((older.standing > backup.standing).then(|| older.name()));
-        }
-        ensure!(backup.standing != Standing::Suspect, "{}", Backup::SUSPECT);
-        if let Some(better) = better {
-            bail!("no other member has confirmed it yet, and it could not be compared with backup {better}");
-        }
-        Ok(())
+    /// Restores `position` from `backup`, on trial.
+    pub async fn try_out(&self, backup: &Backup, position: Position, summed: &[Moment]) -> Result<Replayed> {
+        self.run(&self.plan(backup, position, false).await?, summed).await
     }
 
     fn last_epoch(&self) -> Epoch {
         self.inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default()
     }
-}
-
-/// Refuses a backup that nothing bears out, unless it has no rows yet, or is from a release that promised no witness.
-fn do_without_witness(backup: &Backup) -> Result<()> {
-    if !backup.needs_witness || backup.position == Position(0) {
-        return Ok(());
-    }
-    let until =
-        backup.confirmed_from.map(|from| format!("before position {} ", from.position)).unwrap_or_default();
-    let refusal = anyhow!(
-        "{until}it has the rows of one member, which neither the others nor a replay of the log have borne out. To restore it as it \
-         is, add `--backup {}`",
-        backup.name()
-    );
-    Err(refusal.context(Unusable::of(backup)))
 }
 
 /// It is better to hear this now than after hours, from a disk that others use too.

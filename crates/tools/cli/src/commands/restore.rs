@@ -160,10 +160,10 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
 fn tell_standing(backup: &Backup, position: Position) {
     let (name, advice) = (backup.name(), "`synod backup verify` compares it with its neighbours");
     match backup.standing {
+        _ if backup.is_trusted_at(position) => {}
         Standing::Suspect => {
             tracing::warn!("backup {name} may have wrong rows: {}. {advice}", Backup::SUSPECT)
         }
-        _ if backup.is_confirmed_at(position) => {}
         _ => eprintln!(
             "note: backup {name} has the rows of one member, and no other has confirmed them; {advice}"
         ),
