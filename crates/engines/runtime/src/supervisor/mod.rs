@@ -21,7 +21,7 @@ mod vitals;
 mod watchdog;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Client, Credentials, View};
 use synod_config::Config;
@@ -41,6 +41,9 @@ use crate::{Binlog, Closed, Engine, Error, Fault, Role, Verdict, dispute, scrub}
 
 /// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// A peer that restarts is back in this time, and its rows are to be had sooner than those of a replay of the whole log.
+const WAIT_FOR_SILENT_DONORS: Duration = Duration::from_secs(10);
 
 /// A store that has waited this long for the cluster's level says so.
 const LEVEL_RAISED_WITHIN: Duration = Duration::from_secs(5);
@@ -70,6 +73,8 @@ struct Carryover {
     may_stand: bool,
     /// Set when the log cannot bring the rows to this position, so that the next cycle rebuilds them.
     needs_checkpoint_at: Option<Position>,
+    /// When doubted rows first found no donor.
+    lacks_donor_since: Option<Instant>,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
@@ -383,7 +388,9 @@ impl<E: Engine> Supervisor<E> {
         let (folder, engine) = (self.files.folder(), self.state.engine());
         let is_log_whole = self.interruptible(self.log.status()).await??.history.trimmed == Position(0);
         let may_be_torn = !folder.is_stopped_copy() && engine.position() > Position(0);
-        if !(nobody_has_rows || may_be_torn && is_log_whole) {
+        let has_waited =
+            carryover.lacks_donor_since.get_or_insert_with(Instant::now).elapsed() > WAIT_FOR_SILENT_DONORS;
+        if !(nobody_has_rows || may_be_torn && is_log_whole && has_waited) {
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         }
         if may_be_torn && !is_log_whole {
