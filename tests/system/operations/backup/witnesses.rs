@@ -147,11 +147,16 @@ async fn damage_to_the_log_costs_no_confirmed_backup_and_does_not_end_pruning() 
     let prune = format!("backup prune --keep 1 {MODEST}");
     let refused = place.synod(&prune).await;
 
-    // The damage does not hold up a backup that the second bears out.
+    // A third may have the same wrong row as the second, and a restore would refuse it.
     cluster.write("UPDATE account SET balance = 98 WHERE id = 2").await;
     place.back_up_unconfirmed(&cluster).await;
     place.follow(&cluster).await.stop().await;
-    assert!(place.synod(&prune).await.ok().contains("dropped: 2"));
+    place.synod(&prune).await.fails(1, "could not be compared");
+
+    // The damage does not hold up one that the members confirm.
+    place.back_up(&cluster).await;
+    assert!(place.synod(&prune).await.ok().contains("dropped: 3"));
+    assert_balances(&place.restore(1, "").await, "100 98 100").await;
     refused.fails(1, "could not be compared");
 }
 

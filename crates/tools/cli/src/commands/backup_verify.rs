@@ -1,5 +1,7 @@
 //! `synod backup verify`, which calls a position restorable only after it has replayed it.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, bail};
 use synod_backup::{Backup, Coverage, Inventory, Standing};
 use synod_runtime::Moment;
@@ -130,7 +132,7 @@ async fn restore_each<'a>(
 
 /// The positions that were passed through, and that a restore would accept.
 fn accepted(inventory: &Inventory, restored: &[Restored<'_>], failures: &mut Vec<String>) -> Coverage {
-    let mut ranges = Vec::new();
+    let mut ranges: Vec<Option<RangeInclusive<Position>>> = Vec::new();
     // From where on the replay that has led to the next backup can be trusted.
     let mut trusted_from = None;
     for Restored { backup, trial, testimony } in restored.iter().rev() {
@@ -151,8 +153,12 @@ fn accepted(inventory: &Inventory, restored: &[Restored<'_>], failures: &mut Vec
             }
             Testimony::Contradicts(how) => {
                 failures.push(how.to_string());
-                if !is_witness_sure {
-                    ranges.pop();
+                // The older may be the wrong one, unless it is trusted.
+                if let Some(older) = witnesses.last() {
+                    let from = ranges.pop().flatten().map(|it| *it.start());
+                    let from =
+                        from.filter(|it| *it < backup.position && older.is_trusted_at(backup.position));
+                    ranges.push(from.map(|from| from..=backup.position.previous()));
                 }
                 (None, None)
             }
