@@ -1,4 +1,4 @@
-//! The gate lets an answer go as soon as the commits that it rests on are chosen, and no sooner.
+//! The gate lets no answer go until all that its request could have seen is chosen, and a majority has confirmed the primary.
 
 use std::time::Duration;
 
@@ -21,10 +21,6 @@ const TABLES: &str = "
     CREATE TRIGGER step BEFORE UPDATE ON triggered FOR EACH ROW EXECUTE FUNCTION step();
     CREATE FUNCTION liar(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(n) FROM t); END $$";
 
-/// The server keeps one commit LSN for 32 xids, which the first rows must not share with the later commits.
-const SKIP_XIDS: &str =
-    "DO $$ BEGIN FOR i IN 1..32 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
-
 /// Starts a cluster, and waits for its primary's first scrub, which follows the promotion's checkpoint. With the store frozen,
 /// that checkpoint could stop a write before it reached the gate.
 async fn start_quiet() -> Cluster {
@@ -33,7 +29,7 @@ async fn start_quiet() -> Cluster {
     cluster
 }
 
-/// A session whose open transaction has an xid and a confirmation, so that only the log can hold its answers back.
+/// A session whose open transaction has an xid, and has had a confirmation.
 async fn confirmed(cluster: &Cluster, primary: u8) -> Session {
     let session = Session::on(cluster, primary).await;
     session
@@ -66,10 +62,9 @@ async fn assert_all_held<'a>(attempts: impl Iterator<Item = (&'a Session, &'a st
 }
 
 #[tokio::test]
-async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
+async fn no_read_by_a_key_opens_the_gate() {
     let cluster = start_quiet().await;
     Session::on_primary(&cluster).await.run(TABLES).await;
-    Session::on_primary(&cluster).await.run(SKIP_XIDS).await;
     let held = [
         "SELECT n FROM t WHERE id = 1",
         "SELECT n FROM t WHERE id = 2 FOR UPDATE",
@@ -92,6 +87,8 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
         "UPDATE t SET n = 1 WHERE id = 23 RETURNING liar(n)",
         "UPDATE t SET n = 1 WHERE id = 24 RETURNING (SELECT n FROM t WHERE id = 1)",
         "INSERT INTO t VALUES (-2, nextval('s')) RETURNING n",
+        "SELECT n FROM t WHERE id = 32 FOR UPDATE",
+        "UPDATE t SET n = n + 6 WHERE id = 31 RETURNING n",
         // Neither a new transaction nor one that only reads may use an earlier confirmation.
         "ROLLBACK; SELECT n FROM t WHERE id = 20",
     ];
@@ -104,7 +101,7 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     );
     let reader = Session::on(&cluster, primary).await;
     assert_eq!(reader.run("BEGIN; SELECT synod_role()").await, "primary");
-    // A write is answered without a confirmation. The second session has one begun for it, since it went on to read last time.
+    // The count of a write is answered without a confirmation.
     let (unconfirmed, early) = (Session::on(&cluster, primary).await, Session::on(&cluster, primary).await);
     let write = "BEGIN; UPDATE t SET n = 1 WHERE id = 41";
     for sql in [write, "SELECT n FROM t WHERE id = 41", "ROLLBACK", write] {
@@ -120,13 +117,9 @@ async fn a_row_that_is_read_by_its_key_waits_only_for_what_it_rests_on() {
     commit_unchosen(writer, &writer_pid).await;
     let unaffected = async {
         unconfirmed.run("BEGIN; UPDATE t SET n = 1 WHERE id = 40").await;
-        assert_eq!(free.run("SELECT n FROM t WHERE id = 30 FOR UPDATE").await, "0");
         free.run("UPDATE t SET n = n + 5 WHERE id = 30").await;
-        let row = free.client.query_one("SELECT n FROM t WHERE id = $1", &[&30]).await.unwrap();
-        assert_eq!(row.get::<_, i32>(0), 5);
-        assert_eq!(free.run("UPDATE t SET n = n + 6 WHERE id = 31 RETURNING n").await, "6");
     };
-    timeout(PATIENCE, unaffected).await.expect("a row that is chosen was held back");
+    timeout(PATIENCE, unaffected).await.expect("the count of an uncommitted write was held back");
 
     let others = [
         (&reader, "SELECT n FROM t WHERE id = 20"),
@@ -165,7 +158,7 @@ async fn no_vacuum_function_or_failed_transaction_opens_the_gate() {
         "UPDATE drawn SET n = 1 WHERE id = 1; SELECT number FROM drawn WHERE id = 1",
     ];
     let cluster = start_quiet().await;
-    for sql in [TABLES, MORE, "VACUUM t", SKIP_XIDS] {
+    for sql in [TABLES, MORE, "VACUUM t"] {
         Session::on_primary(&cluster).await.run(sql).await;
     }
     let primary = cluster.primary().await;
@@ -230,9 +223,7 @@ async fn no_policy_rule_partition_or_cursor_opens_the_gate() {
         "UPDATE t SET n = other.n FROM t other WHERE t.id = 20 AND other.id = 1 RETURNING t.n",
     ];
     let cluster = start_quiet().await;
-    for sql in
-        [TABLES, MORE, "ALTER SEQUENCE serials_n_seq RESTART; ALTER TABLE serials ALTER m RESTART", SKIP_XIDS]
-    {
+    for sql in [TABLES, MORE, "ALTER SEQUENCE serials_n_seq RESTART; ALTER TABLE serials ALTER m RESTART"] {
         Session::on_primary(&cluster).await.run(sql).await;
     }
     let primary = cluster.primary().await;
@@ -245,4 +236,97 @@ async fn no_policy_rule_partition_or_cursor_opens_the_gate() {
     cluster.freeze(store(primary));
     commit_unchosen(writer, &writer_pid).await;
     assert_all_held(sessions.iter().zip(held)).await;
+}
+
+/// Requests that are sent beforehand, and then one that a primary without a majority must not answer. `#` is a row of the session's own.
+const SHAPES: [(&[&str], &str); 13] = [
+    (&[], "SELECT n FROM t WHERE id = #"),
+    (&[], "INSERT INTO t VALUES (#) ON CONFLICT DO NOTHING"),
+    (&["BEGIN"], "SELECT n FROM t WHERE id = #"),
+    (&["BEGIN", WRITE], "SELECT n FROM t WHERE id = #"),
+    (&["BEGIN", WRITE], "UPDATE t SET n = 2 WHERE id = # RETURNING n"),
+    (&["BEGIN", WRITE], "UPDATE t SET n = 2 WHERE id = -#"),
+    (&["BEGIN", WRITE], "DO 'BEGIN UPDATE t SET n = 2 WHERE id = #; END'"),
+    (&["BEGIN", WRITE], "ROLLBACK"),
+    (&["BEGIN", WRITE], "ROLLBACK AND CHAIN"),
+    (&["BEGIN", "SAVEPOINT p", WRITE, "ROLLBACK TO p"], "COMMIT"),
+    (&["BEGIN", "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (n - 7) FROM t WHERE id = #"], "COMMIT"),
+    (&[READ_COMMITTED, "SELECT FROM t WHERE id = # FOR UPDATE"], "SELECT n FROM t WHERE id = 1"),
+    (&[READ_COMMITTED, "SELECT pg_current_xact_id()"], "SELECT n FROM t WHERE id = 1"),
+];
+const WRITE: &str = "UPDATE t SET n = 1 WHERE id = #";
+const READ_COMMITTED: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
+
+/// Returns once the request has any answer, in the extended protocol or the simple one.
+async fn send(session: &Session, sql: &str, is_extended: bool) {
+    if is_extended {
+        drop(session.client.query_typed(sql, &[]).await);
+    } else {
+        drop(session.try_run(sql).await);
+    }
+}
+
+#[tokio::test]
+async fn no_protocol_isolation_level_or_earlier_statement_opens_the_gate() {
+    let cluster =
+        start_with(setup().set(LONG_LEASE).set("store.max_connections=120"), "autovacuum = off").await;
+    wait_for_first_scrub(&cluster).await;
+    Session::on_primary(&cluster).await.run(TABLES).await;
+    let (primary, mut attempts) = (cluster.primary().await, Vec::new());
+    for level in ["read committed", "repeatable read", "serializable"] {
+        for ((before, last), is_extended) in SHAPES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (session, row) = (Session::on(&cluster, primary).await, (100 + attempts.len()).to_string());
+            session.run(&format!("SET default_transaction_isolation = '{level}'")).await;
+            for sql in before {
+                session.run(&sql.replace('#', &row)).await;
+            }
+            attempts.push((session, (level, before, last.replace('#', &row), is_extended)));
+        }
+    }
+
+    cluster.freeze(store(primary));
+    let escapes = attempts.iter().map(async |(session, shape @ (_, _, sql, is_extended))| {
+        timeout(TIME_TO_ESCAPE, send(session, sql, *is_extended)).await.is_ok().then_some(shape)
+    });
+    let escapes = Vec::from_iter(join_all(escapes).await.into_iter().flatten());
+    assert!(escapes.is_empty(), "these were answered: {escapes:?}");
+}
+
+#[tokio::test]
+async fn a_commit_inside_a_statement_does_not_vouch_for_what_follows_it() {
+    /// Each waits for the writer's lock, and then rests on its commit without writing anything.
+    const STEPS: [&str; 3] = [
+        "INSERT INTO t VALUES (-1) ON CONFLICT DO NOTHING",
+        "PERFORM pg_advisory_xact_lock_shared(1); ASSERT EXISTS (SELECT FROM t WHERE id = -1)",
+        "BEGIN INSERT INTO t VALUES (-1); EXCEPTION WHEN unique_violation THEN END; ROLLBACK",
+    ];
+    let cluster = start_quiet().await;
+    let primary = cluster.primary().await;
+    let (writer, mut statements) = (Session::on(&cluster, primary).await, Vec::new());
+    writer.run(&format!("{TABLES}; CREATE TABLE attempts (n int)")).await;
+    for (number, step) in STEPS.into_iter().enumerate() {
+        let body = format!("$$ BEGIN INSERT INTO attempts VALUES (1); COMMIT; {step}; END $$");
+        writer.run(&format!("CREATE PROCEDURE pay{number}() LANGUAGE plpgsql AS {body}")).await;
+        statements.extend([format!("CALL pay{number}()"), format!("DO {body}")]);
+    }
+    let pid = writer
+        .run("BEGIN; INSERT INTO t VALUES (-1); SELECT pg_advisory_xact_lock(1); SELECT pg_backend_pid()")
+        .await;
+    let mut calls = Vec::new();
+    for (sql, is_extended) in statements.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (session, text) = (Session::on(&cluster, primary).await, sql.clone());
+        let call = tokio::spawn(async move { send(&session, &text, is_extended).await });
+        calls.push(((sql, is_extended), call));
+    }
+    // This answer also shows that their first commits are chosen.
+    wait_until("every call to wait for the writer", async || {
+        writer.run("SELECT count(*) FROM pg_locks WHERE NOT granted").await == calls.len().to_string()
+    })
+    .await;
+
+    cluster.freeze(store(primary));
+    commit_unchosen(writer, &pid).await;
+    tokio::time::sleep(TIME_TO_ESCAPE).await;
+    let escapes = Vec::from_iter(calls.iter().filter(|(_, call)| call.is_finished()).map(|(shape, _)| shape));
+    assert!(escapes.is_empty(), "these were answered: {escapes:?}");
 }

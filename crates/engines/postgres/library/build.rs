@@ -4,11 +4,11 @@ use std::env;
 use std::path::Path;
 use std::process::Command;
 
-const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/skey.h access/xact.h access/xlog.h access/xloginsert.h \
+const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
-    utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h optimizer/optimizer.h storage/sinval.h \
+    utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
 
 /// Everything of the server's that the library uses.
@@ -31,11 +31,9 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
     CacheRegisterSyscacheCallback SysCacheIdentifier GetSysCacheHashValue AcceptInvalidationMessages \
     GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
-    VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet xactGetCommittedInvalidationMessages \
+    VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
-    ExecutorStart_hook standard_ExecutorStart IndexScan IndexScanState LockRowsState ModifyTable ModifyTableState HeapTupleTableSlot \
-    TTSOpsBufferHeapTuple TTS_FLAG_EMPTY HEAP_XMIN_FROZEN RecentXmin BTEqualStrategyNumber RELPERSISTENCE_PERMANENT \
-    needs_fmgr_hook contain_mutable_functions TransactionIdGetCommitLSN TransactionIdIsCurrentTransactionId \
+    ExecutorStart_hook standard_ExecutorStart \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {

@@ -50,11 +50,6 @@ pub struct Memory {
     /// Rings when `confirmed` moves, on that round's channel.
     pub confirmed_bell: Bell,
 
-    /// How many commits that change catalogs are under way.
-    pub catalog_writers: AtomicU32,
-    /// All earlier ones end by this.
-    pub catalogs_changed: SharedLsn,
-
     door: AtomicU64,
     is_over: AtomicU32,
     is_disk_full: AtomicU32,

@@ -1,21 +1,19 @@
 //! Where the latest commits are in the WAL. That relates a snapshot, which knows only xids, to a position.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use crate::{Lsn, SharedLsn};
 
 /// They take 16 MiB.
 const REMEMBERED: usize = 1 << 20;
-const SEARCHED: usize = 256;
 
 /// A ring. A standby adds commits in the order of the WAL. A primary's sessions add their own, so those that commit at the
 /// same time can come in any order.
 #[repr(C, align(64))]
 pub struct RecentCommits {
     count: AtomicUsize,
-    /// The upper half of each repeats the lower half of the end, so that both can be read at once.
-    xids: [AtomicU64; REMEMBERED],
+    xids: [AtomicU32; REMEMBERED],
     ends: [SharedLsn; REMEMBERED],
 }
 
@@ -24,16 +22,8 @@ impl RecentCommits {
     pub fn push(&self, xid: u32, end: Lsn) {
         let at = self.count.fetch_add(1, SeqCst) % REMEMBERED;
         // Readers load these in the other order. So a half-written commit has an old LSN, and counts for nothing.
-        self.xids[at].store(end.0 << 32 | u64::from(xid), SeqCst);
+        self.xids[at].store(xid, SeqCst);
         self.ends[at].set(end);
-    }
-
-    /// Where the commit of `xid` ends, which is known to be by `bound`. Gives `bound` unless it is among the very latest.
-    pub fn end_of(&self, xid: u32, bound: Lsn) -> Lsn {
-        let latest = (0..self.count.load(SeqCst)).rev().take(SEARCHED);
-        let found = latest.map(|at| self.xids[at % REMEMBERED].load(SeqCst)).find(|&it| it as u32 == xid);
-        let distance = found.map_or(0, |it| (bound.0 as u32).wrapping_sub((it >> 32) as u32));
-        Lsn(bound.0.saturating_sub(distance.into()))
     }
 
     /// The last LSN before the first commit that follows all those which a snapshot `shows`. If there is no such commit, it is
@@ -41,8 +31,7 @@ impl RecentCommits {
     ///
     /// At most `writers` processes commit at once.
     pub fn extent_of(&self, shows: impl Fn(u32) -> bool, end: Lsn, writers: usize) -> Option<Lsn> {
-        let get =
-            |at: usize| (self.ends[at % REMEMBERED].get(), self.xids[at % REMEMBERED].load(SeqCst) as u32);
+        let get = |at: usize| (self.ends[at % REMEMBERED].get(), self.xids[at % REMEMBERED].load(SeqCst));
         let count = self.count.load(SeqCst);
         // After the last shown commit, each writer can have added one earlier commit, and be in the middle of adding another.
         let (mut first, mut to_find, mut last_shown) = (count, 2 * writers + 1, Lsn(0));
@@ -64,17 +53,6 @@ impl RecentCommits {
 mod tests {
     use super::*;
     use crate::Mapping;
-
-    #[test]
-    fn the_end_of_a_commit_is_exact_while_it_is_recent_and_never_too_early() {
-        let (memory, _) = Mapping::create().unwrap();
-        let (commits, end, bound) = (&memory.recent_commits, Lsn((1 << 32) - 8), Lsn((1 << 32) + 800));
-        commits.push(7, end);
-        assert_eq!([commits.end_of(7, bound), commits.end_of(8, bound)], [end, bound]);
-        assert!(commits.end_of(7, Lsn(9 << 32)) >= end);
-        (0..SEARCHED).for_each(|_| commits.push(9, bound));
-        assert_eq!(commits.end_of(7, bound), bound);
-    }
 
     #[test]
     fn a_snapshot_extends_to_the_next_commit_until_the_ring_has_passed_it() {

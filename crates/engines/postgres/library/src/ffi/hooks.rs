@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, Lsn, STORE_ROLE, probe};
 
 use super::server::or_raise;
-use super::{interposed, keyed, pg, reading, socket, wal, yielding};
+use super::{interposed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -20,7 +20,6 @@ static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
 static mut NEXT_EXECUTOR_START: pg::ExecutorStart_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
-static mut NEXT_FUNCTION: pg::needs_fmgr_hook_type = None;
 static mut NEXT_LOG: pg::emit_log_hook_type = None;
 
 /// The server refuses a library that was built for another major version, or with other limits.
@@ -63,7 +62,6 @@ extern "C" fn _PG_init() {
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
         NEXT_EXECUTOR_START = (&raw mut pg::ExecutorStart_hook).replace(Some(on_executor_start));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
-        NEXT_FUNCTION = (&raw mut pg::needs_fmgr_hook).replace(Some(on_function));
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
         let transactions = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_XACT_ID as usize);
         NEXT_TRANSACTION_REDO = (*transactions).rm_redo.replace(on_transaction_redo);
@@ -168,14 +166,10 @@ unsafe extern "C" fn on_utility(
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,
         };
-        let is_about_transaction = (*node).type_ == pg::T_TransactionStmt;
         let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
         or_raise(statement::run_utility(utility, || {
             next(plan, text, is_read_only, context, parameters, environment, receiver, completion)
         }));
-        if !is_about_transaction {
-            gate::basis::see_all();
-        }
     }
 }
 
@@ -211,7 +205,6 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
     // SAFETY: the arguments are passed on as they came, and the query is then set up.
     unsafe {
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
-        keyed::after_start(&*query);
     }
 }
 
@@ -221,18 +214,8 @@ unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
         if (*query).operation != pg::CMD_SELECT || (*(*query).plannedstmt).hasModifyingCTE {
             statement::after_write();
         }
-        keyed::before_end(&*query);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
-}
-
-/// The server is looking a function up, to call it or to inline it.
-extern "C" fn on_function(function: pg::Oid) -> bool {
-    if function >= pg::FirstNormalObjectId {
-        gate::basis::note_function();
-    }
-    // SAFETY: the next hook is called as the server would call it.
-    unsafe { { NEXT_FUNCTION }.is_some_and(|next| next(function)) }
 }
 
 /// Tells the store why the server is going down, so that it can tell damage from a full disk or a wrong setting.

@@ -1,14 +1,13 @@
 //! All unsafe code. Nothing else in the library knows a server's symbol, structure or version.
 //!
 //! - `server`, `wal`, `snapshot`, `socket`, `memory`, `roles` and `process` are safe calls into the server and the C library.
-//! - `hooks`, `interposed`, `keyed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
+//! - `hooks`, `interposed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
 
 mod hooks;
 mod interposed;
-mod keyed;
 pub mod memory;
 pub mod process;
 mod reading;

@@ -105,12 +105,6 @@ pub fn is_in_block() -> bool {
     unsafe { pg::IsTransactionBlock() }
 }
 
-/// Whether the rows that are being sent are those of a `RETURNING` clause. Such a statement has run to its end before the first.
-pub fn sends_returned_rows() -> bool {
-    // SAFETY: the active portal is alive.
-    unsafe { pg::ActivePortal.as_ref().is_some_and(|portal| portal.strategy == pg::PORTAL_ONE_RETURNING) }
-}
-
 /// The xid of the open transaction, or 0.
 pub fn xid() -> u32 {
     // SAFETY: it only reads a variable.
@@ -143,15 +137,9 @@ pub fn has_lasting_snapshot() -> bool {
     keeps_snapshot() && unsafe { pg::FirstSnapshotSet }
 }
 
-/// Whether the open transaction, which is about to commit, has changed what other sessions keep in their caches of the catalogs.
-pub fn has_changed_catalogs() -> bool {
-    // SAFETY: the server makes the same call as it commits. The list is freed with the transaction.
-    unsafe { pg::xactGetCommittedInvalidationMessages(&mut std::ptr::null_mut(), &mut false) > 0 }
-}
-
 /// Whether the commit of the open transaction will remove the files of a table or an index.
 pub fn drops_files() -> bool {
-    // SAFETY: as above.
+    // SAFETY: the server makes the same call as it commits. The list is freed with the transaction.
     unsafe { pg::smgrGetPendingDeletes(true, &mut std::ptr::null_mut()) > 0 }
 }
 

@@ -21,31 +21,19 @@ impl Arrival {
     }
 }
 
-/// What the open transaction needs to have confirmed.
-#[derive(Clone, Copy)]
-enum Needs {
-    /// It could otherwise go on reading from a deposed primary for ever.
-    EachRequest,
-    /// That request has taken a snapshot that lasts, and so shows no later commit anyway. Or it has changed or locked rows, and
-    /// the commit will confirm the rest.
-    Only(Arrival),
-    Nothing,
-}
-
 #[derive(Clone, Copy)]
 pub struct Freshness {
     /// That of the client's last bytes, until it has been confirmed.
     arrival: Option<Arrival>,
-    needs: Needs,
-    /// A session is expected to do as it did last, so that a confirmation can begin before it is needed. These say whether its last
-    /// answer was a read outside a transaction, and whether the last transaction that began with a write went on to read.
+    /// Whether the open transaction has a snapshot that lasts, and has been confirmed. It shows no later commit anyway.
+    has_confirmed_snapshot: bool,
+    /// Whether the session's last answer was a read outside a transaction. It is expected to do the same again, so its
+    /// confirmation begins before it is needed.
     reads_alone: bool,
-    reads_after_writing: bool,
 }
 
 impl Freshness {
-    pub const NEW: Self =
-        Self { arrival: None, needs: Needs::EachRequest, reads_alone: false, reads_after_writing: false };
+    pub const NEW: Self = Self { arrival: None, has_confirmed_snapshot: false, reads_alone: false };
 
     /// After bytes have come from the client.
     pub fn after_receiving(self) -> Self {
@@ -57,36 +45,16 @@ impl Freshness {
     }
 
     pub fn after_transaction(self) -> Self {
-        let reads_after_writing = self.reads_after_writing && !matches!(self.needs, Needs::Only(_));
-        Self { needs: Needs::EachRequest, reads_after_writing, ..self }
+        Self { has_confirmed_snapshot: false, ..self }
     }
 
     /// Requests the confirmation for which an answer must wait, if any. If it has `read` anything, it waits for the WAL up to there too.
     pub fn before_answer(&mut self, read: Option<Lsn>) -> Option<Confirmation> {
-        // A block that has failed still has its xid. But it has had its end already, so nothing would reset its needs.
-        let needs_only_one =
-            server::is_in_transaction() && (server::has_xid() || server::has_lasting_snapshot());
         self.reads_alone = false;
-        let Some(rests_on) = read else {
-            if let (Needs::EachRequest, Some(arrival), true) = (self.needs, self.arrival, needs_only_one) {
-                self.needs = Needs::Only(arrival);
-                if self.reads_after_writing {
-                    arrival.confirmation.request();
-                }
-            }
-            return None;
-        };
-        let arrival = match self.needs {
-            Needs::EachRequest => self.arrival.take().unwrap_or_else(Arrival::now),
-            Needs::Only(arrival) => {
-                self.reads_after_writing = true;
-                arrival
-            }
-            Needs::Nothing => return None,
-        };
-        if needs_only_one {
-            self.needs = Needs::Nothing;
-        }
+        let rests_on = read.filter(|_| !self.has_confirmed_snapshot)?;
+        let arrival = self.arrival.take().unwrap_or_else(Arrival::now);
+        // A block that has failed has had its end already, so nothing would clear this before the next transaction.
+        self.has_confirmed_snapshot = server::is_in_transaction() && server::has_lasting_snapshot();
         (rests_on <= arrival.wal_end).then(|| {
             self.reads_alone = server::is_between_transactions();
             arrival.confirmation.request();

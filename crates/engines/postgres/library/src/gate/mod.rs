@@ -3,7 +3,6 @@
 //! Every message to a client passes here, so no setting, cancel or kind of statement gets around it. Commits themselves wait
 //! for nothing, and so their locks are gone before the wait for the log begins.
 
-pub mod basis;
 mod debt;
 mod freshness;
 
@@ -56,14 +55,8 @@ pub fn note_receiving() {
 
 /// The session's transaction has ended, with a commit record that ends at `commit`, or with other effects, or with none.
 pub fn note_transaction(commit: Option<Lsn>, has_effects: bool) {
-    basis::end_catalog_change();
     let debt = DEBT.get();
     DEBT.set(commit.map_or(debt.after_transaction(has_effects), |lsn| debt.after_commit(lsn)));
-}
-
-/// The next message is the row of a keyed statement.
-pub fn note_keyed_row() {
-    DEBT.set(DEBT.get().before_keyed_row());
 }
 
 /// Takes a message for the client.
@@ -78,15 +71,10 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     match kind {
         b'Z' => {
             session::end_request();
-            basis::end_request();
             session::strong_reads::before_request();
         }
         b'C' => session::strong_reads::before_statement(),
-        b'E' => {
-            visibility::end_commit();
-            // The statement that has failed does not come to its end.
-            basis::see_all();
-        }
+        b'E' => visibility::end_commit(),
         _ => {}
     }
     let Some(mut held) = take_held() else { return Status::OK };

@@ -60,9 +60,6 @@ pub fn before_commit() -> Result<(), Refusal> {
     if id::is_held() && is_clients_own() {
         id::name_commit()?;
     }
-    if server::has_changed_catalogs() {
-        gate::basis::begin_catalog_change();
-    }
     visibility::begin_commit();
     // The gate waits for the log instead, after the locks are gone.
     OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
