@@ -299,10 +299,6 @@ impl Attempt<'_> {
     fn decline(&mut self) -> Result<(), Failure> {
         self.record.writes.clear();
         let commits = self.rng.random();
-        if commits && !self.context.behaviour().logs_rows {
-            // A log of pages has the locks too, so the ID may rightly be there though no row has changed.
-            self.record.id = None;
-        }
         self.session.query(if commits { "COMMIT" } else { "ROLLBACK" }).map(drop)
     }
 

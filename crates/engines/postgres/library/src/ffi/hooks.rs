@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, Lsn, STORE_ROLE, probe};
 
 use super::server::or_raise;
-use super::{interposed, pg, reading, socket, wal, yielding};
+use super::{effects, interposed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -51,6 +51,7 @@ extern "C" fn _PG_init() {
     super::server::define_strong_reads();
     socket::install();
     yielding::install();
+    effects::install();
     super::roles::watch();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
@@ -129,7 +130,8 @@ pub(super) extern "C" fn on_exit(_: c_int, _: pg::Datum) {
 
 extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
     match event {
-        pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before_commit()),
+        pg::XACT_EVENT_PRE_COMMIT => or_raise(transaction::before(End::Committed)),
+        pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before(End::Prepared)),
         pg::XACT_EVENT_COMMIT => transaction::after(End::Committed),
         pg::XACT_EVENT_PREPARE => transaction::after(End::Prepared),
         pg::XACT_EVENT_ABORT => transaction::after(End::Aborted),
@@ -151,13 +153,12 @@ unsafe extern "C" fn on_utility(
     // SAFETY: the plan has a statement, whose tag says which structure it is. The arguments are passed on as they came.
     unsafe {
         let node = (*plan).utilityStmt;
+        effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
         let utility = match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
-                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => Utility::SpendsId,
                 pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
                 _ => Utility::Other,
             },
-            pg::T_CallStmt | pg::T_DoStmt => Utility::SpendsId,
             pg::T_DiscardStmt => Utility::Discard,
             pg::T_CreatedbStmt if has_option((*node.cast::<pg::CreatedbStmt>()).options, c"oid") => {
                 Utility::CreateDatabaseWithOid
@@ -202,8 +203,9 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
 
 unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
     session::before_executing();
-    // SAFETY: the arguments are passed on as they came, and the query is then set up.
+    // SAFETY: the arguments are passed on as they came.
     unsafe {
+        effects::before_query(&*query, flags);
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
     }
 }
@@ -211,9 +213,7 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
 unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
     // SAFETY: the query and its plan are alive until the standard function has run.
     unsafe {
-        if (*query).operation != pg::CMD_SELECT || (*(*query).plannedstmt).hasModifyingCTE {
-            statement::after_write();
-        }
+        effects::after_query(&*query);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
 }

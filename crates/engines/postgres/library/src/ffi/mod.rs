@@ -2,10 +2,12 @@
 //!
 //! - `server`, `wal`, `snapshot`, `socket`, `memory`, `roles` and `process` are safe calls into the server and the C library.
 //! - `hooks`, `interposed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
+//! - `effects` goes both ways, to learn what a transaction has done.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
 
+pub mod effects;
 mod hooks;
 mod interposed;
 pub mod memory;
@@ -28,6 +30,12 @@ mod pg {
     /// The item of a list of pointers, if it has exactly one.
     pub unsafe fn only_item<T>(list: *const List) -> Option<*mut T> {
         list.as_ref().filter(|list| list.length == 1).map(|list| (*list.elements).ptr_value.cast())
+    }
+
+    /// The items of a list of pointers. An empty list is a null pointer.
+    pub unsafe fn items<T>(list: *const List) -> impl Iterator<Item = *mut T> {
+        let length = list.as_ref().map_or(0, |list| list.length as usize);
+        (0..length).map(move |at| (*(*list).elements.add(at)).ptr_value.cast())
     }
 
     /// Whether a running query sends each of its rows straight to the client.

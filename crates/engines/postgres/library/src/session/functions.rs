@@ -30,6 +30,7 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
     let id = id.ok_or_else(|| {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
+    id::before_lookup(id);
     let Answer::Outcome(outcome) = store::call(Call::Outcome { id, asker: server::ordinary_user() })? else {
         unreachable!("the store answers what it is asked")
     };

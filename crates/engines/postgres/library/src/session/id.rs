@@ -1,8 +1,9 @@
 //! The transaction ID that a client has asked for.
 //!
-//! An ID belongs to the open transaction, or else to the next one that is more than a read. When that transaction ends, the
-//! ID is spent. If it ends without a commit, and the same request goes on to commit something else, that commit is named
-//! as the ID's [sequel](TxnId::sequel). The ID then reads `unclear`, so that no client takes the request for undone.
+//! An ID belongs to the open transaction, or else to the next one that is more than a read. If that ends without a commit of
+//! changed rows, the ID is spent. But the attempt may go on: a procedure can try again, and so can a driver that hides the error.
+//! So the session keeps a spent ID until the client itself lets it go, and names any commit until then as the ID's
+//! [sequel](TxnId::sequel). The ID then reads `unclear`, and no client takes the attempt for undone.
 
 use std::cell::Cell;
 
@@ -10,31 +11,38 @@ use synod_postgres_shared::{IdNote, Lsn};
 use synod_types::TxnId;
 
 use super::own_slot;
-use crate::ffi::wal;
+use crate::ffi::{effects, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
 
 #[derive(Clone, Copy)]
 struct Held {
     id: TxnId,
-    /// Its own transaction has ended without a commit, during the request that is still running.
-    has_failed: bool,
+    /// Its own transaction has ended, and has changed nothing.
+    is_spent: bool,
     is_committing: bool,
 }
 
 thread_local! {
     static HELD: Cell<Option<Held>> = const { Cell::new(None) };
+    /// Whether the client has ended a transaction in the running request, and the ID has not been asked for since.
+    static IS_LET_GO: Cell<bool> = const { Cell::new(false) };
+    /// Whether that request has begun a write or a stored program since any such end.
+    static MAY_BE_PAYING: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The ID of the open or next transaction.
 pub fn get() -> Result<TxnId, Refusal> {
-    if let Some(Held { id, has_failed: false, .. }) = HELD.get() {
-        return Ok(id);
+    IS_LET_GO.set(false);
+    // A default, a trigger or a procedure that asks is part of the old attempt. Only the client's own query begins a new one.
+    let begins_attempt = !MAY_BE_PAYING.get() && effects::runs_query();
+    if let Some(held) = HELD.get().filter(|held| !(held.is_spent && begins_attempt)) {
+        return Ok(held.id);
     }
     let epoch = store::memory().epoch().expect("the session is on a primary");
     store::wait_chosen(own_slot().last_commit());
     let id = TxnId { epoch, number: own_slot().draw(store::memory()).ok_or_else(fenced)? };
-    HELD.set(Some(Held { id, has_failed: false, is_committing: false }));
+    HELD.set(Some(Held { id, is_spent: false, is_committing: false }));
     Ok(id)
 }
 
@@ -52,14 +60,19 @@ pub fn is_held() -> bool {
     HELD.get().is_some()
 }
 
-/// Names the commit record that the transaction is about to write.
-pub fn name_commit() -> Result<(), Refusal> {
+/// Whether a commit would be named as a sequel.
+pub fn is_spent() -> bool {
+    HELD.get().is_some_and(|held| held.is_spent)
+}
+
+/// Names the commit record that the transaction is about to write. Unless that `is_proof` of its work, the ID will read `unclear`.
+pub fn name_commit(is_proof: bool) -> Result<(), Refusal> {
     let held = HELD.get().expect("an ID is held");
     if !own_slot().begin_commit(held.id.number) {
         return Err(fenced());
     }
     HELD.set(Some(Held { is_committing: true, ..held }));
-    let id = if held.has_failed { held.id.sequel() } else { held.id };
+    let id = if is_proof && !held.is_spent { held.id } else { held.id.sequel() };
     wal::insert_noop(&IdNote { number: id.number }.encode());
     Ok(())
 }
@@ -71,7 +84,7 @@ pub fn after_commit(lsn: Lsn, is_spent: bool) {
             own_slot().finish_commit(lsn);
             HELD.set(None);
         }
-        Some(held) if is_spent => HELD.set(Some(Held { has_failed: true, ..held })),
+        Some(held) if is_spent => HELD.set(Some(Held { is_spent: true, ..held })),
         _ => {}
     }
 }
@@ -82,13 +95,32 @@ pub fn after_abort() {
         if held.is_committing {
             own_slot().cancel_commit(held.id.number);
         }
-        HELD.set(Some(Held { has_failed: true, is_committing: false, ..held }));
+        HELD.set(Some(Held { is_spent: true, is_committing: false, ..held }));
     }
+}
+
+/// A write or a stored program begins.
+pub fn note_work() {
+    MAY_BE_PAYING.set(true);
+}
+
+/// The client's own statement ends a transaction, or passes the session on.
+pub fn let_go() {
+    IS_LET_GO.set(true);
+    MAY_BE_PAYING.set(false);
 }
 
 /// The server is ready for the client's next request.
 pub fn end_request() {
-    if HELD.get().is_some_and(|held| held.has_failed) {
+    MAY_BE_PAYING.set(false);
+    if IS_LET_GO.take() && is_spent() {
+        release();
+    }
+}
+
+/// The session looks `id` up, which would close it if it still held that.
+pub fn before_lookup(id: TxnId) {
+    if HELD.get().is_some_and(|held| held.is_spent && held.id == id) {
         release();
     }
 }

@@ -6,6 +6,7 @@ pub mod statement;
 pub mod strong_reads;
 pub mod transaction;
 pub mod visibility;
+pub mod work;
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;

@@ -7,8 +7,6 @@ use crate::refusal::{Refusal, SqlState};
 /// A statement other than a query or a change of rows.
 #[derive(Clone, Copy)]
 pub enum Utility {
-    /// `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION`, `CALL` or `DO`.
-    SpendsId,
     Discard,
     CreateDatabaseWithOid,
     CommitPrepared,
@@ -20,9 +18,8 @@ pub enum Utility {
 /// Has the server `run` it, unless it is refused.
 pub fn run_utility(utility: Utility, run: impl FnOnce()) -> Result<(), Refusal> {
     match utility {
-        Utility::SpendsId => transaction::spend_id(),
         Utility::Discard => {
-            transaction::discard(run);
+            super::work::discard(run);
             return Ok(());
         }
         // The files are made before their WAL. That is safe only under a number that no later primary can use again.
@@ -41,9 +38,4 @@ pub fn run_utility(utility: Utility, run: impl FnOnce()) -> Result<(), Refusal> 
     }
     run();
     Ok(())
-}
-
-/// An `INSERT`, `UPDATE`, `DELETE` or `MERGE` has run, and may have changed no row.
-pub fn after_write() {
-    transaction::spend_id();
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use synod_postgres_shared::Lsn;
 
-use super::{id, visibility};
+use super::{id, visibility, work};
 use crate::ffi::server::{self, CommitMode};
 use crate::ffi::wal;
 use crate::refusal::{Refusal, SqlState};
@@ -13,36 +13,9 @@ use crate::{gate, store, turns};
 thread_local! {
     /// The session's own `synchronous_commit`, while a commit that will write a record is under way.
     static OWN_MODE: Cell<Option<CommitMode>> = const { Cell::new(None) };
-    /// Whether the open transaction spends the session's ID even if it changes nothing.
-    static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
-    /// Whether it has committed a prepared transaction, which writes a commit record for another.
+    /// Whether the open transaction has committed a prepared transaction, which writes a commit record for another.
     static FINISHES_PREPARED: Cell<bool> = const { Cell::new(false) };
-    /// Its count of writes after a `DISCARD`, if all of them until then were that statement's.
-    static DISCARDS: Cell<Option<u32>> = const { Cell::new(None) };
     static LAST_COMMIT: Cell<Lsn> = const { Cell::new(Lsn(0)) };
-}
-
-/// The open transaction is more than a read.
-pub fn spend_id() {
-    // A block that has failed has had its end already, so nothing would clear this before the next transaction.
-    if server::is_in_transaction() {
-        SPENDS_ID.set(true);
-    }
-}
-
-/// Runs `DISCARD`, with which a pool passes the session on. It may drop temporary tables, and the ID must not speak for that.
-pub fn discard(run: impl FnOnce()) {
-    let has_written = server::has_xid() && DISCARDS.get() != Some(server::count_writes());
-    spend_id();
-    run();
-    DISCARDS.set((!has_written && server::has_xid()).then(server::count_writes));
-}
-
-/// Whether the open transaction is the one that the client has asked an ID for. A read that only steps a sequence is not,
-/// though it commits too.
-fn is_clients_own() -> bool {
-    let writes = server::count_writes();
-    DISCARDS.get().map_or(SPENDS_ID.get() || writes > 0, |discards| writes > discards)
 }
 
 /// Where the session's last commit record ends, or 0.
@@ -51,22 +24,20 @@ pub fn last_commit() -> Lsn {
 }
 
 /// The last moment at which a commit or a `PREPARE TRANSACTION` can be refused.
-pub fn before_commit() -> Result<(), Refusal> {
+pub fn before(end: End) -> Result<(), Refusal> {
     // A session drops its temporary tables as it exits. That is not the client's transaction, and nobody hears of it.
-    if !server::has_xid() || server::is_exiting() {
+    if server::is_exiting() || !work::needs_record() {
         return Ok(());
     }
     check_may_commit()?;
-    if id::is_held() && is_clients_own() {
-        id::name_commit()?;
-    }
+    work::name(end == End::Committed)?;
     visibility::begin_commit();
     // The gate waits for the log instead, after the locks are gone.
     OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
     Ok(())
 }
 
-/// The same for `COMMIT PREPARED`. An ID speaks for the `PREPARE TRANSACTION`, and never for this.
+/// The same for `COMMIT PREPARED`.
 pub fn before_commit_prepared() -> Result<(), Refusal> {
     check_may_commit()?;
     // In a block the statement fails, and after a savepoint that would not end the transaction.
@@ -103,8 +74,7 @@ pub fn after(end: End) {
     if let Some(mode) = own_mode {
         server::replace_commit_mode(mode);
     }
-    let (spends_id, finishes_prepared) = (SPENDS_ID.take(), FINISHES_PREPARED.take());
-    DISCARDS.set(None);
+    let (spends_id, finishes_prepared) = (work::end(), FINISHES_PREPARED.take());
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
     gate::note_transaction(commit, end != End::Aborted && (server::has_xid() || finishes_prepared));
     if end == End::Aborted {

@@ -1,0 +1,184 @@
+//! Tells [`work`] what statements do, and reads the server's own counts of changed rows.
+
+use std::ffi::{CStr, c_int, c_void};
+
+use super::pg;
+use crate::session::work::{self, Deed};
+
+/// The OIDs of `pg_notify`, and of each form of `setval` and `pg_logical_emit_message`. Their names in the headers vary by version.
+const FUNCTIONS_WITH_EFFECTS: [pg::Oid; 5] = [3036, 1576, 1765, 3577, 3578];
+
+static mut NEXT_ACCESS: pg::object_access_hook_type = None;
+
+pub(super) fn install() {
+    // SAFETY: this is how an extension installs its hooks.
+    unsafe { NEXT_ACCESS = (&raw mut pg::object_access_hook).replace(Some(on_access)) }
+}
+
+/// The server tells of a function as it sets an expression up, which it does anew in each transaction.
+unsafe extern "C" fn on_access(
+    access: pg::ObjectAccessType,
+    class: pg::Oid,
+    object: pg::Oid,
+    part: c_int,
+    details: *mut c_void,
+) {
+    // SAFETY: the arguments are passed on as they came. The catalogs may be read here, and the server frees the name.
+    unsafe {
+        { NEXT_ACCESS }.inspect(|next| next(access, class, object, part, details));
+        if access != pg::OAT_FUNCTION_EXECUTE {
+            return;
+        }
+        if FUNCTIONS_WITH_EFFECTS.contains(&object) {
+            work::note(Deed::OtherEffect);
+        } else if object >= pg::FirstNormalObjectId {
+            work::note_function(|| {
+                let name = pg::get_func_name(object);
+                !name.is_null() && CStr::from_ptr(name).to_bytes().starts_with(b"synod_")
+            });
+        }
+    }
+}
+
+/// A statement other than a query or a change of rows is about to run. Can raise an error.
+pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
+    note_if_uncounted();
+    // SAFETY: the node's tag says which structure it is.
+    unsafe {
+        let acts_early = || {
+            // There the server refuses the statement.
+            if !pg::IsInTransactionBlock(is_clients_own) {
+                work::before_early_effect();
+            }
+        };
+        match (*node).type_ {
+            pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
+                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => {
+                    work::note(Deed::Ends)
+                }
+                pg::TRANS_STMT_COMMIT_PREPARED | pg::TRANS_STMT_ROLLBACK_PREPARED => acts_early(),
+                _ => {}
+            },
+            pg::T_DropdbStmt => acts_early(),
+            pg::T_DiscardStmt if is_clients_own => work::note(Deed::Ends),
+            pg::T_CallStmt | pg::T_DoStmt if is_clients_own => work::note(Deed::Writes),
+            pg::T_NotifyStmt => work::note(Deed::OtherEffect),
+            // The server would class these by the statement inside. If that is run, the executor tells of it.
+            pg::T_PrepareStmt | pg::T_ExecuteStmt | pg::T_ExplainStmt => {}
+            _ if pg::GetCommandLogLevel(node) != pg::LOGSTMT_ALL => {
+                work::note(Deed::Writes);
+                work::note(Deed::Uncounted);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The executor is about to set `query` up.
+pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
+    note_if_uncounted();
+    // SAFETY: the plan is alive, and a node's tag says which structure it is. A subplan that is not used is a null pointer.
+    unsafe {
+        let plan = &*query.plannedstmt;
+        let is_read = query.operation == pg::CMD_SELECT && !plan.hasModifyingCTE && plan.rowMarks.is_null();
+        if is_read || flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+            return;
+        }
+        work::note(Deed::Writes);
+        let speculates = |node: *mut pg::Plan| {
+            node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable)
+                && (*node.cast::<pg::ModifyTable>()).onConflictAction != pg::ONCONFLICT_NONE
+        };
+        if speculates(plan.planTree) || pg::items(plan.subplans).any(speculates) {
+            work::note(Deed::Speculates);
+        }
+    }
+}
+
+/// It has run.
+pub(super) unsafe fn after_query(query: &pg::QueryDesc) {
+    // SAFETY: the executor's state is alive, and the tables that it has written to are still open.
+    unsafe {
+        let state = &*query.estate;
+        let lists = [state.es_opened_result_relations, state.es_tuple_routing_result_relations];
+        for target in lists.into_iter().flat_map(|list| pg::items::<pg::ResultRelInfo>(list)) {
+            let method = (*(*target).ri_RelationDesc).rd_tableam;
+            if !(*target).ri_FdwRoutine.is_null()
+                || !method.is_null() && method != pg::GetHeapamTableAmRoutine()
+            {
+                work::note(Deed::OtherEffect);
+            }
+        }
+    }
+}
+
+/// A superuser can turn `track_counts` off for a part of a transaction.
+fn note_if_uncounted() {
+    // SAFETY: it is a plain setting.
+    if !unsafe { pg::pgstat_track_counts } {
+        work::note(Deed::Uncounted);
+    }
+}
+
+/// Inserts, updates, deletes and truncations, also in the catalogs. Locks do not count, nor does what a savepoint has undone.
+#[derive(Clone, Copy, Default)]
+pub struct Rows {
+    pub all: i64,
+    /// Those in tables that have had only inserts, and as many deletes.
+    pub in_pairs: i64,
+}
+
+/// What the open transaction has changed. Gives `None` after a savepoint.
+pub fn changed_rows() -> Option<Rows> {
+    note_if_uncounted();
+    // SAFETY: the server gives the counts of the innermost level, which is the first. They last as long as the transaction.
+    unsafe {
+        if pg::IsSubTransaction() {
+            return None;
+        }
+        let (mut rows, mut next) = (Rows::default(), (*pg::pgstat_get_xact_stack_level(1)).first);
+        while let Some(table) = next.as_ref() {
+            let (inserted, deleted) = (table.tuples_inserted, table.tuples_deleted);
+            let others = table.tuples_updated + i64::from(table.truncdropped);
+            rows.all += inserted + deleted + others;
+            rows.in_pairs += if inserted == deleted && others == 0 { inserted + deleted } else { 0 };
+            next = table.next;
+        }
+        Some(rows)
+    }
+}
+
+/// Makes the open transaction write a commit record. Can raise an error.
+pub fn take_xid() {
+    // SAFETY: `pg_current_xact_id()` makes the same call.
+    unsafe { pg::GetTopTransactionId() };
+}
+
+/// Commits before the client's statement has begun, which must be alone in its transaction. Can raise an error.
+pub fn commit_step() {
+    // SAFETY: `VACUUM` and procedures go from one transaction to the next with the same calls.
+    unsafe {
+        let had_snapshot = pg::ActiveSnapshotSet();
+        pg::ForgetPortalSnapshots();
+        pg::CommitTransactionCommand();
+        pg::StartTransactionCommand();
+        if had_snapshot {
+            pg::EnsurePortalSnapshotExists();
+        }
+    }
+}
+
+/// Whether the commit that is under way leaves a statement unfinished, as those of `CREATE INDEX CONCURRENTLY` do.
+/// A procedure's `COMMIT` ends a transaction that its author has made.
+pub fn is_between_steps() -> bool {
+    // SAFETY: the active portal is alive.
+    unsafe {
+        pg::ActivePortal.as_ref().is_some_and(|it| !matches!(it.commandTag, pg::CMDTAG_CALL | pg::CMDTAG_DO))
+    }
+}
+
+/// Whether the running statement is a plain query.
+pub fn runs_query() -> bool {
+    // SAFETY: as above.
+    unsafe { pg::ActivePortal.as_ref().is_some_and(|it| it.strategy == pg::PORTAL_ONE_SELECT) }
+}

@@ -1,0 +1,111 @@
+//! What the open transaction has done, and so what its ID may say about it.
+//!
+//! `committed` needs proof that it has changed rows, and that nothing of its statement is left to do. `aborted` needs proof that
+//! it has no effect. An xid proves neither: a lock on a row takes one, and a notification gets its own only as it commits.
+
+use std::cell::Cell;
+
+use super::id;
+use crate::ffi::effects::{self, Rows};
+use crate::ffi::server;
+use crate::refusal::Refusal;
+
+thread_local! {
+    /// Whether it spends the session's ID even if it changes nothing.
+    static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
+    static HAS_OTHER_EFFECT: Cell<bool> = const { Cell::new(false) };
+    static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
+    static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
+    /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
+    static DISCARDED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// What a statement is about to do, or has done.
+#[derive(Clone, Copy)]
+pub enum Deed {
+    /// It is more than a read, though it may change no row.
+    Writes,
+    /// It is the client's own `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION` or `DISCARD`.
+    Ends,
+    /// It has an effect on something other than this server's rows, as a notification has.
+    OtherEffect,
+    /// The server may not count the rows that it changes.
+    Uncounted,
+    /// It has `ON CONFLICT`. If that loses a race, the server counts an insert and a delete.
+    Speculates,
+}
+
+pub fn note(deed: Deed) {
+    let flag = match deed {
+        Deed::Writes => {
+            id::note_work();
+            &SPENDS_ID
+        }
+        Deed::Ends => {
+            id::let_go();
+            &SPENDS_ID
+        }
+        Deed::OtherEffect => &HAS_OTHER_EFFECT,
+        Deed::Uncounted => &IS_UNCOUNTED,
+        Deed::Speculates => &HAS_SPECULATED,
+    };
+    // A block that has failed has had its end already, so nothing would clear this before the next transaction.
+    flag.set(server::is_in_transaction());
+}
+
+/// A statement will call a function that is not built in. Unless that `is_synods`, it may be the retry of a payment.
+pub fn note_function(is_synods: impl FnOnce() -> bool) {
+    if id::is_spent() && !is_synods() {
+        id::note_work();
+    }
+}
+
+/// Runs `DISCARD`, with which a pool passes the session on. It may drop temporary tables, and the ID must not speak for that.
+pub fn discard(run: impl FnOnce()) {
+    let has_changed_none = effects::changed_rows().is_some_and(|rows| rows.all == DISCARDED.get());
+    run();
+    if let Some(rows) = effects::changed_rows().filter(|_| has_changed_none) {
+        DISCARDED.set(rows.all);
+    }
+}
+
+/// The statement that is about to run takes effect before its transaction commits, so any ID is made `unclear` first.
+pub fn before_early_effect() {
+    if id::is_held() {
+        note(Deed::OtherEffect);
+        effects::commit_step();
+    }
+}
+
+/// Whether the transaction, which is about to end well, writes a record of that. It is made to if an ID must tell of its effect.
+pub fn needs_record() -> bool {
+    if HAS_OTHER_EFFECT.get() && id::is_held() {
+        effects::take_xid();
+    }
+    server::has_xid()
+}
+
+/// Names the record with which the transaction is about to commit, or else to be prepared, unless it has no effect.
+pub fn name(commits: bool) -> Result<(), Refusal> {
+    if !id::is_held() {
+        return Ok(());
+    }
+    // A read that only steps a sequence commits too, and leaves the ID to the next transaction.
+    SPENDS_ID.set(SPENDS_ID.get() || server::count_writes() > 0);
+    let Rows { all, in_pairs } = effects::changed_rows().expect("its savepoints have ended");
+    let changed = all - DISCARDED.get();
+    if changed == 0 && !HAS_OTHER_EFFECT.get() && !(IS_UNCOUNTED.get() && SPENDS_ID.get()) {
+        return Ok(());
+    }
+    let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
+    id::name_commit(changed > doubtful && commits && !effects::is_between_steps())
+}
+
+/// The transaction has ended. Returns whether that spends the ID.
+pub fn end() -> bool {
+    for flag in [&HAS_OTHER_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
+        flag.set(false);
+    }
+    DISCARDED.set(0);
+    SPENDS_ID.take()
+}
