@@ -191,14 +191,15 @@ class ServiceCheck:
             )
         for w in self.acked:
             self.hold("B4 D6", w["role"] == "primary", "a replica's session committed", w)
-            if "code" in w and self.engine != "postgres":  # There an error speaks only for its own transaction.
+            if "code" in w:
                 self.hold("D21", w["code"] == 1180 or w["code"] >= 2000, "an error that denies the request's commit", w)
             if w["shape"] == "ignores errors":
                 self.hold("D2", "ignored" not in w, "COMMIT said OK after a rollback", w)
         for w in h["write"]:
             if w["shape"] == "call retries":
                 self.hold("D15", w.get("code") != 1235, "a procedure that tries again is refused", w)
-            if w.get("code") == 1180 and w["txn"] and w["shape"] != "sequence" and not w["shape"].startswith("call"):
+            names_id = self.engine != "postgres" and w["shape"] != "sequence" and not w["shape"].startswith("call")
+            if w.get("code") == 1180 and w["txn"] and names_id:
                 self.hold("D21", w["txn"] in w["text"], "1180 lacks the ID", w)
         values = collections.Counter(
             w["answers"][2][0][0] for w in h["write"] if w["shape"] == "sequence" and len(w["answers"]) > 2

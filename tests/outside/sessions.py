@@ -10,6 +10,7 @@ from psycopg.pq import DiagnosticField, ExecStatus
 
 LOST, UNKNOWN = 2013, 1105
 NUMBERS = {  # for each SQLSTATE of PostgreSQL's, the error that promises the same
+    "08007": 1180,
     "25006": 1290,
     "25P02": 1213,
     "40001": 1020,

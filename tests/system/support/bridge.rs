@@ -178,6 +178,8 @@ impl Caller {
         let error = error.0?;
         let number = match error.code().code() {
             "57P01" | "57P02" => return None,
+            "08007" if error.message().contains("57P01") => return None,
+            "08007" => 1180,
             "53100" | "53300" | "57P03" => 1040,
             "25006" => 1290,
             "55P03" => 1205,

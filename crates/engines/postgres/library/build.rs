@@ -7,7 +7,7 @@ use std::process::Command;
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
-    pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h \
+    pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
@@ -36,6 +36,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
+    disable_timeout QueryCancelPending \
     ActiveSnapshotSet ForgetPortalSnapshots EnsurePortalSnapshotExists CommitTransactionCommand StartTransactionCommand \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 

@@ -15,7 +15,8 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Statement};
 
 use crate::workload::session::{
-    BUSY, Connection, DUPLICATE_KEY, Failure, Login, NOT_PRIMARY, Pipe, Results, SESSION_CLOSED, Value,
+    BUSY, Connection, DUPLICATE_KEY, Failure, Login, NOT_PRIMARY, Pipe, Results, SESSION_CLOSED,
+    UNKNOWN_OUTCOME, Value,
 };
 
 /// The database that `synod up` makes. What the harness calls its database is a schema in there.
@@ -167,6 +168,8 @@ fn failure_of(state: &str, message: &str) -> Failure {
         "57P01" if message.contains("somebody has asked for its outcome") => SESSION_CLOSED,
         // The server is closing the connection, which says nothing of a commit.
         "57P01" | "57P02" => return closed(message),
+        "08007" if message.contains("57P01") => return closed(message),
+        "08007" => UNKNOWN_OUTCOME,
         _ => 0,
     };
     Failure::Error(number, format!("{state} {message}"))

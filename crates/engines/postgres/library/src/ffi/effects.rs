@@ -2,11 +2,14 @@
 
 use std::ffi::{CStr, c_int, c_void};
 
-use super::pg;
+use super::{pg, server, wal};
 use crate::session::work::{self, Deed};
 
 /// The OIDs of `pg_notify`, and of each form of `setval` and `pg_logical_emit_message`. Their names in the headers vary by version.
 const FUNCTIONS_WITH_EFFECTS: [pg::Oid; 5] = [3036, 1576, 1765, 3577, 3578];
+/// Those that go by how far the WAL is on disk: `pg_current_wal_lsn`, `pg_current_wal_flush_lsn`, the four that read a logical
+/// slot, and `pg_replication_slot_advance`.
+const FUNCTIONS_OF_FLUSHED_WAL: [pg::Oid; 7] = [2849, 3330, 3782, 3783, 3784, 3785, 3878];
 
 static mut NEXT_ACCESS: pg::object_access_hook_type = None;
 
@@ -31,6 +34,9 @@ unsafe extern "C" fn on_access(
         }
         if FUNCTIONS_WITH_EFFECTS.contains(&object) {
             work::note(Deed::OtherEffect);
+        } else if FUNCTIONS_OF_FLUSHED_WAL.contains(&object) && !server::is_in_recovery() {
+            // A commit is acknowledged once it is chosen, which is before this server writes it.
+            wal::flush(wal::reserved());
         } else if object >= pg::FirstNormalObjectId {
             work::note_function(|| {
                 let name = pg::get_func_name(object);
@@ -177,8 +183,14 @@ pub fn is_between_steps() -> bool {
     }
 }
 
+/// Whether a statement is running. None is when the client's own transaction commits.
+pub fn runs_statement() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { !pg::ActivePortal.is_null() }
+}
+
 /// Whether the running statement is a plain query.
 pub fn runs_query() -> bool {
-    // SAFETY: as above.
+    // SAFETY: the active portal is alive.
     unsafe { pg::ActivePortal.as_ref().is_some_and(|it| it.strategy == pg::PORTAL_ONE_SELECT) }
 }

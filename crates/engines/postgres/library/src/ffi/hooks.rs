@@ -153,6 +153,10 @@ unsafe extern "C" fn on_utility(
     // SAFETY: the plan has a statement, whose tag says which structure it is. The arguments are passed on as they came.
     unsafe {
         let node = (*plan).utilityStmt;
+        // It reads a table without the executor.
+        if (*node).type_ == pg::T_CopyStmt {
+            or_raise(session::functions::check_not_behind());
+        }
         effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
         let utility = match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
@@ -203,6 +207,7 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
 
 unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
     session::before_executing();
+    or_raise(session::functions::check_not_behind());
     // SAFETY: the arguments are passed on as they came.
     unsafe {
         effects::before_query(&*query, flags);

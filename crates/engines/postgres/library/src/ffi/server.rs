@@ -127,8 +127,13 @@ pub fn count_writes() -> u32 {
 
 /// Whether the next statement will read from a snapshot that has been taken already.
 pub fn keeps_snapshot() -> bool {
-    // SAFETY: both only read variables.
-    unsafe { pg::IsTransactionBlock() && pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
+    is_in_block() && is_above_read_committed()
+}
+
+/// Whether all statements of the open transaction share one snapshot.
+pub fn is_above_read_committed() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
 }
 
 /// Whether the open transaction has taken a snapshot that all its statements use.
@@ -206,7 +211,16 @@ pub fn has_interrupt() -> bool {
     unsafe { (&raw const pg::InterruptPending).read_volatile() != 0 }
 }
 
-/// Handles that signal. Can raise an error.
+/// Drops any cancel that waits, and the statement's time limit.
+pub fn forget_cancel() {
+    // SAFETY: the server does the same after an error. Signal handlers write the flag, so it is written as volatile.
+    unsafe {
+        pg::disable_timeout(pg::STATEMENT_TIMEOUT, false);
+        (&raw mut pg::QueryCancelPending).write_volatile(0);
+    }
+}
+
+/// Handles any signal that waits. Can raise an error.
 pub fn handle_interrupts() {
     if has_interrupt() {
         // SAFETY: callers hold no lock, and nothing with a destructor.

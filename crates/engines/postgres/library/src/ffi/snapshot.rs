@@ -4,10 +4,11 @@ use std::mem::zeroed;
 
 use super::{pg, server, sql};
 
-/// Whether it shows the commit of `xid`. It always shows 0. Can raise an error.
-pub fn shows(xid: u32) -> bool {
-    // SAFETY: the server calls a SQL function only with a snapshot.
-    unsafe { !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot()) }
+/// Tells whether it shows the commit of an xid. It always shows 0, and can raise an error. Just after a procedure's `COMMIT`,
+/// a function can be called with no snapshot.
+pub fn shows() -> Option<impl Fn(u32) -> bool> {
+    // SAFETY: there is a snapshot, and it outlasts the SQL function that asks.
+    unsafe { pg::ActiveSnapshotSet().then_some(|xid| !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot())) }
 }
 
 /// Runs a short `wait`. On a standby, replay does not wait for the session meanwhile, provided that nothing will read from its snapshot.

@@ -77,6 +77,8 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
         b'E' => visibility::end_commit(),
         _ => {}
     }
+    let corrected = if kind == b'E' { session::late_errors::corrected(body) } else { None };
+    let body = corrected.as_deref().unwrap_or(body);
     let Some(mut held) = take_held() else { return Status::OK };
     DEBT.set(DEBT.get().after_message(kind, body));
     if held.len() + body.len() > MOST_HELD_BYTES && may_wait() {

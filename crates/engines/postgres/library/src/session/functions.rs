@@ -1,5 +1,6 @@
 //! Synod's SQL functions.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use synod_postgres_shared::{Answer, Call, Door, Lsn};
@@ -9,6 +10,11 @@ use super::{DOOR, id, transaction, visibility};
 use crate::ffi::{server, snapshot, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
+
+thread_local! {
+    /// Whether the open transaction keeps a snapshot that lacks a position for which it has waited.
+    static IS_BEHIND: Cell<bool> = const { Cell::new(false) };
+}
 
 /// `synod_role()`
 pub fn role() -> Result<&'static str, Refusal> {
@@ -54,13 +60,15 @@ pub fn last_commit() -> Result<Position, Refusal> {
 /// `synod_position()`: the statement's snapshot shows no commit beyond it, and on a replica every commit up to it.
 pub fn position() -> Result<Position, Refusal> {
     let (memory, is_on_primary) = (store::memory(), is_on_primary()?);
+    let why = "there is no snapshot here; call synod_position in a query";
+    let shows = snapshot::shows().ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))?;
     let end = if is_on_primary { memory.proposed() } else { wal::replayed() };
     if is_on_primary {
         // A commit is added to the recent ones just after it has become visible.
         visibility::wait_for_commits(wal::reserved());
     }
     let why = "this snapshot is too old to have a known position; ask at the start of the transaction";
-    let extent = memory.recent_commits.extent_of(snapshot::shows, end, memory.slots().len());
+    let extent = memory.recent_commits.extent_of(shows, end, memory.slots().len());
     let extent = extent.ok_or_else(|| Refusal::error(SqlState::SNAPSHOT_TOO_OLD, why))?;
     if is_on_primary {
         store::wait_chosen(extent);
@@ -70,7 +78,7 @@ pub fn position() -> Result<Position, Refusal> {
 
 /// `synod_wait(position, ms)`: the session's next statement sees every commit up to the result.
 pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
-    is_on_primary()?;
+    let is_on_primary = is_on_primary()?;
     let (Ok(position), Ok(milliseconds)) = (u64::try_from(position), u64::try_from(milliseconds)) else {
         return Err(Refusal::error(SqlState::BAD_ARGUMENT, "synod_wait takes a position and milliseconds"));
     };
@@ -78,7 +86,15 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
         let why = "this transaction has its snapshot already; call synod_wait before BEGIN";
         return Err(Refusal::error(SqlState::NOT_SUPPORTED, why));
     }
-    let reached = position_from(Call::Reach(Position(position), Duration::from_millis(milliseconds)))?;
+    // Even with no `BEGIN`, a pipeline or a function can go on to read from this statement's snapshot.
+    let is_kept = server::is_above_read_committed();
+    // A replica's store learns late how far its server has come, and the result must not fall below what a snapshot has reported.
+    let seen = if is_kept || !is_on_primary { self::position().unwrap_or(Position(0)) } else { Position(0) };
+    if is_kept && seen >= Position(position) {
+        return Ok(seen);
+    }
+    let reached =
+        position_from(Call::Reach(Position(position), Duration::from_millis(milliseconds)))?.max(seen);
     if reached < Position(position) {
         return Err(Refusal::error(
             SqlState::TIMED_OUT,
@@ -86,7 +102,19 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
         ));
     }
     visibility::wait_for_commits(store::memory().proposed());
+    IS_BEHIND.set(is_kept);
     Ok(reached)
+}
+
+/// Fails if the statement that begins would miss a commit that [`wait`] has promised it.
+pub fn check_not_behind() -> Result<(), Refusal> {
+    let why = "this transaction took its snapshot before it waited; send synod_wait as a request of its own";
+    if IS_BEHIND.get() { Err(Refusal::error(SqlState::NOT_SUPPORTED, why)) } else { Ok(()) }
+}
+
+/// The transaction has ended, and so has its snapshot.
+pub(super) fn after_transaction() {
+    IS_BEHIND.set(false);
 }
 
 /// Fails unless this process serves a client of a member.

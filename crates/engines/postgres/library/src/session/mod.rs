@@ -2,6 +2,7 @@
 
 pub mod functions;
 mod id;
+pub mod late_errors;
 pub mod statement;
 pub mod strong_reads;
 pub mod transaction;
@@ -14,7 +15,6 @@ use std::time::Duration;
 
 use synod_postgres_shared::{Door, Lsn, Slot, probe};
 
-pub use self::id::end_request;
 use crate::ffi::{process, roles, server};
 use crate::refusal::{Refusal, SqlState};
 use crate::{gate, spinning, store, turns};
@@ -91,6 +91,12 @@ fn begin_work() {
 /// A statement is about to run. In a pipeline it may have been received before the last answer left.
 pub fn before_executing() {
     SLOT.get().inspect(|slot| slot.is_at_work.store(1, SeqCst));
+}
+
+/// The server is ready for the client's next request.
+pub fn end_request() {
+    id::end_request();
+    late_errors::end_request();
 }
 
 /// All that the session had to say has left.

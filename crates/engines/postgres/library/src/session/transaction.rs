@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use synod_postgres_shared::Lsn;
 
-use super::{id, visibility, work};
+use super::{functions, id, late_errors, visibility, work};
 use crate::ffi::server::{self, CommitMode};
 use crate::ffi::wal;
 use crate::refusal::{Refusal, SqlState};
@@ -76,7 +76,12 @@ pub fn after(end: End) {
     }
     let (spends_id, finishes_prepared) = (work::end(), FINISHES_PREPARED.take());
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
-    gate::note_transaction(commit, end != End::Aborted && (server::has_xid() || finishes_prepared));
+    functions::after_transaction();
+    let has_effects = end != End::Aborted && (server::has_xid() || finishes_prepared);
+    gate::note_transaction(commit, has_effects);
+    if has_effects && super::DOOR.get().is_some() {
+        late_errors::after_commit();
+    }
     if end == End::Aborted {
         visibility::end_commit();
         return id::after_abort();
