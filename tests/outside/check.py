@@ -466,10 +466,13 @@ class Check(ServiceCheck):
         for change in self.h["schema"]:
             if change["status"] is None:
                 return  # the cluster never said
+            truths = ["committed" if change["took"] or change["txn"] in failed else "aborted"]
+            if self.engine == "postgres" and change["sql"].startswith("DROP DATABASE"):
+                # It takes effect before its commit, so its ID is unclear from the moment that it begins.
+                truths = ["unclear"] if change["took"] else ["unclear", "aborted"]
             self.hold(
                 "B15 D22",
-                change["status"] == ("committed" if change["took"] or change["txn"] in failed else "aborted")
-                or (change["status"] in ("void", "aborted") and change in self.void),
+                change["status"] in truths or (change["status"] in ("void", "aborted") and change in self.void),
                 "a schema change's outcome is wrong",
                 change,
             )
