@@ -63,7 +63,7 @@ impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
         match fault {
             Fault::Incompatible(why) => Self::Incompatible(why),
-            Fault::Restart(why) | Fault::Refused(why) => Self::Setup(why),
+            Fault::Restart(why) | Fault::Stalled { why, .. } | Fault::Refused(why) => Self::Setup(why),
             Fault::Full(why) | Fault::Disk(why) => Self::Disk(why),
             Fault::Corrupt(_) | Fault::Diverged(_) | Fault::Mismatch { .. } => Self::Disk(fault.to_string()),
         }

@@ -7,7 +7,8 @@
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint being sent to member N; `outgoing/backup-P/` has the one for a backup to place P
 //! repairs       how often this process has found damage, and rebuilt
-//! retired/      rows that were replaced; removed once there are good ones again. `spare/` is taken back if no peer has any
+//! retired/      rows that were replaced; removed once there are good ones again. `spare/` is taken back if no peer has any,
+//!               and `damaged/` once an operator has renamed it to that
 //! divergence    where the rows last diverged, until there are good ones again
 //! comparison    how far the comparison with the other members has got, and what it has found
 //! objections    the records at which other stores have stopped, until that is settled
@@ -32,6 +33,7 @@ const VERSION: u32 = 2;
 const ENGINE: &str = "engine";
 const DIVERGED: &str = "diverged-";
 const SPARE: &str = "retired/spare";
+const DAMAGED: &str = "retired/damaged";
 const VERDICT: &str = "outvoted";
 
 /// An engine puts this file among rows that somebody else has copied, and that may lack commits below their position.
@@ -237,6 +239,28 @@ impl Folder {
         Some(self.path.join(SPARE)).filter(|spare| spare.exists())
     }
 
+    /// Retires rows that seem damaged. The first since the store last served keep a name by which an operator can vouch for them.
+    pub(crate) fn retire_as_damaged(&self) -> io::Result<()> {
+        let retired = self.retire(&self.engine())?;
+        if retired.exists() && self.damaged().is_none() {
+            rename(&retired, &self.path.join(DAMAGED))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn damaged(&self) -> Option<PathBuf> {
+        Some(self.path.join(DAMAGED)).filter(|damaged| damaged.exists())
+    }
+
+    /// Removes the retired rows that have no name, but for the oldest. The others have never served, and would fill the disk if
+    /// one rebuild after another failed.
+    pub(crate) fn remove_later_retired(&self) -> io::Result<()> {
+        let mut unnamed = self.retired()?;
+        unnamed.retain(|rows| !rows.ends_with(SPARE) && !rows.ends_with(DAMAGED));
+        unnamed.sort();
+        unnamed.iter().skip(1).try_for_each(|rows| remove(rows))
+    }
+
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
     pub fn keep_diverged_engine(&self) -> io::Result<PathBuf> {
         let kept = self.path.join(format!("{DIVERGED}{}", timestamp()));
@@ -260,7 +284,13 @@ impl Folder {
     /// Retires what remains of any transfer, and lists everything retired. Nothing will use those paths
     /// again, so they can be deleted at any time.
     pub fn leftovers(&self) -> io::Result<Vec<PathBuf>> {
-        self.retire(&self.incoming())?;
+        for named in [self.incoming(), self.path.join(SPARE), self.path.join(DAMAGED)] {
+            self.retire(&named)?;
+        }
+        self.retired()
+    }
+
+    fn retired(&self) -> io::Result<Vec<PathBuf>> {
         match fs::read_dir(self.path.join("retired")) {
             Err(error) if is_missing(&error) => Ok(Vec::new()),
             entries => entries?.map(|entry| Ok(entry?.path())).collect(),

@@ -269,3 +269,25 @@ async fn rows_that_a_cluster_is_founded_with_are_served_and_rebuilt_from_a_peer(
     writer.sign("three").await.unwrap();
     replica.wait_for_lines(&["one", "two", "three"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_stall_where_a_peers_do_not_are_replaced_unless_the_machine_lacks_something() {
+    let Cluster { replica, writer, .. } = &Cluster::founded_with(&["one"], 8000).await;
+    let (damaged, tries) = (replica.config.store.dir.join("retired/damaged"), Arc::new(Mutex::new(0)));
+    let stall = |is_shortage| {
+        let tries = tries.clone();
+        move |_: &Batch| {
+            *tries.lock() += 1;
+            Err(Fault::Stalled { why: "a test".into(), is_shortage })
+        }
+    };
+    replica.before_each_batch(stall(true));
+    writer.sign("two").await.unwrap();
+    eventually("six tries", || (*tries.lock() >= 6).then_some(())).await;
+    assert!(!damaged.exists(), "a shortage has cost the rows");
+
+    // The peer's checkpoint has the record on which these rows fail.
+    replica.before_each_batch(stall(false));
+    replica.wait_for_lines(&["one", "two"]).await;
+    eventually("the old rows to go", || (!damaged.exists()).then_some(())).await;
+}

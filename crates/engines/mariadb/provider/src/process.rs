@@ -56,7 +56,7 @@ impl Process {
             }
             Fault::Full(why) => stop_at_once(why),
             // The way back ends the process, once the clients are answered.
-            Fault::Restart(_) => {}
+            Fault::Restart(_) | Fault::Stalled { .. } => {}
             fault => exit(fault),
         }
     }

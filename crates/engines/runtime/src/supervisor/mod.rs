@@ -16,6 +16,7 @@ mod repair;
 mod report;
 mod settle;
 mod space;
+mod stalls;
 mod vitals;
 mod watchdog;
 
@@ -72,6 +73,7 @@ struct Carryover {
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
     scrubber: JoinSet<()>,
+    stalls: stalls::Stalls,
 }
 
 /// Why a cycle ended.
@@ -169,6 +171,22 @@ impl<E: Engine> Supervisor<E> {
                     carryover.forget_engine();
                     tokio::select! {
                         engine = self.restart_with_room() => self.state.replace_engine(engine?),
+                        () = self.state.stop_requested() => return Ok(()),
+                    }
+                }
+                Err(Interruption::Fault(Fault::Stalled { why, is_shortage })) => {
+                    self.state.withdraw();
+                    carryover.forget_engine();
+                    let pause = carryover.stalls.count(self.state.engine().position());
+                    if !is_shortage && self.stalls_alone(&mut carryover).await {
+                        self.repair(&mut carryover, Fault::Corrupt(why)).await?;
+                        continue;
+                    }
+                    tracing::warn!(
+                        "cannot replay the log ({why}); keeping the rows, and trying again in {pause:?}"
+                    );
+                    tokio::select! {
+                        engine = async { sleep(pause).await; self.restart_with_room().await } => self.state.replace_engine(engine?),
                         () = self.state.stop_requested() => return Ok(()),
                     }
                 }
@@ -324,6 +342,12 @@ impl<E: Engine> Supervisor<E> {
                 carryover.forget_engine();
                 let engine = self.files.take_back(engine, spare).await.map_err(Interruption::Fatal)?;
                 self.state.replace_engine(engine);
+            } else if let (Fetched::NobodyHasRows, Some(damaged)) = (fetched, self.files.folder().damaged()) {
+                tracing::warn!(
+                    "no peer has rows to send, and this member's seemed damaged; serving nothing. Restore from an archive if \
+                     there is one. To vouch for them and have them tried again, rename {} to `spare`",
+                    damaged.display()
+                );
             }
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
@@ -349,7 +373,6 @@ impl<E: Engine> Supervisor<E> {
         let engine = replacing.await.map_err(Interruption::Fatal)?;
         self.state.replace_engine(engine);
         *self.state.rebuild.lock() = None;
-        self.files.remove_retired();
         Ok(())
     }
 

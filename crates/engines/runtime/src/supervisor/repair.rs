@@ -93,6 +93,7 @@ impl EngineFiles {
             if let Some(why) = kept_because {
                 this.set_aside(Fault::Diverged(why))?;
             }
+            this.folder.remove_later_retired()?;
             this.folder.install(&checkpoint)?;
             this.folder.count_repair(|repairs| repairs.rebuilds += 1);
             let engine: E = this.open_now()?;
@@ -150,7 +151,7 @@ impl EngineFiles {
         match fault {
             Fault::Corrupt(why) => {
                 tracing::warn!("the rows are damaged ({why}); rebuilding them from the log or a peer");
-                self.folder.retire_engine()?;
+                self.folder.retire_as_damaged()?;
             }
             Fault::Diverged(why) => {
                 let kept = self.folder.keep_diverged_engine()?;
@@ -162,7 +163,9 @@ impl EngineFiles {
             }
             Fault::Full(why) | Fault::Disk(why) => return Err(Error::Disk(why)),
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
-            Fault::Mismatch { .. } | Fault::Restart(_) | Fault::Refused(_) => return Err(fault.into()),
+            Fault::Mismatch { .. } | Fault::Restart(_) | Fault::Stalled { .. } | Fault::Refused(_) => {
+                return Err(fault.into());
+            }
         }
         self.counters.damage.inc();
         self.folder.count_repair(|repairs| repairs.damage += 1);
