@@ -1,6 +1,6 @@
 """On PostgreSQL, `backup verify` calls a backup restorable whose restore never ends.
 
-Steps: run `ALTER SYSTEM SET synchronous_standby_names = '*'` on the members. Synod overrides that, so the cluster works as before.
+Steps: put `synchronous_standby_names = '*'` in the members' `postgresql.auto.conf`. Synod overrides that, so the cluster works as before.
 Take a backup, verify it, and restore it. The case `read-only` sets `default_transaction_read_only` on the replicas instead.
 Expected: what `verify` calls restorable is restored (operating/backups.md).
 Happens: the restore waits for ever, or in the second case fails. Its last step, which `verify` leaves out, obeys the member's
@@ -12,7 +12,7 @@ More cases: read-only
 
 import sys
 
-from lib import CONTROL, PORT, WORK, synod, verdict
+from lib import CONTROL, PORT, WORK, synod, verdict, write
 from postgres import Postgres
 
 place = f"{WORK}/place"
@@ -20,7 +20,8 @@ cluster = Postgres().create("--lease", "3s")
 is_read_only = "read-only" in sys.argv[3:]
 setting = "default_transaction_read_only = on" if is_read_only else "synchronous_standby_names = '*'"
 for member in () if CONTROL else cluster.replicas() if is_read_only else cluster.members:
-    cluster.sql(f"ALTER SYSTEM SET {setting}", "SELECT pg_reload_conf()", member=member, **cluster.superuser())
+    write(cluster.file(member, "postgresql.auto.conf"), setting + "\n")
+    cluster.sql("SELECT pg_reload_conf()", member=member, **cluster.superuser())
 cluster.sql("CREATE TABLE payment AS SELECT 1 AS id")
 cluster.backup(place)
 cluster.must("down")

@@ -1,7 +1,8 @@
-//! The store's own sessions stand in nobody's way, and need no particular database.
+//! Copying, renaming and dropping databases. The store's own sessions stand in nobody's way, and need no particular one.
 
-use super::support::{Frozen, Session, sql_address, start_with, wait_for_first_scrub};
-use crate::support::{Cluster, PASSWORD, wait_until};
+use super::escapes::start_planted;
+use super::support::{Frozen, Session, read_everywhere, sql_address, start_with, wait_for_first_scrub};
+use crate::support::{Cluster, PASSWORD, store, wait_until};
 
 #[tokio::test]
 async fn the_stores_sessions_give_way_to_whoever_copies_renames_or_drops_their_database() {
@@ -40,4 +41,49 @@ async fn the_stores_sessions_give_way_to_whoever_copies_renames_or_drops_their_d
 
     admin.run("ALTER DATABASE template1 RENAME TO old_template").await;
     back_up().await;
+}
+
+/// The planted primary stands for an adopted server or an earlier release, which write such records.
+#[tokio::test]
+async fn a_file_copy_in_the_wal_is_not_made_again_from_a_newer_template() {
+    let cluster = start_planted(Some("file-copy")).await;
+    let (primary, login) = (cluster.primary().await, cluster.folder.admin().unwrap().login.unwrap());
+    let ask = async |member, database: &str, sql: &str| {
+        let login = format!("user={} password={} dbname={database}", login.user, login.password);
+        Session::open_with(sql_address(&cluster, member), &login.parse().unwrap())
+            .await
+            .unwrap()
+            .run(sql)
+            .await
+    };
+    let replica = cluster.others(primary)[0];
+    for template in ["emptied", "dropped"] {
+        ask(primary, "postgres", &format!("CREATE DATABASE {template}")).await;
+        ask(primary, template, "CREATE TABLE t AS SELECT generate_series(1, 1000)").await;
+        ask(primary, template, "VACUUM").await;
+    }
+    for member in [primary, replica] {
+        ask(member, "postgres", "CHECKPOINT").await;
+        read_everywhere(&cluster, "SELECT").await;
+    }
+    for template in ["emptied", "dropped"] {
+        ask(
+            primary,
+            "postgres",
+            &format!("CREATE DATABASE of_{template} TEMPLATE {template} STRATEGY file_copy"),
+        )
+        .await;
+    }
+    ask(primary, "emptied", "TRUNCATE t").await;
+    ask(primary, "postgres", "DROP DATABASE dropped").await;
+    read_everywhere(&cluster, "SELECT").await;
+    for _ in 0..2 {
+        cluster.kill(store(replica));
+        cluster.restart(store(replica)).await;
+        read_everywhere(&cluster, "SELECT").await;
+        for copy in ["of_emptied", "of_dropped"] {
+            assert_eq!(ask(replica, copy, "SELECT count(*) FROM t").await, "1000");
+        }
+    }
+    assert!(!cluster.output(store(replica)).contains("rebuil"));
 }

@@ -60,8 +60,8 @@ struct Escapes {
     files: Vec<PathBuf>,
 }
 
-/// Starts a cluster, freezes its primary's store and log node, and leaves the server to its clients.
-async fn besiege(planted: Option<&str>) -> (Cluster, Escapes, u8) {
+/// Starts a cluster whose library has the `planted` bug, if one is named.
+pub(super) async fn start_planted(planted: Option<&str>) -> Cluster {
     let cluster = create_with(setup(), OPTIONS);
     if planted.is_some() {
         let library = planted_library();
@@ -74,6 +74,12 @@ async fn besiege(planted: Option<&str>) -> (Cluster, Escapes, u8) {
         cluster.spawn_with(process, |command| _ = command.envs(planted.map(|bug| ("SYNOD_PLANTED", bug))));
     }
     cluster.wait_until_settled().await;
+    cluster
+}
+
+/// Starts a cluster, freezes its primary's store and log node, and leaves the server to its clients.
+async fn besiege(planted: Option<&str>) -> (Cluster, Escapes, u8) {
+    let cluster = start_planted(planted).await;
     let old = cluster.primary().await;
     let connect = async || Arc::new(Session::of_admin(&cluster, sql_address(&cluster, old)).await);
     let listener = connect().await;

@@ -174,7 +174,8 @@ async fn a_new_primary_makes_an_overdue_checkpoint_at_once() {
     // This sets the hint bits. Later, they would make enough WAL to hurry the checkpoint anyway.
     session.run("SELECT count(*) FROM t").await;
     let admin = Session::of_admin(&cluster, sql_address(&cluster, successor)).await;
-    admin.run("ALTER SYSTEM SET max_wal_size = '32MB'").await;
+    let own_settings = super::support::data_directory(&cluster, successor).join("postgresql.auto.conf");
+    std::fs::write(own_settings, "max_wal_size = '32MB'\n").unwrap();
     admin.run("SELECT pg_reload_conf()").await;
     wait_until("a switchover", async || {
         cluster.synod(&format!("switchover --to {successor}")).await.code == Some(0)

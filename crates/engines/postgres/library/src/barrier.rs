@@ -1,8 +1,8 @@
 //! Keeps unchosen changes off the server's disk.
 //!
-//! No whole record that is not chosen ever reaches `pg_wal`. The server writes no page, removes no file and finishes no
-//! checkpoint before the WAL for that is on disk, so all of those wait too. A deposed primary therefore has the disk of a
-//! stock server that lost power, with WAL that is a prefix of the log.
+//! No whole record that is not chosen ever reaches `pg_wal`. The server writes no table's page, removes no file and finishes
+//! no checkpoint before the WAL for that is on disk, so all of those wait too. Its other pages do not obey that rule, and wait
+//! here. A deposed primary's disk therefore holds only what follows from a prefix of the log.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -29,6 +29,14 @@ pub fn before_wal_write(start: Lsn, end: Lsn) -> Lsn {
     }
     store::memory().barrier_passed.raise(end);
     end
+}
+
+/// The server is about to write a copy of a page that belongs to no table, such as one of `pg_xact`.
+///
+/// It flushes no WAL for an abort, for example. The next primary may give an unchosen transaction's number to another, which
+/// this member would then take for aborted. The record of such a change is inserted before the page is changed.
+pub fn before_state_write() {
+    store::wait_chosen(wal::reserved());
 }
 
 /// The server is about to create the file `path`, which is relative to its data directory.

@@ -52,6 +52,8 @@ extern "C" fn _PG_init() {
     super::server::define_strong_reads();
     socket::install();
     yielding::install();
+    super::utility::install();
+    super::redo::install();
     super::roles::watch();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
@@ -152,6 +154,7 @@ unsafe extern "C" fn on_utility(
 ) {
     // SAFETY: the plan has a statement, whose tag says which structure it is. The arguments are passed on as they came.
     unsafe {
+        let plan = super::utility::made_lasting(plan);
         let node = (*plan).utilityStmt;
         let utility = match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
@@ -250,8 +253,8 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             store::stop_for_damage(&CStr::from_ptr((*error).message).to_string_lossy());
         }
         if level == pg::PANIC || (level == pg::FATAL && is_vital) {
-            let memory = store::memory();
-            if memory.fatal_error.compare_exchange(0, (*error).sqlerrcode as u32, SeqCst, SeqCst).is_ok() {
+            let (memory, code) = (store::memory(), super::redo::code_of(&*error));
+            if memory.fatal_error.compare_exchange(0, code as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
         }

@@ -60,8 +60,29 @@ fn write_all(file: c_int, mut bytes: &[u8], mut offset: i64) -> bool {
     true
 }
 
+/// Whether `address` lies in a primary's shared memory, and neither in a buffer of the WAL nor in one of a table.
+fn is_shared_state(address: *const c_void) -> bool {
+    // SAFETY: these only read variables, which are set by the time that the WAL has buffers.
+    wal::has_buffers()
+        && unsafe {
+            pg::ShmemAddrIsValid(address)
+                && (address as usize).wrapping_sub(pg::BufferBlocks as usize)
+                    >= pg::NBuffers as usize * pg::BLCKSZ as usize
+        }
+        && !wal::is_buffer(address)
+        && !super::server::is_in_recovery()
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
+    if is_shared_state(from) {
+        // SAFETY: the arguments are the caller's. Other processes may change the page during the wait, so a copy is written.
+        unsafe {
+            let copy = std::slice::from_raw_parts(from.cast::<u8>(), length).to_vec();
+            barrier::before_state_write();
+            return next_pwrite(file, copy.as_ptr().cast(), length, offset);
+        }
+    }
     let Some(start) = wal::lsn_of_buffer(from) else {
         // SAFETY: the arguments are the caller's.
         return unsafe { next_pwrite(file, from, length, offset) };

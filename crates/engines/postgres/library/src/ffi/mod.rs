@@ -12,6 +12,7 @@ mod keyed;
 pub mod memory;
 pub mod process;
 mod reading;
+mod redo;
 pub mod roles;
 pub mod server;
 mod shrinking;
@@ -19,6 +20,7 @@ mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
+mod utility;
 pub mod wal;
 mod yielding;
 

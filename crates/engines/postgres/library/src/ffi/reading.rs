@@ -40,7 +40,7 @@ unsafe extern "C" fn pread(file: c_int, to: *mut c_void, length: usize, offset: 
             file,
             &[iovec { iov_base: to, iov_len: length }],
             offset,
-            next_pread(file, to, length, offset),
+            super::redo::or_no_commit_times(file, to, length, next_pread(file, to, length, offset)),
         )
     }
 }

@@ -226,6 +226,17 @@ pub fn handle_interrupts() {
     }
 }
 
+/// Sends the client a notice. Can raise an error.
+pub(super) fn notice(message: &CStr) {
+    // SAFETY: this is what `ereport` expands to.
+    unsafe {
+        if pg::errstart(pg::NOTICE as c_int, null()) {
+            pg::errmsg_internal(c"%s".as_ptr(), message.as_ptr());
+            pg::errfinish(c"synod".as_ptr(), 0, c"synod".as_ptr());
+        }
+    }
+}
+
 /// Gives the value, or else has the server raise the error.
 pub(super) fn or_raise<T>(result: Result<T, Refusal>) -> T {
     let Refusal { state, message, is_fatal } = match result {

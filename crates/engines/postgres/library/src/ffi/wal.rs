@@ -71,9 +71,14 @@ pub(super) fn has_buffers() -> bool {
     LAYOUT.get().is_some()
 }
 
+/// Whether `address` lies in the WAL buffers.
+pub(super) fn is_buffer(address: *const c_void) -> bool {
+    LAYOUT.get().is_some_and(|layout| layout.buffers.contains(&(address as usize)))
+}
+
 /// The LSN of the page at `address`, if that is a WAL buffer with records.
 pub(super) fn lsn_of_buffer(address: *const c_void) -> Option<Lsn> {
-    LAYOUT.get().filter(|layout| layout.buffers.contains(&(address as usize)))?;
+    is_buffer(address).then_some(())?;
     assert!((address as u64).is_multiple_of(PAGE_BYTES), "the server writes whole WAL pages");
     // SAFETY: it is the start of a page. The second word of the header is the page's own LSN.
     let lsn = unsafe { address.cast::<u64>().add(1).read() };

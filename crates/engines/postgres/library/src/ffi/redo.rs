@@ -1,0 +1,89 @@
+//! Makes replay repeatable where the server's own is not.
+//!
+//! A stock server makes a checkpoint as it stops, and so seldom replays anything twice. A member does that at every start.
+
+use std::ffi::{CStr, c_int, c_void};
+
+use synod_postgres_shared::{Lsn, PAGE_BYTES};
+
+use super::shrinking::path_of;
+use super::{pg, wal};
+use crate::refusal::SqlState;
+use crate::store;
+
+static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+
+pub(super) fn install() {
+    // SAFETY: the table has an entry for each of the server's own kinds of record, and nothing is being replayed yet.
+    unsafe {
+        let databases = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_DBASE_ID as usize);
+        NEXT_DATABASE_REDO = (*databases).rm_redo.replace(on_database_redo);
+    }
+}
+
+/// The record of `STRATEGY file_copy` says only "copy this folder", which is right only while that is no newer than the record.
+/// A member writes none, but an adopted server may, and an archive may hold one.
+unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds a decoded record. The control file's piece of shared memory is only looked up, by the name and
+    // size that the server gave it. Other processes raise its recovery point no further than to the end of this record.
+    unsafe {
+        let (end, operation) = ((*reader).EndRecPtr, u32::from((*(*reader).record).header.xl_info) & 0xf0);
+        if operation == pg::XLOG_DBASE_CREATE_FILE_COPY {
+            let control =
+                pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false)
+                    .cast::<pg::ControlFileData>();
+            if (*control).backupStartPoint != 0 {
+                store::stop_for_damage(
+                    "this base backup was taken while a database was made with STRATEGY file_copy, and may lack its rows; \
+                     use another backup",
+                );
+            }
+            if (&raw const (*control).minRecoveryPoint).read_volatile() > end {
+                // A later record has been replayed before, so the copy was made and synced then.
+                return;
+            }
+        } else if operation == pg::XLOG_DBASE_DROP {
+            // This raises the recovery point, as the server does before it changes any other file.
+            wal::flush(Lsn(end));
+        }
+        { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// Gives `read`, which is how many bytes have been read to `to`, unless replay has found no page of commit times.
+///
+/// Once `track_commit_timestamp` is on, replay notes the times of earlier commits too, for which no page was ever made. The
+/// server takes zeros if the whole file is missing. It gets them beyond the file's end as well.
+pub(super) unsafe fn or_no_commit_times(file: c_int, to: *mut c_void, length: usize, read: isize) -> isize {
+    // SAFETY: it is a plain variable, and the caller's buffer has that length.
+    unsafe {
+        if (read, length as u64) == (0, PAGE_BYTES)
+            && pg::MyBackendType == pg::B_STARTUP
+            && path_of(file).is_some_and(|path| path.starts_with("pg_commit_ts/"))
+        {
+            to.write_bytes(0, length);
+            return length as isize;
+        }
+    }
+    read
+}
+
+/// The code by which the store is to judge an error. The server calls any `errno` that it does not know an internal error.
+pub(super) unsafe fn code_of(error: &pg::ErrorData) -> c_int {
+    // SAFETY: the message's format is a C string. Unless that quotes `errno`, the saved one is left over from something else.
+    let is_from_system = !error.message_id.is_null()
+        && unsafe { CStr::from_ptr(error.message_id) }.to_bytes().windows(2).any(|it| it == b"%m");
+    match if is_from_system { error.saved_errno } else { 0 } {
+        libc::ENOSPC | libc::EDQUOT => SqlState::DISK_FULL.packed(),
+        // Only these can say something about the files.
+        0
+        | libc::EIO
+        | libc::ENOENT
+        | libc::EEXIST
+        | libc::EISDIR
+        | libc::ENOTDIR
+        | libc::EUCLEAN
+        | libc::EBADMSG => error.sqlerrcode,
+        _ => SqlState::OUT_OF_RESOURCES.packed(),
+    }
+}
