@@ -13,18 +13,20 @@ use rustix::process::Signal;
 use synod_config::Config;
 use synod_postgres_shared::{Door, Inheritance, Lsn};
 use synod_runtime::Fault;
+use synod_types::MemberId;
 use tokio::sync::SetOnce;
 
 use crate::damage::{Census, Checksums};
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
-use crate::folder::{DATA, major_version};
+use crate::folder::{DATA, forks, major_version, slots};
 use crate::offline::adoption;
 use crate::pages::Kept;
 use crate::progress::Progress;
 use crate::replica::{self, Backlog, Feed};
 use crate::server::{Lock, RunFolder, Server, tools, trial};
+use crate::wal::Timeline;
 use crate::{Error, Programs};
 
 /// How often it is saved how far `pg_wal` is durable, unless `store.flush_interval` is shorter.
@@ -40,6 +42,7 @@ const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 const READ_PAGES: (usize, Duration) = (400, Duration::from_millis(100));
 
 pub struct Instance {
+    pub member: MemberId,
     pub programs: Programs,
     pub server: Arc<Server>,
     pub sockets: Sockets,
@@ -93,6 +96,9 @@ impl Instance {
         // The standby asks for this again, unless it is so far beyond it that a checkpoint has removed the segment.
         let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
         let backlog = Backlog::new(mark, earlier.unwrap_or_default());
+        slots::drop_left_behind(&data, &saved.timelines, config.member)?;
+        control.checksums.map_or(Ok(()), |checksums| forks::blank_torn_maps(&data, checksums))?;
+        let with_unlogged = forks::databases_with_unlogged(&data)?;
 
         let run = RunFolder::create(&dir.with_extension("run"), &programs)?;
         let (tap, calls) = (run.listen(Inheritance::TAP_SOCKET)?, run.listen(Inheritance::CALL_SOCKET)?);
@@ -107,6 +113,7 @@ impl Instance {
             move |fault| drop(for_exit.set(fault)),
         )?;
         let instance = Arc::new(Self {
+            member: config.member,
             programs,
             server: Arc::new(server),
             sockets,
@@ -133,6 +140,10 @@ impl Instance {
                 thread::sleep(interval);
                 it.save_flushed()?;
             }
+        });
+        instance.spawn("unlogged", |it| {
+            it.server.name_unlogged(with_unlogged);
+            Ok(())
         });
         instance.spawn("functions", |it| {
             while let Err(error) = adoption::add_functions(it) {
@@ -231,6 +242,14 @@ impl Instance {
             *last = (heartbeat, Instant::now());
         }
         last.1.elapsed() < SILENT_AFTER && memory.flushed.get() >= memory.fork.get()
+    }
+
+    /// Saves that the log has chosen `timeline`, which this standby is about to follow. Blocks.
+    pub fn follow(&self, timeline: Timeline) -> Result<(), Fault> {
+        self.progress.save_timeline(timeline)?;
+        let left = slots::left_behind(&self.server.data, &self.progress.saved().timelines, self.member);
+        let why = || Fault::Restart("its replication slots are to be dropped".into());
+        left.map_err(Error::from)?.is_empty().then_some(()).ok_or_else(why)
     }
 
     pub fn save_flushed(&self) -> Result<(), Fault> {

@@ -9,4 +9,4 @@ mod checksum;
 pub mod scrub;
 
 pub use self::census::Census;
-pub use self::checksum::Checksums;
+pub use self::checksum::{Checksums, is_right as has_right_checksum};

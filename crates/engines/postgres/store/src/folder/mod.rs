@@ -9,11 +9,13 @@
 //! ```
 
 pub mod checkpoint;
+pub mod forks;
 pub mod founding;
 pub mod open_folder;
 pub mod pg_wal;
 pub mod saved;
 pub mod sealed;
+pub mod slots;
 pub mod stream;
 
 use std::fs;

@@ -92,7 +92,7 @@ impl PgWal {
 
     /// Where the whole records end that follow `from`, which is the start or the end of one.
     pub fn end_of_records(&self, timeline: u32, from: Lsn) -> io::Result<Lsn> {
-        let mut cutter = Cutter::new(from);
+        let mut cutter = Cutter::of_stored(from);
         while let Some(bytes) = self.read(timeline, cutter.fed(), (cutter.fed() + 1).round_up(READ_BYTES))? {
             if cutter.feed(&bytes).is_err() {
                 break;

@@ -46,7 +46,7 @@ pub async fn apply(instance: &Arc<Instance>, batch: Batch) -> Result<(), Fault> 
     let timeline = feed.backlog.lock().timeline_begun_by(&batch)?;
     if let Some(timeline) = timeline {
         let instance = instance.clone();
-        let saving = tokio::task::spawn_blocking(move || instance.progress.save_timeline(timeline));
+        let saving = tokio::task::spawn_blocking(move || instance.follow(timeline));
         saving.await.map_err(|error| Fault::Restart(error.to_string()))??;
     }
     feed.backlog.lock().push(&batch, &instance.progress)?;

@@ -10,10 +10,9 @@ use synod_runtime::Fault;
 const DISK_FULL: &str = "53100";
 const IO_ERROR: &str = "58030";
 const DAMAGED_PAGE: &str = "XX001";
-const MISSING_FILE: &str = "58P01";
 const LIMIT_TOO_LOW: &str = "22023";
-/// The class of internal errors, and of damaged tables and indexes.
-const INTERNAL: &str = "XX";
+/// The class of errors that come from a lack of memory, of descriptors or the like.
+const SHORTAGE: &str = "53";
 /// The class of errors that come from a signal.
 const INTERVENTION: &str = "57";
 
@@ -30,11 +29,10 @@ pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault 
         DAMAGED_PAGE => Fault::Corrupt(why),
         // The primary has a higher limit, which the next start takes over.
         LIMIT_TOO_LOW if is_in_redo => Fault::Restart(why),
-        // WAL cannot be passed over, so rows on which it fails can only be replaced.
-        _ if is_in_redo && (code.starts_with(INTERNAL) || code == MISSING_FILE) => Fault::Corrupt(why),
         _ if code.starts_with(INTERVENTION) => Fault::Restart(why),
+        _ if is_in_redo => Fault::Stalled { why, is_shortage: code.starts_with(SHORTAGE) },
         // Another start would meet the same setting, or the same busy port.
-        _ if is_in_redo || (!has_run && !last_error.is_empty()) => Fault::Refused(why),
+        _ if !has_run && !last_error.is_empty() => Fault::Refused(why),
         _ => Fault::Restart(why),
     }
 }

@@ -9,6 +9,7 @@ mod run_folder;
 mod session;
 pub mod tools;
 pub mod trial;
+mod unlogged;
 
 pub use self::account::Account;
 pub use self::link::Lock;

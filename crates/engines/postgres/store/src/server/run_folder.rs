@@ -24,7 +24,7 @@ const PINNED: &str = "fsync=on full_page_writes=on wal_sync_method=fdatasync res
     synchronous_standby_names= hot_standby=on primary_slot_name= restore_command= recovery_min_apply_delay=0 \
     recovery_target_timeline=latest recovery_target= recovery_target_lsn= recovery_target_name= recovery_target_time= \
     recovery_target_xid= wal_retrieve_retry_interval=20ms wal_receiver_status_interval=1 wal_receiver_timeout=0 \
-    wal_receiver_create_temp_slot=off max_standby_streaming_delay=200ms max_standby_archive_delay=200ms";
+    wal_log_hints=on wal_receiver_create_temp_slot=off max_standby_streaming_delay=200ms max_standby_archive_delay=200ms";
 
 /// What the operator may change.
 ///

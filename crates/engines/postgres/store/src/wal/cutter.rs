@@ -15,8 +15,10 @@ const HEADER_BYTES: usize = 24;
 const CHECKSUM_AT: usize = 20;
 /// Enough of a record to hold an [`IdNote`].
 const HEAD_BYTES: usize = 64;
-/// The server makes no longer record.
-const MOST_RECORD_BYTES: u64 = 1 << 30;
+/// No longer record may enter the log. PostgreSQL 15 can write one that it cannot read back, and later versions have this limit.
+const MOST_NEW_RECORD_BYTES: u64 = 1020 << 20;
+/// No longer record is in any log.
+const MOST_STORED_RECORD_BYTES: u64 = 1 << 30;
 /// A piece takes no further record once it is this long.
 const ENOUGH_BYTES: u64 = 256 << 10;
 /// A piece that is longer than this is cut into parts, at the multiples of this.
@@ -49,6 +51,7 @@ pub struct Cutter {
     /// The numbers of transactions that are about to commit, by their xids.
     numbers: HashMap<u32, u64>,
     ready: VecDeque<Piece>,
+    most_record_bytes: u64,
 }
 
 /// What the cutter needs to know of a whole record.
@@ -71,7 +74,19 @@ enum Kind {
 impl Cutter {
     /// For the stream that follows a record which ends at `start`.
     pub fn new(start: Lsn) -> Self {
-        Self { start, bytes: BytesMut::new(), fed: start, numbers: HashMap::new(), ready: VecDeque::new() }
+        Self {
+            start,
+            bytes: BytesMut::new(),
+            fed: start,
+            numbers: HashMap::new(),
+            ready: VecDeque::new(),
+            most_record_bytes: MOST_NEW_RECORD_BYTES,
+        }
+    }
+
+    /// The same for WAL that may be chosen already.
+    pub fn of_stored(start: Lsn) -> Self {
+        Self { most_record_bytes: MOST_STORED_RECORD_BYTES, ..Self::new(start) }
     }
 
     /// How far it has been fed, which may be inside a record.
@@ -142,7 +157,7 @@ impl Cutter {
         // Records are aligned to eight bytes, so a length is never split between two pages.
         let Some((first, _)) = self.fragment(at, 4)? else { return Ok(None) };
         let length = u64::from(word(first, 0));
-        if !(HEADER_BYTES as u64..=MOST_RECORD_BYTES).contains(&length) {
+        if !(HEADER_BYTES as u64..=self.most_record_bytes).contains(&length) {
             return Err("has an impossible length");
         }
         if at + length > self.fed {

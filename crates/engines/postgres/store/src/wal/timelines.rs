@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use synod_postgres_shared::Lsn;
-use synod_types::Epoch;
+use synod_types::{Epoch, MemberId};
 
 /// One timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,12 @@ impl Timelines {
         self.0.iter().copied().find(|timeline| timeline.number > number)
     }
 
+    /// Whether another member has taken over from `member` at `lsn` or later.
+    pub fn has_lost_term(&self, member: MemberId, lsn: Lsn) -> bool {
+        let is_own = |timeline: Timeline| timeline.epoch.proposer() == Some(member);
+        self.0.windows(2).any(|pair| pair[1].start >= lsn && is_own(pair[0]) && !is_own(pair[1]))
+    }
+
     /// The content of the server's history file for timeline `number`.
     pub fn history(&self, number: u32) -> String {
         let forks = self.0.windows(2).filter(|pair| pair[1].number <= number);
@@ -73,5 +79,22 @@ mod tests {
         assert!(!timelines.add(Timeline { epoch: Epoch(22), ..second }));
         assert!(!timelines.add(Timeline { number: 4, ..second }));
         assert_eq!(timelines.history(2), "1\t1/28\tepoch 11\n");
+    }
+
+    #[test]
+    fn a_term_is_lost_only_to_another_member_and_stays_lost_when_the_first_comes_back() {
+        let mut timelines = Timelines::first(Epoch::INHERITED);
+        let mut is_lost_after = |number, epoch| {
+            assert!(timelines.add(Timeline {
+                number,
+                epoch: Epoch(epoch),
+                start: Lsn(u64::from(number) * 100)
+            }));
+            [150, 250, 450, 550].map(|lsn| timelines.has_lost_term(MemberId::new(1), Lsn(lsn)))
+        };
+        assert_eq!(is_lost_after(2, 21), [false; 4]);
+        assert_eq!(is_lost_after(3, 31), [false; 4]);
+        assert_eq!(is_lost_after(4, 42), [true, true, false, false]);
+        assert_eq!(is_lost_after(5, 51), [true, true, false, false]);
     }
 }

@@ -126,3 +126,11 @@ fn no_altered_record_comes_out_and_those_before_it_do() {
         assert_eq!(cutter.whole(), good, "byte {at}");
     }
 }
+
+#[test]
+fn a_record_too_long_to_read_back_enters_no_log_but_is_not_the_end_of_stored_wal() {
+    let (start, length) = (Lsn(SEGMENT_BYTES + 800), |bytes: u32| bytes.to_ne_bytes());
+    assert!(Cutter::new(start).feed(&length(1020 << 20)).is_ok());
+    assert!(Cutter::new(start).feed(&length((1020 << 20) + 1)).is_err());
+    assert!(Cutter::of_stored(start).feed(&length(1 << 30)).is_ok());
+}
