@@ -10,6 +10,8 @@ Give `one` after the port to cut only one replica's power.
 Expected: "a power cut to all costs no commit". A stock server zeroes such a page, and goes on.
 What happens: each member calls its rows damaged, and nothing serves again. With `control` both halves reach the disk.
 
+It is played on request, since a chance sync of that page spoils its scene.
+
 More cases: one
 """
 
