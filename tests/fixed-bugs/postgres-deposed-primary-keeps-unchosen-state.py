@@ -25,7 +25,10 @@ MAY_CHANGE = {
 SHARE = "BEGIN; SELECT FROM t FOR SHARE"
 FAILING = "BEGIN INSERT INTO t VALUES (0); RAISE 'no'; EXCEPTION WHEN raise_exception THEN END"
 SHAPES = {
-    "aborts": ["BEGIN; INSERT INTO t VALUES (0); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; ROLLBACK;" * 9, "CHECKPOINT"],
+    "aborts": [
+        "BEGIN; INSERT INTO t VALUES (0); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; ROLLBACK;" * 9,
+        "CHECKPOINT",
+    ],
     "locks": [SHARE, SHARE, SHARE, "CHECKPOINT"],
     "evictions": [f"DO $$BEGIN FOR n IN 1..80000 LOOP {FAILING}; END LOOP; PERFORM pg_sleep(99); END$$"],
 }
@@ -65,4 +68,6 @@ for part in ("store", "log"):
 cluster.roles()
 cluster.sql("INSERT INTO t VALUES (11)")
 rows = cluster.strong("SELECT count(*) FROM t", old)
-verdict(changed or rows != [(11,)] or cluster.gave_up(), f"changed files: {changed}; it counts {rows}; {cluster.gave_up()}")
+verdict(
+    changed or rows != [(11,)] or cluster.gave_up(), f"changed files: {changed}; it counts {rows}; {cluster.gave_up()}"
+)

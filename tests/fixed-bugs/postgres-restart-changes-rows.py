@@ -11,7 +11,9 @@ from lib import PORT, WORK, need, succeed, verdict
 from pgkit import Pg
 
 ROWS = "SELECT generate_series(1, 500) AS id"
-FILLED = "CREATE UNLOGGED TABLE {0} (id serial PRIMARY KEY, body text); INSERT INTO {0} (body) VALUES (repeat('x', 99999))"
+FILLED = (
+    "CREATE UNLOGGED TABLE {0} (id serial PRIMARY KEY, body text); INSERT INTO {0} (body) VALUES (repeat('x', 99999))"
+)
 STATEMENTS = [
     FILLED.format("plain"),
     f"CREATE UNLOGGED TABLE created_as AS {ROWS}",

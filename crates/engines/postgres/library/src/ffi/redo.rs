@@ -11,13 +11,32 @@ use super::{pg, wal};
 use crate::refusal::SqlState;
 use crate::store;
 
+static mut NEXT_CONTROL_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 
 pub(super) fn install() {
     // SAFETY: the table has an entry for each of the server's own kinds of record, and nothing is being replayed yet.
     unsafe {
-        let databases = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_DBASE_ID as usize);
-        NEXT_DATABASE_REDO = (*databases).rm_redo.replace(on_database_redo);
+        let kinds = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>();
+        NEXT_CONTROL_REDO = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_redo.replace(on_control_redo);
+        NEXT_DATABASE_REDO = (*kinds.add(pg::RM_DBASE_ID as usize)).rm_redo.replace(on_database_redo);
+    }
+}
+
+/// Where the record that is being replayed ends, and what it does.
+unsafe fn record_of(reader: *mut pg::XLogReaderState) -> (Lsn, u32) {
+    // SAFETY: the caller's reader holds a decoded record.
+    unsafe { (Lsn((*reader).EndRecPtr), u32::from((*(*reader).record).header.xl_info) & 0xf0) }
+}
+
+/// Raises the recovery point into each new timeline. A restore's last server is no standby, and follows no later one than that.
+unsafe extern "C" fn on_control_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds a decoded record, and is passed on as it came.
+    unsafe {
+        { NEXT_CONTROL_REDO }.inspect(|next| next(reader));
+        if let (end, pg::XLOG_END_OF_RECOVERY) = record_of(reader) {
+            wal::flush(end);
+        }
     }
 }
 
@@ -27,7 +46,7 @@ unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
     // SAFETY: the reader holds a decoded record. The control file's piece of shared memory is only looked up, by the name and
     // size that the server gave it. Other processes raise its recovery point no further than to the end of this record.
     unsafe {
-        let (end, operation) = ((*reader).EndRecPtr, u32::from((*(*reader).record).header.xl_info) & 0xf0);
+        let (end, operation) = record_of(reader);
         if operation == pg::XLOG_DBASE_CREATE_FILE_COPY {
             let control =
                 pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false)
@@ -38,13 +57,13 @@ unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
                      use another backup",
                 );
             }
-            if (&raw const (*control).minRecoveryPoint).read_volatile() > end {
+            if (&raw const (*control).minRecoveryPoint).read_volatile() > end.0 {
                 // A later record has been replayed before, so the copy was made and synced then.
                 return;
             }
         } else if operation == pg::XLOG_DBASE_DROP {
             // This raises the recovery point, as the server does before it changes any other file.
-            wal::flush(Lsn(end));
+            wal::flush(end);
         }
         { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
     }
