@@ -13,7 +13,7 @@
 **The fix.**
 
 - A failure of replay is a stall: the store keeps its rows, and tries again after a pause that grows to 5 s. Each try reads the options file anew.
-  The rows are blamed only for a damaged page, or at the fourth failure at a position that a serving peer has reached. A shortage never counts, and `errno` says what is one.
+  The rows are blamed only for a damaged page, or from the fourth failure at one position on, if a serving peer has applied all that is chosen. A shortage never counts, and `errno` says what is one.
 - Replay gets zeros beyond the end of a file of commit times, as it does if the file is missing. Pinning the setting would not have helped a cluster that was stuck already.
 - Rows that seem damaged go to `retired/damaged`, on every engine, and stay until others serve. Before, they were erased once a peer's had arrived, though those had replayed nothing yet.
   If no peer has any, the store says how to vouch for them. Of the copies that fail after them only two are kept, or they would fill the disk.

@@ -34,12 +34,15 @@ impl Stalls {
 }
 
 impl<E: Engine> Supervisor<E> {
-    /// Whether the rows keep failing at a position that a serving peer has reached.
+    /// Whether the rows keep failing, while a serving peer has applied all that is chosen.
     pub(super) async fn stalls_alone(&self, carryover: &mut Carryover) -> bool {
         let Stalls { position, count } = carryover.stalls;
         if count < TRIES_BEFORE_BLAME {
             return false;
         }
+        // The record on which they fail can lie anywhere up to there.
+        let Ok(Ok(log)) = timeout(self.config.lease, self.log.status()).await else { return false };
+        let position = position.max(log.chosen);
         for (id, addresses) in self.peers(carryover) {
             let status =
                 timeout(self.config.lease, admin::status(&self.credentials, &addresses.store, id)).await;

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use synod_postgres_shared::Door;
+
 use super::Server;
 
 const TRY_EVERY: Duration = Duration::from_secs(1);
@@ -12,7 +14,7 @@ impl Server {
     /// Logs the names of those in these `databases`, once the server admits sessions. Blocks.
     pub fn name_unlogged(&self, databases: BTreeSet<u32>) {
         for database in databases {
-            while self.any_session().is_err() {
+            while self.memory().door() == Door::Closed || self.any_session().is_err() {
                 if self.memory().is_over() {
                     return;
                 }
