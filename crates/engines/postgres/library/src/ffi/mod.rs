@@ -15,6 +15,7 @@ pub mod memory;
 mod own_session;
 pub mod process;
 mod reading;
+mod redo;
 pub mod roles;
 pub mod server;
 mod shrinking;
@@ -23,6 +24,7 @@ pub mod snapshot;
 pub mod socket;
 mod sql;
 mod sums;
+mod utility;
 pub mod wal;
 mod yielding;
 
