@@ -33,7 +33,7 @@ A peer that is down is waited for, unless a force has given it up. Setting the c
   The pulse and the list also name the origin that they were written for, and count for no other.
 - **Sizes in that list** add nothing, since no restore changes a size without the time. They would only have made a truncated file a copy instead of damage.
 
-**Tests.** `mariadb::server::copied_files`, and `origin::tests` in the server's crate for the usual tools. By hand, one member went back and forth between 0f3f3aec and this build seven times under writes, with stops and kills, and was never taken for a copy.
+**Tests.** `mariadb::server::copied_files`, and `origin::tests` in the runtime for the usual tools. By hand, one member went back and forth between 0f3f3aec and this build seven times under writes, with stops and kills, and was never taken for a copy.
 
 **Cost.** One small write, sync and rename a second on each member, and a sync of each file at a stop; neither was measured. A harmless copy costs a rebuild, and a wait for every peer if none that is up has rows.
 A file that is edited by hand while its store is stopped, or a `mariadbd` that is run on it by hand, makes the rows a torn copy. Removing `synod-origin*` and `ibtmp1` before the start avoids all that.

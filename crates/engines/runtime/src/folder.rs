@@ -346,7 +346,7 @@ fn checksummed(value: &impl serde::Serialize) -> Vec<u8> {
     [&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat()
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let mut file = fs::File::create(&draft)?;
     file.write_all(bytes)?;

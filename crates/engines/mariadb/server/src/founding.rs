@@ -24,7 +24,7 @@ pub struct Founding(pub Stamp);
 impl Founding {
     /// Makes the data directory `dir`, which is not in use, the rows that a cluster is founded with at `tip`.
     pub fn begin(dir: &Path, tip: Tip) -> Result<(), Error> {
-        origin::forget(dir).map_err(at(dir))?;
+        origin::SIGNS.forget(dir).map_err(at(dir))?;
         Marker::remove(dir).and_then(|()| Self(Stamp::of(tip)).write(dir)).map_err(at(dir))
     }
 

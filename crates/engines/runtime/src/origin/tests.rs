@@ -7,6 +7,13 @@ use tempfile::TempDir;
 
 use super::*;
 
+const SIGNS: Signs = Signs {
+    note: "synod-origin",
+    anchors: &["ibdata1"],
+    scratch: "ibtmp1",
+    is_timed: |name| !name.starts_with("synod-"),
+};
+
 /// A folder with a `store` in it.
 struct Machine(TempDir);
 
@@ -19,8 +26,8 @@ impl Machine {
         machine
     }
 
-    fn store(&self) -> std::path::PathBuf {
-        self.0.path().join("store")
+    fn rows(&self) -> std::path::PathBuf {
+        self.0.path().join("store/engine")
     }
 
     fn run(&self, script: &str) {
@@ -30,16 +37,16 @@ impl Machine {
     }
 
     fn beat(&self) {
-        note(&self.store().join(ROWS)).unwrap();
+        SIGNS.note_start(&self.rows()).unwrap();
     }
 
     fn stop(&self) {
         self.run("rm store/engine/ibtmp1");
-        note_stop(&self.store()).unwrap();
+        SIGNS.note_stop(&self.rows()).unwrap();
     }
 
     fn verdict(&self) -> Option<Copy> {
-        judge(&self.store()).unwrap()
+        SIGNS.judge(&self.rows()).unwrap()
     }
 }
 
@@ -114,13 +121,13 @@ fn a_clock_that_is_set_back_before_a_crash_makes_no_copy() {
 fn a_store_that_a_release_without_these_notes_has_run_in_between_is_no_copy() {
     for is_moved in [false, true] {
         let machine = Machine::with_a_running_store();
-        let dir = machine.store().join(ROWS);
+        let dir = machine.rows();
         machine.stop();
         if is_moved {
             machine.run("mv store old; cp -a old store");
         }
         machine.run("rm -r store/tmp; mkdir store/tmp; echo payment > store/engine/d/t.ibd");
-        replace_file(&dir, FILE, &origin(&dir).unwrap()).unwrap();
+        replace(&dir.join(SIGNS.note), SIGNS.origin(&dir).unwrap().as_bytes()).unwrap();
         assert_eq!(machine.verdict(), None);
     }
 }

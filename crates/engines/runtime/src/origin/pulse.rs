@@ -1,36 +1,36 @@
-//! A note that a running server replaces every second, and whose text says which file it is.
+//! A note that is replaced every second while a server runs, and whose text says which file it is.
 //!
 //! A backup has the text of an earlier moment. However it is restored, that text lands in another file than it names. No
 //! clock is compared, and a change of owner, a hard link or a move within the file system leaves the note true.
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 
-use super::{identity, noted, read_if_present, remove_if_present};
+use super::{identity, read_if_present, remove_if_present};
 
 const FILE: &str = "synod-origin-pulse";
-const PERIOD: Duration = Duration::from_secs(1);
+/// How often a [`Pulse`] is to beat.
+pub const PULSE_EVERY: Duration = Duration::from_secs(1);
 
-/// Renews the note for as long as this process lives, which is a server in its data directory. That stays its working
-/// directory if the runtime sets the rows aside, so the note never lands among those that replace them.
-pub fn start_pulse() -> io::Result<()> {
-    let dir = Path::new(".");
-    let Some(origin) = noted(dir)? else { return Ok(()) };
-    let beat = move || {
-        loop {
-            std::thread::sleep(PERIOD);
-            // A failure leaves the last note, which is still true. The server has its own answers to a failing disk.
-            let _ = renew(dir, &origin);
-        }
-    };
-    std::thread::Builder::new().name("synod-pulse".into()).spawn(beat).map(drop)
+/// The note of rows that are in use.
+pub struct Pulse {
+    /// Their folder.
+    pub dir: PathBuf,
+    pub(super) origin: String,
 }
 
-/// This goes straight to the kernel, since in the server a failed `rename` of the C library can end the process. The folder
+impl Pulse {
+    /// Renews the note. A failure leaves the last, which is still true. The server has its own answers to a failing disk.
+    pub fn beat(&self) {
+        let _ = renew(&self.dir, &self.origin);
+    }
+}
+
+/// This goes straight to the kernel, since in MariaDB a failed `rename` of the C library can end the process. The folder
 /// is not synced: a power cut may bring back an earlier note, but only in its own file.
 pub(super) fn renew(dir: &Path, origin: &str) -> io::Result<()> {
     let (path, draft) = (dir.join(FILE), dir.join(FILE).with_extension("draft"));

@@ -1,0 +1,46 @@
+//! The signs by which the runtime tells a data directory from [a copy of its files](synod_runtime::origin).
+
+use std::io;
+use std::path::Path;
+
+use synod_runtime::origin::{PULSE_EVERY, Signs};
+
+use crate::Error;
+use crate::error::at;
+
+/// The data directory, within the store's folder.
+const ROWS: &str = "engine";
+
+pub(crate) const SIGNS: Signs = Signs {
+    note: "synod-origin",
+    // The operator's options may give the first another name.
+    anchors: &["ibdata1", "aria_log_control"],
+    scratch: "ibtmp1",
+    // Synod's own notes have their own checks, and the list of pages to cache is only a hint.
+    is_timed: |name| !name.starts_with("synod-") && name != "ib_buffer_pool",
+};
+
+/// Refuses the rows in the folder of a `store` if they are a copy.
+pub fn check_origin(store: &Path) -> Result<(), Error> {
+    let dir = store.join(ROWS);
+    let objection = SIGNS.objection_to_adopting(&dir).map_err(at(&dir))?;
+    objection.map_or(Ok(()), |why| Err(Error::CannotAdopt { backup: store.into(), why }))
+}
+
+/// Lists the files in the folder of a `store` whose server is exiting, unless InnoDB has not shut down in good order.
+pub fn note_stop(store: &Path) -> io::Result<()> {
+    SIGNS.note_stop(&store.join(ROWS))
+}
+
+/// Renews the pulse for as long as this process lives, which is a server in its data directory. That stays its working
+/// directory if the runtime sets the rows aside, so the note never lands among those that replace them.
+pub fn start_pulse() -> io::Result<()> {
+    let Some(pulse) = SIGNS.pulse(Path::new("."))? else { return Ok(()) };
+    let beat = move || {
+        loop {
+            std::thread::sleep(PULSE_EVERY);
+            pulse.beat();
+        }
+    };
+    std::thread::Builder::new().name("synod-pulse".into()).spawn(beat).map(drop)
+}
