@@ -29,3 +29,5 @@ The test is in `postgres::damage`. It also reads the holes of a hash index, whic
 
 **A second reading** looked for a false alarm, and found none. For four minutes, sessions truncated tables by vacuum and in place, filled hash indexes and unlogged tables, extended one table in parallel, and copied databases in both ways.
 Each member read all its files past the buffers meanwhile, and made a checkpoint about every second. All stores were killed at once eight times, and a single one four times. The reuse of a file's number was only reasoned about.
+
+The [notes of pages](../postgres-page-notes.md) have since replaced the census's lengths, bits and hashes.

@@ -11,3 +11,6 @@ Rebuilding the member would close that gap too, but one failing disk array could
 The test, in `postgres::damage`, puts a pipe among the files, since a pipe cannot be synced. Without the fix the member ran on.
 
 **A second reading** found that a file which could not be opened counted as a failed sync. So a store that was short of descriptors for a moment would have exited. That is a warning again, and its test uses a link that the store does not follow.
+
+**The gap is closed.** With the [notes of pages](../postgres-page-notes.md), the store syncs none of a running server's files, so only the server can hear of a lost write. Both tests gave way to
+`the_census_of_a_running_server_neither_opens_nor_syncs_its_files`, which has the same pipe and the same link.

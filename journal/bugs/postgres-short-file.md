@@ -21,3 +21,5 @@ The first draft took that to mean that nothing runs, but a prepared transaction 
 still be restored from the WAL. Blank pages have [an entry of their own](postgres-blank-page.md).
 
 The tests are in `postgres::damage`.
+
+The [notes of pages](../postgres-page-notes.md) have since replaced the census's lengths, bits and hashes.

@@ -11,6 +11,12 @@ def data_directory(cluster, member):
 
 
 def checkpoint_everywhere(cluster):
+    """A restart point everywhere, and a moment in which the stores take that in."""
+    restart_point_everywhere(cluster)
+    time.sleep(2)
+
+
+def restart_point_everywhere(cluster):
     """What the servers do by themselves every five minutes."""
     tools = cluster.superuser()
     [(redo,)] = cluster.sql("CHECKPOINT", "SELECT redo_lsn::text FROM pg_control_checkpoint()", **tools)
@@ -20,7 +26,6 @@ def checkpoint_everywhere(cluster):
         wait_for(
             "a restart point", lambda member=member: cluster.sql("CHECKPOINT", has_passed, member=member, **tools)[0][0]
         )
-    time.sleep(2)
 
 
 def strong_read(cluster, member, sql, seconds=60):

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use synod_postgres_shared::written;
+use synod_postgres_shared::page_notes::Notes;
 
 use super::payments::Payments;
 use super::support::{
@@ -64,9 +64,9 @@ fn cut_short(file: &Path) {
 }
 
 async fn wait_until_counted(cluster: &Cluster, member: u8, file: &str) {
-    let census = data_directory(cluster, member).with_file_name("synod-census");
+    let data = data_directory(cluster, member);
     wait_until("the census", async || {
-        String::from_utf8_lossy(&std::fs::read(&census).unwrap_or_default()).contains(file)
+        Notes::open(&data, file).unwrap().is_some_and(|notes| notes.is_counted().unwrap())
     })
     .await;
 }
@@ -116,12 +116,6 @@ async fn a_page_that_the_disk_has_blanked_is_never_served_and_one_that_the_serve
     let holes = Session::of_admin(&cluster, cluster.ports.router()).await.run(sparse).await;
     let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
     let data = data_directory(&cluster, member);
-    for file in [&file, &holes] {
-        wait_until("the pages to be counted", async || {
-            written::of(&data, file).is_ok_and(|pages| pages.contains(3))
-        })
-        .await;
-    }
     assert!(std::fs::read(data.join(holes)).unwrap().chunks(8192).any(|page| page == [0; 8192]));
     Session::of_admin(&cluster, sql_address(&cluster, member))
         .await
@@ -139,39 +133,50 @@ async fn a_page_that_the_disk_has_blanked_is_never_served_and_one_that_the_serve
     assert_eq!(read_everywhere(&cluster, ROWS).await, [ALL_ROWS]);
 }
 
-/// The kernel reports a lost write to only the first who syncs that file. The server's next checkpoint would then succeed.
+/// The kernel reports a lost write to only the first who syncs that file. If that were the store, the server's next checkpoint would succeed.
 #[tokio::test]
-async fn a_sync_that_fails_for_the_census_stops_the_server() {
-    let cluster = start().await;
-    let (primary, member) = (cluster.primary().await, cluster.others(cluster.primary().await)[0]);
-    // A pipe cannot be synced, and the server never looks at this one.
-    let pipe = data_directory(&cluster, member).join("global/99999");
-    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
-    let _ends = File::options().read(true).write(true).open(pipe).unwrap();
-    let admin = Session::of_admin(&cluster, sql_address(&cluster, primary)).await;
-    let login = cluster.folder.admin().unwrap().login.unwrap();
-    wait_until("the member to stop", async || {
-        admin.run("CHECKPOINT").await;
-        match Session::open_as(sql_address(&cluster, member), &login.user, &login.password).await {
-            Ok(session) => session.try_run("CHECKPOINT").await.is_err(),
-            Err(_) => true,
-        }
-    })
-    .await;
-    cluster.wait_for_output(store(member), "could not be synced").await;
-}
-
-/// That loses no write. It happens to a store that is short of descriptors.
-#[tokio::test]
-async fn a_file_that_the_census_cannot_open_stops_nothing() {
+async fn the_census_of_a_running_server_neither_opens_nor_syncs_its_files() {
     let cluster = start_with(setup().set(LONG_LEASE), "").await;
     let primary = cluster.primary().await;
-    // The store follows no link, and the server never looks at this one.
-    std::os::unix::fs::symlink("nowhere", data_directory(&cluster, primary).join("global/99999")).unwrap();
+    let data = data_directory(&cluster, primary);
+    // A pipe cannot be synced, and the store follows no link. The server never looks at either.
+    run("mkfifo", &[data.join("global/99998").to_str().unwrap()]).await.ok();
+    let _ends = File::options().read(true).write(true).open(data.join("global/99998")).unwrap();
+    std::os::unix::fs::symlink("nowhere", data.join("global/99999")).unwrap();
     let admin = Session::of_admin(&cluster, sql_address(&cluster, primary)).await;
     admin.run("CHECKPOINT").await;
-    cluster.wait_for_output(store(primary), "cannot count PostgreSQL's files").await;
+    for file in ["global/99998", "global/99999"] {
+        wait_until_counted(&cluster, primary, file).await;
+    }
     admin.run("CHECKPOINT").await;
+}
+
+/// Such a release shrinks files and leaves their notes. It is known by a file that it makes at each start.
+#[tokio::test]
+async fn notes_are_made_anew_after_a_release_that_does_not_keep_them() {
+    let cluster = start().await;
+    let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let data = data_directory(&cluster, member);
+    let outdated = std::fs::read(Notes::place(&data, &file)).unwrap();
+    let session = Session::on_primary(&cluster).await;
+    session.run("DELETE FROM t WHERE id > 1000").await;
+    wait_until("a vacuum to cut the file", async || {
+        session.run("VACUUM FREEZE t").await;
+        session.run("SELECT pg_relation_size('t') < 10 * 8192").await == "t"
+    })
+    .await;
+    checkpoint_everywhere(&cluster).await;
+    cluster.stop(store(member)).await;
+    std::fs::write(Notes::place(&data, &file), outdated).unwrap();
+    std::fs::write(data.join("synod_written"), "").unwrap();
+    cluster.restart(store(member)).await;
+    assert_eq!(read_everywhere(&cluster, ROWS).await, ["1000|500500"]);
+    assert!(!cluster.output(store(member)).contains("rebuil"), "{}", cluster.output(store(member)));
+
+    cluster.stop(store(member)).await;
+    cut_short(&data.join(file));
+    cluster.restart(store(member)).await;
+    cluster.wait_for_output(store(member), "has 8192 of its").await;
 }
 
 #[tokio::test]
@@ -226,10 +231,6 @@ async fn the_scrub_finds_a_damaged_header_and_a_blanked_page_and_makes_no_checkp
         [(&[0x7f; 8][..], "failed for page 0 of `base/4/1255`"), (&[0; 8192], "has become blank")]
     {
         checkpoint_everywhere(&cluster).await;
-        wait_until("the page to be counted", async || {
-            written::of(&data, "base/4/1255").is_ok_and(|pages| pages.contains(0))
-        })
-        .await;
         overwrite(&data.join("base/4/1255"), 0, harm);
         cluster.wait_for_output(store(member), words).await;
         cluster.wait_until_settled().await;
@@ -248,6 +249,7 @@ async fn the_scrub_finds_a_damaged_header_and_a_blanked_page_and_makes_no_checkp
 async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_whose_disk_has_lost_a_write() {
     let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;
     let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
+    let notes = Notes::place(&data_directory(&cluster, member), &file);
     let file = data_directory(&cluster, member).join(file);
     let before = std::fs::read(&file).unwrap();
     // The page is full, so the row moves to another.
@@ -261,6 +263,8 @@ async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_wh
 
     cluster.stop(store(member)).await;
     overwrite(&file, 3 * 8192, &before[3 * 8192..4 * 8192]);
+    // Otherwise the member would find the page before the comparison does.
+    std::fs::remove_file(notes).unwrap();
     cluster.edit(member, |config| config.store.compare_interval = Duration::from_secs(3600));
     cluster.restart(store(member)).await;
     cluster.wait_until_settled().await;
@@ -276,9 +280,8 @@ async fn the_comparison_passes_over_payments_in_flight_and_outvotes_a_primary_wh
     assert_eq!(Session::on(&cluster, member).await.run(ROWS).await, ALL_ROWS);
 }
 
-/// A known issue: an old version of a page has a valid checksum.
+/// An old version of a page has a valid checksum.
 #[tokio::test]
-#[should_panic(expected = "the old page is served")]
 async fn a_page_whose_last_write_the_disk_has_lost_is_never_served() {
     let cluster = start_with(setup().expecting_differences().set("store.compare_interval=0s"), "").await;
     let (file, member) = (table_at_rest(&cluster).await, cluster.others(cluster.primary().await)[0]);
@@ -294,4 +297,7 @@ async fn a_page_whose_last_write_the_disk_has_lost_is_never_served() {
     cluster.restart(store(member)).await;
     let answer = Session::on(&cluster, member).await.try_run("SELECT min(id) FROM t").await;
     assert_ne!(answer, Ok(vec!["1".into()]), "the old page is served");
+    cluster.wait_for_output(store(member), "is older than it was written").await;
+    cluster.wait_for_output(store(member), "rebuilt from a checkpoint").await;
+    assert_eq!(read_everywhere(&cluster, "SELECT min(id) FROM t").await, ["2"]);
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/skey.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
-    postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
+    postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h commands/dbcommands_xlog.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h optimizer/optimizer.h storage/sinval.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
@@ -17,7 +17,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     process_shared_preload_libraries_in_progress IsPostmasterEnvironment IsUnderPostmaster MyBackendType \
     CritSectionCount proc_exit_inprogress InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
     ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit \
-    BLCKSZ BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
+    BLCKSZ BM_PERMANENT XLOG_DBASE_DROP XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \
     XLogSetAsyncXactLSN XLogBeginInsert XLogRegisterData XLogInsert RmgrIds XLOG_NOOP \

@@ -6,7 +6,7 @@
 //! - `gate` holds a session's messages until all that they could reveal is chosen.
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
 //! - `turns` lets only a few writers run at once. `spinning` and `huge_pages` are also there only for speed.
-//! - `blanks` stops a server whose disk has blanked a page.
+//! - `pages` stops a server whose disk has lost a write, a page or the end of a file.
 //! - `pulse` shows the store that the server is not frozen, and kills a postmaster that hangs.
 //! - `store` is the link to the store process, with the waits that all of these use.
 //! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
@@ -19,11 +19,11 @@
 #![deny(unsafe_code)]
 
 mod barrier;
-mod blanks;
 #[allow(unsafe_code)]
 mod ffi;
 mod gate;
 mod huge_pages;
+mod pages;
 mod planted;
 mod pulse;
 mod refusal;

@@ -24,6 +24,14 @@ impl SqlState {
     pub const SNAPSHOT_TOO_OLD: Self = Self(b"72000");
     pub const DATA_CORRUPTED: Self = Self(b"XX001");
 
+    /// That of a failed write or sync.
+    pub fn of_disk(error: &std::io::Error) -> Self {
+        match error.raw_os_error() {
+            Some(libc::ENOSPC | libc::EDQUOT) => Self::DISK_FULL,
+            _ => Self(b"58030"),
+        }
+    }
+
     /// As the server stores it.
     pub fn packed(self) -> i32 {
         self.0.iter().rev().fold(0, |code, character| code << 6 | i32::from(character - b'0'))

@@ -117,8 +117,16 @@ pub fn vanish_if_over() {
 
 /// Exits without a word to the client, which can try another member. The store has this one rebuilt.
 pub fn stop_for_damage(why: &str) -> ! {
-    let _ =
-        memory().fatal_error.compare_exchange(0, SqlState::DATA_CORRUPTED.packed() as u32, SeqCst, SeqCst);
+    stop(SqlState::DATA_CORRUPTED, why)
+}
+
+/// The same after a sync has failed. The next start replays what may be lost.
+pub fn stop_for_disk(error: &io::Error) -> ! {
+    stop(SqlState::of_disk(error), &format!("one of the server's files could not be synced: {error}"))
+}
+
+fn stop(state: SqlState, why: &str) -> ! {
+    let _ = memory().fatal_error.compare_exchange(0, state.packed() as u32, SeqCst, SeqCst);
     eprintln!("FATAL:  {why}");
     process::vanish()
 }

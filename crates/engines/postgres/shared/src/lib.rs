@@ -6,8 +6,9 @@
 //! - [`Inheritance`] tells the library where to find both.
 //! - A router finds the primary with the [`probe`].
 //! - An [`IdNote`] is the one record that the library adds to the WAL.
+//! - The [`page_notes`] say what this member last wrote to each page.
 //!
-//! Only the note is stored. For the rest, the library refuses a store of another [`PROTOCOL`].
+//! Only the notes are stored. For the rest, the library refuses a store of another [`PROTOCOL`].
 
 #![deny(unsafe_code)]
 
@@ -21,13 +22,12 @@ mod lsn_bells;
 mod mapping;
 mod memory;
 mod note;
+pub mod page_notes;
 pub mod probe;
 mod recent_commits;
-pub mod shrunk;
 mod slot;
 mod slot_set;
 mod turns;
-pub mod written;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};

@@ -16,9 +16,6 @@ pub enum Error {
     /// The files or the log are in a format that this build does not know.
     #[error("{0}")]
     TooNew(String),
-    /// The kernel tells only one caller that it has lost a write. The server would go on to make a checkpoint without it.
-    #[error("one of the server's files could not be synced: {0}")]
-    Unsynced(io::Error),
     /// A file could not be read or written.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -42,7 +39,7 @@ impl From<Error> for Fault {
             Error::Refused(why) => Self::Refused(why),
             Error::Damaged(why) => Self::Corrupt(why),
             Error::TooNew(why) => Self::Incompatible(why),
-            Error::Io(ref cause) | Error::Unsynced(ref cause) => match cause.kind() {
+            Error::Io(ref cause) => match cause.kind() {
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full(error.to_string()),
                 _ => Self::Disk(error.to_string()),
             },

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
-use rustix::process::Signal;
 use synod_config::Config;
 use synod_postgres_shared::{Door, Inheritance, Lsn};
 use synod_runtime::Fault;
+use synod_runtime::origin::{PULSE_EVERY, Pulse};
 use tokio::sync::SetOnce;
 
-use crate::damage::{Census, Checksums};
+use crate::damage::{Checksums, census};
+use crate::folder::copies::SIGNS;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
@@ -24,7 +25,7 @@ use crate::offline::adoption;
 use crate::pages::Kept;
 use crate::progress::Progress;
 use crate::replica::{self, Backlog, Feed};
-use crate::server::{Lock, RunFolder, Server, tools, trial};
+use crate::server::{Lock, RunFolder, Server, exit, tools, trial};
 use crate::{Error, Programs};
 
 /// How often it is saved how far `pg_wal` is durable, unless `store.flush_interval` is shorter.
@@ -36,8 +37,6 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// The files are checked this often, unless that would take more than a hundredth of the time.
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
-/// The census looks for written pages at 32 MB a second at most, which is the scrub's rate.
-const READ_PAGES: (usize, Duration) = (400, Duration::from_millis(100));
 
 pub struct Instance {
     pub programs: Programs,
@@ -53,8 +52,9 @@ pub struct Instance {
     /// The sessions that read rows for comparisons.
     pub(crate) comparing: Arc<Kept>,
     pub feed: Feed,
-    /// It is taken away as the folder is let go of.
-    census: Mutex<Option<Census>>,
+    /// The checkpoint after which new files were last counted. It is taken away as the folder is let go of.
+    counted: Mutex<Option<Lsn>>,
+    pulse: Pulse,
     /// Where the WAL ended at the start.
     first_end: Lsn,
     fault: Arc<SetOnce<Fault>>,
@@ -77,6 +77,8 @@ impl Instance {
         let lock = Lock::take(&Server::lock_file(dir))?;
         let mut saved = Saved::load(dir)?;
         let programs = Programs::find(config, Some(major_version(dir)?))?;
+        census::discard_if_outdated(dir)?;
+        SIGNS.mark_if_copy(dir)?;
         let fingerprint = programs.fingerprint()?;
         if saved.tried != fingerprint {
             trial::run(&programs, &dir.with_extension("trial"))?;
@@ -86,14 +88,14 @@ impl Instance {
         programs.account.give_tree(&dir.join(DATA))?;
         let data = OpenFolder::open(&dir.join(DATA))?;
         let control = tools::control_data(&programs, &data)?;
-        let mut census = Census::load(dir, programs.account)?;
-        census.renew(None)?;
+        census::prepare(&data, programs.account, control.redo)?;
         let (files, mark) = (PgWal::of(&data)?, saved.mark);
         let first_end = files.keep_chosen(&saved, control.checkpoint)?;
         // The standby asks for this again, unless it is so far beyond it that a checkpoint has removed the segment.
         let earlier = files.read(mark.timeline, mark.lsn.segment_start(), mark.lsn)?;
         let backlog = Backlog::new(mark, earlier.unwrap_or_default());
 
+        let pulse = SIGNS.note_start(dir)?;
         let run = RunFolder::create(&dir.with_extension("run"), &programs)?;
         let (tap, calls) = (run.listen(Inheritance::TAP_SOCKET)?, run.listen(Inheritance::CALL_SOCKET)?);
         let sockets = Sockets { tap, calls, standby: run.listen_as_sender()? };
@@ -115,7 +117,8 @@ impl Instance {
             progress: Progress::new(dir.into(), saved),
             comparing: Arc::default(),
             feed: Feed::new(backlog),
-            census: Mutex::new(Some(census)),
+            counted: Mutex::new(Some(Lsn(0))),
+            pulse,
             disk_reserve: config.store.disk_reserve,
             first_end,
             fault,
@@ -146,30 +149,28 @@ impl Instance {
                 let began = Instant::now();
                 match it.check_files() {
                     Err(damage @ Error::Damaged(_)) => return Err(damage.into()),
-                    Err(_) if it.census.lock().is_none() => return Ok(()),
-                    // On a full disk, say, the last census stays true.
+                    Err(_) if it.counted.lock().is_none() => return Ok(()),
+                    // On a full disk, say, the notes stay true.
                     Err(error) => tracing::warn!("cannot count PostgreSQL's files: {error}"),
                     Ok(()) => {}
                 }
                 thread::sleep((began.elapsed() * 100).clamp(CHECK_FILES_EVERY, CHECK_FILES_AT_LEAST_EVERY));
             }
         });
-        instance.spawn("page census", |it| {
-            while let Some(read) = { it.census.lock().as_mut().map(|census| census.read_pages(READ_PAGES.0)) }
-            {
-                read.map_err(|error| it.stop_if_unsynced(error))
-                    .unwrap_or_else(|error| tracing::warn!("cannot count PostgreSQL's pages: {error}"));
-                thread::sleep(READ_PAGES.1);
+        instance.spawn("pulse", |it| {
+            // Other rows may take the folder's place once this is closed.
+            while it.counted.lock().as_ref().inspect(|_| it.pulse.beat()).is_some() {
+                thread::sleep(PULSE_EVERY);
             }
             Ok(())
         });
         Ok(instance)
     }
 
-    /// Renews the census. Fails if a file has lost anything. Blocks.
-    pub fn check_files(&self) -> Result<(), Error> {
-        let mut census = self.census.lock();
-        let census = census.as_mut().ok_or_else(|| Error::Refused("the engine is closed".into()))?;
+    /// Fails if a file is missing or short, and counts the new ones after each checkpoint. Blocks.
+    fn check_files(&self) -> Result<(), Error> {
+        let mut counted = self.counted.lock();
+        let counted = counted.as_mut().ok_or_else(|| Error::Refused("the engine is closed".into()))?;
         let mut watch = self.control.lock();
         let control = watch.read(&self.programs, &self.server.data);
         if let Some(control) = control {
@@ -179,16 +180,12 @@ impl Instance {
                 self.fail(Fault::Restart("the primary has raised `max_connections` or its kin".into()));
             }
         }
-        census.renew(control).map_err(|error| self.stop_if_unsynced(error))
-    }
-
-    /// The server must not finish another checkpoint after a failed sync. Its next start replays what may be lost.
-    fn stop_if_unsynced(&self, error: Error) -> Error {
-        let Error::Unsynced(_) = error else { return error };
-        let refusal = Error::Refused(error.to_string());
-        self.fail(error.into());
-        self.server.signal(Signal::QUIT);
-        refusal
+        census::check_lengths(&self.server.data)?;
+        if let Some(control) = control.filter(|it| it.checkpoint != *counted) {
+            census::count_new_files(&self.server.data, self.programs.account)?;
+            *counted = control.checkpoint;
+        }
+        Ok(())
     }
 
     /// Whether a checkpoint has replaced every page that the last crash may have torn. Until then, a page on the disk can
@@ -220,7 +217,13 @@ impl Instance {
     }
 
     pub async fn failed(&self) -> Fault {
-        self.fault.wait().await.clone()
+        match self.fault.wait().await.clone() {
+            // A primary's tap ends before its exit can tell why.
+            Fault::Restart(_) if exit::has_met_damage(self.server.memory()) => {
+                Fault::Corrupt("PostgreSQL has stopped at a damaged file".into())
+            }
+            fault => fault,
+        }
     }
 
     /// Whether the server's processes run, and it has finished any promotion.
@@ -255,8 +258,12 @@ impl Instance {
         let (stopped, saved) = (self.server.stop(), self.save_flushed());
         // This takes in the last checkpoint. The next start meets any failure again.
         let _ = self.check_files();
-        *self.census.lock() = None;
+        *self.counted.lock() = None;
         self.progress.close();
+        self.pulse.beat();
+        if let Err(error) = SIGNS.note_stop(&self.pulse.dir) {
+            tracing::warn!("cannot note how the stop has left the files: {error}");
+        }
         for listener in [&self.sockets.tap, &self.sockets.standby] {
             // This wakes a thread that waits for a connection.
             let _ = shutdown(listener, Shutdown::Both);

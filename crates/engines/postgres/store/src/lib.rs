@@ -36,6 +36,7 @@ mod wal;
 
 pub use engine::Postgres;
 pub use error::Error;
+pub use folder::copies::refuse_copy;
 pub use folder::founding::{Role, found};
 pub use folder::holds_rows;
 pub use offline::adoption::{Origin, follow_origin};

@@ -82,6 +82,11 @@ impl Driver for PostgresDriver {
         Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
     }
 
+    fn check_origin(&self, store_folder: &Path) -> Result<()> {
+        synod_postgres::refuse_copy(&store_folder.join("engine"))
+            .with_context(|| format!("cannot adopt {}", store_folder.display()))
+    }
+
     fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
         found_at(on_own_thread(|| synod_postgres::settle(&store.rows(), &store.config))?).map(drop)
     }

@@ -69,6 +69,7 @@ extern "C" fn _PG_init() {
         NEXT_TRANSACTION_REDO = (*transactions).rm_redo.replace(on_transaction_redo);
         pg::RegisterXactCallback(Some(on_transaction), null_mut());
     }
+    super::page_hooks::install();
     or_raise(register_tap());
 }
 

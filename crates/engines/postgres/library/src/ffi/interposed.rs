@@ -45,7 +45,11 @@ unsafe fn next_pwrite(file: c_int, from: *const c_void, length: usize, offset: i
     type Pwrite = unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize;
     static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: that is its signature, and the caller vouches for the arguments.
-    unsafe { transmute::<usize, Pwrite>(next(c"pwrite", &FOUND))(file, from, length, offset) }
+    unsafe {
+        let write = transmute::<usize, Pwrite>(next(c"pwrite", &FOUND));
+        let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(from.cast(), length) };
+        super::files::write_noted(file, bytes, offset, |it, at| write(file, it.as_ptr().cast(), it.len(), at))
+    }
 }
 
 /// The server would resume a short write in the middle of a page, where there is no header to tell the LSN.
@@ -97,7 +101,8 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t)
         if flags & libc::O_EXCL != 0 && wal::has_buffers() {
             barrier::before_creation(CStr::from_ptr(path).to_bytes());
         }
-        transmute::<usize, Open>(next(c"open", &FOUND))(path, flags, mode)
+        let file = transmute::<usize, Open>(next(c"open", &FOUND))(path, flags, mode);
+        super::files::after_open(CStr::from_ptr(path), file)
     }
 }
 

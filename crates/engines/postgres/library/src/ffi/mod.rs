@@ -6,15 +6,16 @@
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
 
+mod files;
 mod hooks;
 mod interposed;
 mod keyed;
 pub mod memory;
+mod page_hooks;
 pub mod process;
 mod reading;
 pub mod roles;
 pub mod server;
-mod shrinking;
 mod sleeping;
 pub mod snapshot;
 pub mod socket;

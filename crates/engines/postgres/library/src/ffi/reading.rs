@@ -1,16 +1,16 @@
-//! The functions of the C library with which the server reads pages, replaced so that [`blanks`] sees each blank one.
+//! The functions of the C library with which the server reads pages, replaced so that [`pages`] sees each one.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::mem::transmute;
 use std::sync::OnceLock;
 
 use libc::iovec;
-use synod_postgres_shared::{PAGE_BYTES, written};
+use synod_postgres_shared::PAGE_BYTES;
 
+use super::files::or_errno;
 use super::interposed::next;
 use super::pg;
-use super::shrinking::path_of;
-use crate::blanks;
+use crate::pages::{self, checking};
 use crate::refusal::Refusal;
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -55,10 +55,12 @@ unsafe extern "C" fn pread64(file: c_int, to: *mut c_void, length: usize, offset
 unsafe extern "C" fn preadv(file: c_int, buffers: *const iovec, count: c_int, offset: i64) -> isize {
     type Preadv = unsafe extern "C" fn(c_int, *const iovec, c_int, i64) -> isize;
     static FOUND: OnceLock<usize> = OnceLock::new();
-    // SAFETY: that is its signature, and the arguments are the caller's. They are valid if anything was read.
+    // SAFETY: that is its signature, and the arguments are the caller's. They are valid unless it has failed.
     unsafe {
         match transmute::<usize, Preadv>(next(c"preadv", &FOUND))(file, buffers, count, offset) {
-            read @ 1.. => checked(file, std::slice::from_raw_parts(buffers, count as usize), offset, read),
+            read @ 0.. if count > 0 => {
+                checked(file, std::slice::from_raw_parts(buffers, count as usize), offset, read)
+            }
             none => none,
         }
     }
@@ -70,25 +72,24 @@ unsafe extern "C" fn preadv64(file: c_int, buffers: *const iovec, count: c_int, 
     unsafe { preadv(file, buffers, count, offset) }
 }
 
-/// Gives `read`, which is how many bytes have been read into `buffers`. If a page may be damaged, the read fails.
+/// Gives `read`, which is how many bytes have been read into `buffers`. It fails if they cannot be checked.
 unsafe fn checked(file: c_int, buffers: &[iovec], offset: i64, read: isize) -> isize {
-    let starts = buffers
-        .iter()
-        .flat_map(|it| (0..it.iov_len / PAGE).map(|page| it.iov_base.wrapping_add(page * PAGE)));
-    for (start, offset) in starts.zip((offset..).step_by(PAGE)).take(read.max(0) as usize / PAGE) {
-        // SAFETY: a whole page of the caller's buffer begins there.
-        let is_blank = || written::is_blank(unsafe { std::slice::from_raw_parts(start.cast(), PAGE) });
-        // SAFETY: as above.
-        let is_still_blank =
-            || unsafe { next_pread(file, start, PAGE, offset) } == PAGE as isize && is_blank();
-        if is_blank()
-            && let Some(path) = path_of(file)
-            && let Err(error) = blanks::check(path, (offset as u64 / PAGE_BYTES) as u32, is_still_blank)
-        {
-            // SAFETY: it is this thread's own variable.
-            unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
-            return -1;
-        }
+    if read < 0 || !(offset as u64).is_multiple_of(PAGE_BYTES) {
+        return read;
     }
-    read
+    let checked = pages::with_file(file, |file| {
+        let starts = buffers
+            .iter()
+            .flat_map(|it| (0..it.iov_len / PAGE).map(|page| it.iov_base.wrapping_add(page * PAGE)));
+        // SAFETY: a whole page of the caller's buffer begins there.
+        let pages = starts.map(|start| unsafe { std::slice::from_raw_parts_mut(start.cast(), PAGE) });
+        let is_at_end = (read as usize) < buffers.iter().map(|it| it.iov_len).sum();
+        checking::after_read(
+            file,
+            offset as u64 / PAGE_BYTES,
+            pages.take(read as usize / PAGE).collect(),
+            is_at_end,
+        )
+    });
+    or_errno(checked.transpose().map(|_| read))
 }

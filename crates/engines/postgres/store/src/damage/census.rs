@@ -1,270 +1,197 @@
-//! Which files the data directory has, how long each is at least, and which of its pages have been [written].
+//! The store's share in the [notes of pages](synod_postgres_shared::page_notes): it makes them true at each start, gives them to
+//! files that have none, and looks for missing and short files that the server has not come to.
 //!
-//! PostgreSQL takes a table's length from its file, and a zero in `pg_xact` for a transaction that never committed. So it
-//! would serve fewer rows from damaged files without any error.
-//!
-//! The census says only what is durable, and the server announces what it [shrinks](shrunk) on purpose. So it holds after
-//! any crash, and can be checked before the server starts. It grows at each checkpoint, since the WAL restores the rest.
+//! It syncs none of the files while the server runs. The kernel reports a lost write to only one caller, which must be the server.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::path::Path;
 
-use serde::{Deserialize, Serialize};
-use synod_postgres_shared::written::{self, Written};
-use synod_postgres_shared::{Lsn, PAGE_BYTES, shrunk};
-use synod_segments::disk::write_back_gently;
-use synod_types::codec::Added;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use synod_postgres_shared::page_notes::{
+    FOLDER, Kind, Notes, SYNCED, holding_lengths, is_unlogged, judge_length, mark_of_drop,
+};
+use synod_postgres_shared::{Lsn, PAGE_BYTES};
+use synod_runtime::side_by_side;
 
 use crate::Error;
 use crate::folder::open_folder::{OpenFolder, unless_missing};
-use crate::folder::{DATA, sealed};
+use crate::folder::{DATA, copies};
 use crate::server::Account;
-use crate::server::tools::ControlData;
 
-const FILE: &str = "synod-census";
-/// A file of `pg_xact` has two bits for each of so many transactions.
-const XIDS_PER_FILE: u32 = 1 << 20;
+/// What a release without notes keeps in their place. It makes the last at each start.
+const FORMER_FILES: [&str; 3] = ["synod-census", "data/synod_shrunk", "data/synod_written"];
+const READ_BYTES: usize = 1 << 20;
 
-pub struct Census {
-    path: PathBuf,
-    data: OpenFolder,
-    account: Account,
-    files: Files,
-    is_saved: bool,
-    /// The checkpoint after which it last grew in this run.
-    checkpoint: Option<Lsn>,
-    /// The files that may have more written pages than are known, each with the page at which to look next.
-    unread: BTreeMap<String, u32>,
+/// Removes the notes from the engine's folder `dir` if a release has run there that does not keep them up.
+pub fn discard_if_outdated(dir: &Path) -> io::Result<()> {
+    if FORMER_FILES.iter().any(|file| dir.join(file).exists()) {
+        discard(dir)?;
+        // They would be just as outdated if that release ran again.
+        for file in FORMER_FILES.map(|file| dir.join(file)) {
+            unless_missing(fs::remove_file(&file))?;
+            File::open(file.parent().expect("it lies in a folder"))?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
-/// By their paths in the data directory.
-type Files = BTreeMap<String, Counted>;
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Counted {
-    length: u64,
-    /// In `pg_xact`: how many of the file's first transactions have ended, and a hash of their outcomes.
-    ended: u32,
-    outcomes: u64,
-    #[serde(default, with = "Added::<948>")]
-    written: Written,
+/// Durably removes all that is noted about the files in the engine's folder `dir`.
+pub fn discard(dir: &Path) -> io::Result<()> {
+    copies::SIGNS.forget(dir)?;
+    let data = OpenFolder::open(&dir.join(DATA))?;
+    unless_missing(fs::remove_dir_all(data.join(FOLDER)))?;
+    data.sync()
 }
 
-impl Census {
-    /// That of the engine's folder `dir`. Rows that were just founded or copied have an empty one.
-    pub fn load(dir: &Path, account: Account) -> Result<Self, Error> {
-        let (path, data) = (dir.join(FILE), OpenFolder::open(&dir.join(DATA))?);
-        let files = if fs::exists(&path)? { sealed::load(&path)? } else { Files::new() };
-        let census =
-            Self { path, data, account, files, is_saved: true, checkpoint: None, unread: BTreeMap::new() };
-        // This makes room, if the disk is full.
-        census.data.remove(written::FILE)?;
-        census.show_to_server(&census.files)?;
-        Ok(census)
+/// Readies the notes for a server that will replay from `redo`. Fails if a file is missing or short. Blocks.
+pub fn prepare(data: &OpenFolder, account: Account, redo: Lsn) -> Result<(), Error> {
+    if unless_missing(OpenFolder::open(&data.join(FOLDER)))?.is_none() {
+        fs::create_dir(data.join(FOLDER))?;
     }
-
-    /// Fails if a file has lost anything. If `control` shows a new checkpoint, all files are then counted anew. Blocks.
-    pub fn renew(&mut self, control: Option<&ControlData>) -> Result<(), Error> {
-        let (mut list, shrunk_before) = self.open_list()?;
-        let control = control.filter(|it| Some(it.checkpoint) != self.checkpoint);
-        let mut due = shrunk_before.clone();
-        if control.is_some() {
-            self.list_files("", &mut due)?;
-        }
-        let (mut files, mut unsynced) = (self.files.clone(), BTreeSet::new());
-        files.retain(|path, _| !shrunk_before.contains(path));
-        for path in &due {
-            let Some(now) = self.count(path, files.get(path), control)? else { continue };
-            if written::is_tracked(path)
-                && now.written.others(0).next().is_some_and(|page| offset_of(page) < now.length)
-            {
-                self.unread.entry(path.clone()).or_default();
-            }
-            if files.insert(path.clone(), now.clone()) != Some(now) {
-                unsynced.extend(Path::new(path).ancestors().filter_map(Path::to_str));
-            }
-        }
-        // Recovery from an earlier checkpoint would blank pages of `pg_xact` before it filled them again.
-        unsynced.extend(control.map(|_| "global/pg_control"));
-        self.sync(&Vec::from_iter(unsynced))?;
-        // This comes after the counting, so that damage in between is not taken over as the truth.
-        let mut losses = Vec::new();
-        for (path, before) in self.files.iter().filter(|(path, _)| !shrunk_before.contains(*path)) {
-            losses.extend(self.loss_of(path, before)?.map(|loss| (path, loss)));
-        }
-
-        let _lock = shrunk::Lock::take(&self.data.path())?;
-        if list.metadata()?.nlink() == 0 {
-            return Ok(());
-        }
-        let shrunk_since = read_paths(&mut list)?;
-        if let Some((path, loss)) = losses.into_iter().find(|(path, _)| !shrunk_since.contains(*path)) {
-            return Err(Error::Damaged(format!("`{path}` {loss}")));
-        }
-        files.retain(|path, _| !shrunk_since.contains(path));
-        self.save(files)?;
-        self.checkpoint = control.map(|it| it.checkpoint).or(self.checkpoint);
-        if list.metadata()?.len() > 0 {
-            list.set_len(0)?;
-        }
-        Ok(())
+    forget_dropped_databases(data)?;
+    side_by_side(&noted_files(data)?, |(path, kind)| forget_unsynced(data, path, *kind, redo))?;
+    check_lengths(data)?;
+    account.give(&data.join(FOLDER))?;
+    let new = uncounted_files(data)?;
+    let seeded = side_by_side(&new, |(path, kind)| seed(data, account, path, *kind, redo));
+    match seeded.and_then(|()| count(data, account, &new)) {
+        // The server must run to make room, and the notes that there are stay true.
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(()),
+        result => Ok(result?),
     }
+}
 
-    /// Looks at up to `budget` pages that are not known to be written. The next renewal saves what it finds, and forgets it
-    /// for any file that has shrunk meanwhile. Blocks.
-    pub fn read_pages(&mut self, mut budget: usize) -> Result<(), Error> {
-        while budget > 0
-            && let Some((path, first)) = self.unread.pop_first()
+/// Fails if a file is missing or short. Blocks.
+pub fn check_lengths(data: &OpenFolder) -> Result<(), Error> {
+    let length_of =
+        |path: &Path| Ok::<_, io::Error>(unless_missing(path.symlink_metadata())?.map(|it| it.len()));
+    for (path, kind) in noted_files(data)? {
+        let noted = Notes::pages_in(length_of(&Notes::place(&data.path(), &path))?.unwrap_or(0));
+        if (kind == Kind::Plain || length_of(&data.join(&path))? < Some(noted * PAGE_BYTES))
+            && let Some(why) = judge_length(&data.path(), &path)?
         {
-            let file = self.data.file(&path, File::options().read(true))?;
-            let Some((file, counted)) = file.zip(self.files.get_mut(&path)) else { continue };
-            let due = counted.written.others(first).take_while(|&page| offset_of(page) < counted.length);
-            let due = Vec::from_iter(due.take(budget + 1));
-            let mut found = Vec::new();
-            for &page in due.iter().take(budget) {
-                let mut bytes = [0; PAGE_BYTES as usize];
-                file.read_at(&mut bytes, offset_of(page))?;
-                found.extend((!written::is_blank(&bytes)).then_some(page));
-            }
-            if !found.is_empty() {
-                write_back_gently(&file).and_then(|()| file.sync_data()).map_err(Error::Unsynced)?;
-                found.into_iter().for_each(|page| counted.written.insert(page));
-                self.is_saved = false;
-            }
-            self.unread.extend(due.get(budget).map(|&next| (path, next)));
-            budget = budget.saturating_sub(due.len() + 1);
-        }
-        Ok(())
-    }
-
-    /// Only a failed sync can have lost a write, so it is told apart from a file that could not be opened.
-    fn sync(&self, paths: &[&str]) -> Result<(), Error> {
-        // A table that has grown since the checkpoint can have hundreds of megabytes to write, while commits go on.
-        for path in paths {
-            if let Some(file) = self.data.file(path, File::options().read(true))? {
-                write_back_gently(&file).map_err(Error::Unsynced)?;
-            }
-        }
-        let failed_sync = OnceLock::new();
-        let opened = synod_runtime::side_by_side(paths, |path| {
-            if let Some(file) = self.data.file(path, File::options().read(true))?
-                && let Err(error) = file.sync_all()
-            {
-                failed_sync.get_or_init(|| error);
-            }
-            Ok(())
-        });
-        match failed_sync.into_inner() {
-            Some(error) => Err(Error::Unsynced(error)),
-            None => Ok(opened?),
+            return Err(Error::Damaged(why));
         }
     }
+    Ok(())
+}
 
-    /// Reads what the server has shrunk so far. If it has voided the census, a new one begins.
-    fn open_list(&mut self) -> io::Result<(File, BTreeSet<String>)> {
-        let _lock = shrunk::Lock::take(&self.data.path())?;
-        loop {
-            if let Some(mut list) = self.data.file(shrunk::LIST, File::options().read(true).write(true))? {
-                return read_paths(&mut list).map(|paths| (list, paths));
-            }
-            self.save(Files::new())?;
-            self.checkpoint = None;
-            self.data.write(shrunk::LIST, "", self.account)?;
+/// Notes that the files which the server has made must exist from now on. Blocks.
+pub fn count_new_files(data: &OpenFolder, account: Account) -> io::Result<()> {
+    count(data, account, &uncounted_files(data)?)
+}
+
+/// Copies a file, and returns the notes that its pages have once they are durable.
+pub fn copy_noting(kind: Kind, from: &mut impl Read, to: &mut impl Write) -> io::Result<Vec<u64>> {
+    let (mut notes, mut page) = (Vec::new(), Vec::with_capacity(PAGE_BYTES as usize));
+    loop {
+        page.clear();
+        let length = from.take(PAGE_BYTES).read_to_end(&mut page)?;
+        to.write_all(&page)?;
+        if length < PAGE_BYTES as usize {
+            return Ok(notes);
+        }
+        notes.push(kind.note(&page) | if kind == Kind::Outcomes { SYNCED } else { 0 });
+    }
+}
+
+fn forget_dropped_databases(data: &OpenFolder) -> io::Result<()> {
+    let mut marks = BTreeSet::new();
+    for (path, _) in noted_files(data)? {
+        let mark = mark_of_drop(&data.path(), path.rsplit_once('/').expect("it lies in a folder").0);
+        if mark.exists() {
+            fs::remove_file(Notes::place(&data.path(), &path))?;
+            marks.insert(mark);
         }
     }
+    OpenFolder::open(&data.join(FOLDER))?.sync()?;
+    marks.into_iter().try_for_each(fs::remove_file)
+}
 
-    fn save(&mut self, files: Files) -> io::Result<()> {
-        if files != self.files || !self.is_saved {
-            self.show_to_server(&files)?;
-            sealed::save(&self.path, &files)?;
-            (self.files, self.is_saved) = (files, true);
+/// Forgets the notes whose pages a power cut may have taken.
+fn forget_unsynced(data: &OpenFolder, path: &str, kind: Kind, redo: Lsn) -> io::Result<()> {
+    let Some(file) = Notes::open(&data.path(), path)? else { return Ok(()) };
+    let is_unsynced = |note: u64| match kind {
+        Kind::Relation => note > redo.0,
+        Kind::Outcomes => note != 0 && note & SYNCED == 0,
+        Kind::Map | Kind::Plain => false,
+    };
+    let (notes, mut first) = (file.read_from(0)?, 0);
+    // A stretch without notes may be a hole, which a full disk has no room to fill.
+    for run in notes.split(|&note| note == 0) {
+        if run.iter().copied().any(is_unsynced) {
+            file.write(first, run.iter().map(|&note| if is_unsynced(note) { 0 } else { note }))?;
         }
-        Ok(())
+        first += run.len() as u64 + 1;
     }
+    if notes.into_iter().any(is_unsynced) { file.0.sync_data() } else { Ok(()) }
+}
 
-    fn show_to_server(&self, files: &Files) -> io::Result<()> {
-        let pages = written::encode(files.iter().map(|(path, it)| (path, &it.written)).collect());
-        self.data.write(written::FILE, pages, self.account)
+/// Gives the pages without notes those that fit them now.
+fn seed(data: &OpenFolder, account: Account, path: &str, kind: Kind, redo: Lsn) -> io::Result<()> {
+    let Some(file) = data.file(path, File::options().read(true))? else { return Ok(()) };
+    file.sync_data()?;
+    let mut notes = copy_noting(kind, &mut BufReader::with_capacity(READ_BYTES, file), &mut io::sink())?;
+    if kind == Kind::Relation {
+        // Replay takes these pages back to earlier versions.
+        notes.iter_mut().filter(|note| **note > redo.0).for_each(|note| *note = 0);
     }
+    notes_for(data, account, path)?.map_or(Ok(()), |file| file.fill(&notes))
+}
 
-    fn list_files(&self, folder: &str, paths: &mut BTreeSet<String>) -> io::Result<()> {
-        for entry in unless_missing(fs::read_dir(self.data.join(folder)))?.into_iter().flatten() {
+fn count(data: &OpenFolder, account: Account, files: &[(String, Kind)]) -> io::Result<()> {
+    let folders = files.iter().flat_map(|(path, _)| Path::new(path).ancestors().skip(1));
+    for folder in BTreeSet::from_iter(folders) {
+        unless_missing(OpenFolder::open(&data.path().join(folder)))?.map(|it| it.sync()).transpose()?;
+    }
+    files.iter().try_for_each(|(path, kind)| {
+        holding_lengths(&data.path(), || match unless_missing(data.join(path).symlink_metadata())? {
+            // The server has removed it, or has yet to fill it.
+            None => Ok(()),
+            Some(file) if *kind == Kind::Plain && file.len() == 0 => Ok(()),
+            Some(_) => notes_for(data, account, path)?.map_or(Ok(()), |notes| notes.count()),
+        })
+    })
+}
+
+fn notes_for(data: &OpenFolder, account: Account, path: &str) -> io::Result<Option<Notes>> {
+    if let Some(notes) = Notes::open(&data.path(), path)? {
+        return Ok(Some(notes));
+    }
+    // The server must never meet a file that is not its own yet, nor lose one that it has just made.
+    let draft = tempfile::NamedTempFile::new_in(data.join(FOLDER))?;
+    account.give_open(draft.as_file())?;
+    match draft.persist_noclobber(Notes::place(&data.path(), path)) {
+        Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Notes::open(&data.path(), path),
+        file => Ok(Some(Notes(file?))),
+    }
+}
+
+fn noted_files(data: &OpenFolder) -> io::Result<Vec<(String, Kind)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(data.join(FOLDER))? {
+        let path = Notes::subject(&entry?.file_name().to_string_lossy());
+        files.extend(Kind::of(&path).map(|kind| (path, kind)));
+    }
+    Ok(files)
+}
+
+fn uncounted_files(data: &OpenFolder) -> io::Result<Vec<(String, Kind)>> {
+    let (mut files, mut folders) = (Vec::new(), vec![String::new()]);
+    while let Some(folder) = folders.pop() {
+        for entry in unless_missing(fs::read_dir(data.join(&folder)))?.into_iter().flatten() {
             let entry = entry?;
             let path = format!("{folder}{}", entry.file_name().to_string_lossy());
             if unless_missing(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
-                self.list_files(&format!("{path}/"), paths)?;
-            } else if shrunk::is_counted(&path) {
-                paths.insert(path);
+                folders.extend((path != FOLDER).then(|| path + "/"));
+            } else if let Some(kind) = Kind::of(&path)
+                && !Notes::open(&data.path(), &path)?.map_or(Ok(false), |notes| notes.is_counted())?
+                && !is_unlogged(&data.path(), &path)
+            {
+                files.push((path, kind));
             }
         }
-        Ok(())
     }
-
-    fn count(
-        &self,
-        path: &str,
-        before: Option<&Counted>,
-        control: Option<&ControlData>,
-    ) -> io::Result<Option<Counted>> {
-        let Some(length) = self.length_of(path)? else { return Ok(None) };
-        // Replay empties these and writes them again.
-        if path.starts_with("pg_twophase/") || path.ends_with("PG_VERSION") {
-            return Ok(Some(Counted::default()));
-        }
-        let number = path.strip_prefix("pg_xact/").and_then(|name| u32::from_str_radix(name, 16).ok());
-        let ended = number.zip(control.and_then(|it| it.oldest_running)).map_or(0, |(number, running)| {
-            // The numbers of transactions wrap around.
-            let distance = running.wrapping_sub(number.wrapping_mul(XIDS_PER_FILE)) as i32;
-            (distance.max(0) as u32).min(XIDS_PER_FILE)
-        });
-        let ended = ended.max(before.map_or(0, |it| it.ended));
-        let written = before.map(|it| it.written.clone()).unwrap_or_default();
-        Ok(self.outcomes_in(path, ended)?.map(|outcomes| Counted { length, ended, outcomes, written }))
-    }
-
-    fn loss_of(&self, path: &str, before: &Counted) -> io::Result<Option<String>> {
-        Ok(match self.length_of(path)? {
-            None => Some("is missing".into()),
-            Some(now) if now < before.length => Some(format!("has {now} of its {} bytes", before.length)),
-            Some(_) => (self.outcomes_in(path, before.ended)? != Some(before.outcomes))
-                .then(|| "has other outcomes for transactions that had ended".into()),
-        })
-    }
-
-    fn length_of(&self, path: &str) -> io::Result<Option<u64>> {
-        Ok(unless_missing(fs::symlink_metadata(self.data.join(path)))?.map(|file| file.len()))
-    }
-
-    /// A hash of the first `ended` outcomes in a file of `pg_xact`, unless it has fewer.
-    fn outcomes_in(&self, path: &str, ended: u32) -> io::Result<Option<u64>> {
-        if ended == 0 {
-            return Ok(Some(0));
-        }
-        let Some(mut file) = self.data.file(path, File::options().read(true))? else { return Ok(None) };
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        // The last byte's high bits can belong to transactions that are still running.
-        let running = ended.next_multiple_of(4) - ended;
-        let bytes = bytes.get(..ended.div_ceil(4) as usize).and_then(<[u8]>::split_last);
-        Ok(bytes.map(|(last, rest)| xxh3_64_with_seed(rest, (last << (2 * running)).into())))
-    }
-}
-
-fn offset_of(page: u32) -> u64 {
-    u64::from(page) * PAGE_BYTES
-}
-
-fn read_paths(list: &mut File) -> io::Result<BTreeSet<String>> {
-    let mut bytes = Vec::new();
-    list.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes)
-        .lines()
-        .filter(|it| shrunk::is_counted(it))
-        .map(String::from)
-        .collect())
+    Ok(files)
 }

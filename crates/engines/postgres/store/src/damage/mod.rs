@@ -1,12 +1,10 @@
 //! Finding damage to the server's files, so that the member is rebuilt.
 //!
-//! The server checks each page that it reads, and `scrub` checks them all. `census` covers what no checksum does: files
-//! that are missing or short, pages that have become blank, and the record of which transactions have committed. A page that is
-//! out of date passes both, and only the comparison with other members finds it.
+//! The server checks each page that it reads, and `scrub` checks them all. Both also hold it against the notes of what was last
+//! written, which show what no checksum does: a page that is old or blank, and a file that is short. `census` looks after those.
 
-mod census;
+pub mod census;
 mod checksum;
 pub mod scrub;
 
-pub use self::census::Census;
 pub use self::checksum::Checksums;

@@ -8,7 +8,8 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use synod_postgres_shared::{PAGE_BYTES, shrunk, written};
+use synod_postgres_shared::PAGE_BYTES;
+use synod_postgres_shared::page_notes::{Kind, Notes, is_blank, judge_page};
 
 use super::checksum::{self, Checksums};
 use crate::Error;
@@ -82,29 +83,29 @@ impl Pass<'_> {
         let Some(file) = self.data.file(&path, File::options().read(true))? else { return Ok(()) };
         let checksums = self.checksums.filter(|_| folder.starts_with("base/") || folder == "global/");
         let layout = checksums.and_then(|it| Some((it.page_bytes, it.first_page_of(name)?)));
-        let (mut step, mut blanks) = (Vec::with_capacity(STEP_BYTES), Vec::new());
+        let mut step = Vec::with_capacity(STEP_BYTES);
         // A table can grow faster than it is read, so the pass ends at the length that it finds.
         for start in (0..file.metadata()?.len() as usize).step_by(STEP_BYTES) {
             step.clear();
             (&file).take(STEP_BYTES as u64).read_to_end(&mut step)?;
             go_on(self.pace, step.len())?;
             let pages = |length| (start / length..).zip(step.chunks_exact(length));
-            blanks.extend(pages(PAGE).filter(|(_, page)| written::is_blank(page)).map(|(index, _)| index));
             if let Some((length, first)) = layout {
                 for (index, page) in pages(length) {
                     self.check_page(&path, index, first.wrapping_add(index as u32), page)?;
                 }
             }
+            self.check_notes(&path, (start / PAGE) as u64, &mut step)?;
             if step.len() < STEP_BYTES {
                 break;
             }
         }
-        self.check_blanks(&path, &blanks)
+        Ok(())
     }
 
     /// `index` counts in the file, and `number` in the table.
     fn check_page(&mut self, path: &str, index: usize, number: u32, page: &[u8]) -> Result<(), Error> {
-        let is_sound = |page: &[u8]| written::is_blank(page) || checksum::is_right(page, number);
+        let is_sound = |page: &[u8]| is_blank(page) || checksum::is_right(page, number);
         if is_sound(page) {
             return Ok(());
         }
@@ -117,16 +118,15 @@ impl Pass<'_> {
         Err(Error::Damaged(format!("checksum verification failed for page {index} of `{path}`")))
     }
 
-    fn check_blanks(&self, path: &str, blanks: &[usize]) -> Result<(), Error> {
-        if blanks.is_empty() || !written::is_tracked(path) {
-            return Ok(());
-        }
-        let _lock = shrunk::Lock::take(&self.data.path())?;
-        let known = written::of(&self.data.path(), path)?;
-        for &index in blanks.iter().filter(|&&index| known.contains(index as u32)) {
-            // It may have been written and counted since it was read.
-            if self.read_again(path, index, PAGE)?.is_some_and(|page| written::is_blank(&page)) {
-                return Err(Error::Damaged(format!("page {index} of `{path}` has become blank")));
+    fn check_notes(&self, path: &str, first: u64, pages: &mut [u8]) -> Result<(), Error> {
+        let Some(kind) = Kind::of(path) else { return Ok(()) };
+        let Some(notes) = Notes::open(&self.data.path(), path)? else { return Ok(()) };
+        let notes = notes.read(first..first + (pages.len() / PAGE) as u64)?;
+        for ((number, page), note) in (first..).zip(pages.chunks_exact_mut(PAGE)).zip(notes) {
+            if !kind.fits(page, note)
+                && let Some(why) = judge_page(&self.data.path(), path, number, page)?
+            {
+                return Err(Error::Damaged(why));
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use super::open_folder::OpenFolder;
 use super::pg_wal::PgWal;
 use super::saved::Saved;
 use crate::Error;
-use crate::damage::scrub;
+use crate::damage::{census, scrub};
 use crate::instance::Instance;
 use crate::server::tools;
 
@@ -46,8 +46,8 @@ pub fn around_base_backup(
     // of. Otherwise it ends after that record. This uses up the records before the mark.
     instance.server.checkpoint()?;
     let end = scrub::judged(instance, base_backup)?;
-    // The copy has no census, and so could never tell that a file was short.
-    instance.check_files()?;
+    // The copy has no notes, and so could never tell that a file was missing.
+    census::check_lengths(&instance.server.data)?;
     if end < mark.lsn {
         return Err(Error::Refused(format!("the base backup ends at {end}, before {}", mark.lsn)));
     }

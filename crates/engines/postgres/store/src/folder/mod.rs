@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! engine/synod-state   the store's own record of the rows: see `saved`
-//! engine/synod-census  the files that the data directory must have: see `damage`
+//! engine/synod-origin* what tells these files from a copy of them: see `copies`
 //! engine/data/         the server's data directory, which belongs to the server's account
 //! engine.run/          the running server's settings and sockets; made anew at each start
 //! engine.lock          locked for as long as any process of a server lives
 //! ```
 
 pub mod checkpoint;
+pub mod copies;
 pub mod founding;
 pub mod open_folder;
 pub mod pg_wal;

@@ -8,6 +8,7 @@ use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Component, Path};
 
+use synod_postgres_shared::page_notes::{self, Kind, Notes};
 use synod_types::{DiskSpace, Position};
 use tar::{Archive, Builder, EntryType, Header};
 
@@ -15,6 +16,7 @@ use super::pg_wal::PgWal;
 use super::saved::{self, Saved};
 use super::{DATA, checkpoint, sealed};
 use crate::Error;
+use crate::damage::census;
 use crate::instance::Instance;
 use crate::server::tools;
 
@@ -61,7 +63,7 @@ fn check_room(data: &Path, reserve: u64) -> io::Result<()> {
 pub fn unpack(stream: &mut dyn Read, dir: &Path) -> Result<Position, Error> {
     let (data, mut folders) = (dir.join(DATA), fs::DirBuilder::new());
     fs::create_dir(dir)?;
-    folders.recursive(true).mode(0o700).create(&data)?;
+    folders.recursive(true).mode(0o700).create(data.join(page_notes::FOLDER))?;
     let mut archive = Archive::new(stream);
     archive.set_ignore_zeros(true);
     for entry in archive.entries()? {
@@ -76,9 +78,18 @@ pub fn unpack(stream: &mut dyn Read, dir: &Path) -> Result<Position, Error> {
                     .create(true)
                     .truncate(true)
                     .mode(0o600)
-                    .open(data.join(name))?;
+                    .open(data.join(&name))?;
                 let mut file = BufWriter::with_capacity(BUFFER_BYTES.min(entry.size() as usize), file);
-                io::copy(&mut entry, &mut file)?;
+                let path = name.to_str().unwrap_or_default().trim_start_matches("./");
+                if let Some(kind) = Kind::of(path) {
+                    let pages = census::copy_noting(kind, &mut entry, &mut file)?;
+                    // An unlogged relation's files are not sent, and nothing is used before all of it is synced.
+                    let notes =
+                        Notes::create(&data, path)?.ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+                    notes.write(0, pages).and_then(|()| notes.count())?;
+                } else {
+                    io::copy(&mut entry, &mut file)?;
+                }
                 file.flush()?;
             }
             _ => {

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::standby::{LOOK_EVERY, Standby};
+use crate::damage::census;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
@@ -79,10 +80,11 @@ fn read_out(
 ) -> Result<(Programs, synod_postgres_shared::Lsn), Error> {
     let programs = Programs::find(config, Some(major_version(dir)?))?;
     programs.account.give_tree(&dir.join(DATA))?;
-    crate::damage::Census::load(dir, programs.account)?.renew(None)?;
-    let data = OpenFolder::open(&dir.join(DATA))?;
-    let end = PgWal::of(&data)?
-        .keep_chosen(&Saved::load(dir)?, tools::control_data(&programs, &data)?.checkpoint)?;
+    let (data, saved) = (OpenFolder::open(&dir.join(DATA))?, Saved::load(dir)?);
+    let control = tools::control_data(&programs, &data)?;
+    census::discard_if_outdated(dir)?;
+    census::prepare(&data, programs.account, control.redo)?;
+    let end = PgWal::of(&data)?.keep_chosen(&saved, control.checkpoint)?;
     let standby = Standby::start(&programs, dir, config, &|_| {})?;
     standby.wait_for_replay(end)?;
     let summing = moment.answer(config, async || {

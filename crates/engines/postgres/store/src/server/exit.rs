@@ -19,8 +19,7 @@ const INTERVENTION: &str = "57";
 
 /// The fault that the exit stands for. `last_error` is from the server's log.
 pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault {
-    let packed = memory.fatal_error.load(SeqCst);
-    let code: String = (0..5).map(|place| char::from(b'0' + (packed >> (6 * place) & 63) as u8)).collect();
+    let code = code_of(memory);
     let why = format!("PostgreSQL has stopped ({status}). {last_error}").trim_end().to_owned();
     let (is_in_redo, has_run) =
         (memory.has_failed_in_redo.load(SeqCst) != 0, memory.heartbeat.load(SeqCst) > 0);
@@ -37,4 +36,14 @@ pub fn fault_of(status: ExitStatus, memory: &Memory, last_error: &str) -> Fault 
         _ if is_in_redo || (!has_run && !last_error.is_empty()) => Fault::Refused(why),
         _ => Fault::Restart(why),
     }
+}
+
+/// Whether the server is stopping because it has met a damaged page.
+pub fn has_met_damage(memory: &Memory) -> bool {
+    code_of(memory) == DAMAGED_PAGE
+}
+
+fn code_of(memory: &Memory) -> String {
+    let packed = memory.fatal_error.load(SeqCst);
+    (0..5).map(|place| char::from(b'0' + (packed >> (6 * place) & 63) as u8)).collect()
 }

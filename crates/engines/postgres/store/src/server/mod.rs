@@ -1,7 +1,7 @@
 //! Running PostgreSQL's programs.
 
 mod account;
-mod exit;
+pub mod exit;
 mod link;
 mod process;
 mod programs;

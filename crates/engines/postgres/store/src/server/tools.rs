@@ -1,11 +1,11 @@
 //! PostgreSQL's programs that run to their end.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use synod_postgres_shared::{Lsn, STORE_ROLE, shrunk};
+use synod_postgres_shared::{Lsn, STORE_ROLE};
 
 use super::account::pass_on;
 use super::{Programs, RunFolder, Server};
@@ -38,8 +38,6 @@ pub struct ControlData {
     pub timeline: u32,
     /// The [`LIMITS`] of the last primary.
     pub limits: Vec<u32>,
-    /// All transactions before this one had ended at the checkpoint, if that is known.
-    pub oldest_running: Option<u32>,
     /// How pages are checked, unless they have no checksums.
     pub checksums: Option<Checksums>,
 }
@@ -101,8 +99,8 @@ pub fn run_alone_in(programs: &Programs, dir: &Path, database: &str, sql: &str) 
     let (data, run) = (OpenFolder::open(&dir.join(DATA))?, RunFolder::create(&dir.join("run"), programs)?);
     data.remove("standby.signal")?;
     data.write("postgresql.conf", "", programs.account)?;
-    // This server does not announce what it shrinks.
-    data.remove(shrunk::LIST)?;
+    // This server keeps no notes of its pages.
+    crate::damage::census::discard(dir)?;
     let mut server = alone(programs, &data, &run);
     server.arg(format!("--{}={}", LIMITS[0].0, control_data(programs, &data)?.limits[0]));
     run_alone(server, database, sql)?;
@@ -128,7 +126,9 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
         return Err(damaged());
     }
     // The control file of a base backup is newer than its other files.
-    let is_base_backup = data.join("backup_label").exists();
+    let label = data.file("backup_label", fs::File::options().read(true))?;
+    let label = label.map(|file| io::BufReader::new(file).lines().next().transpose()).transpose()?.flatten();
+    let start = label.as_ref().and_then(|line| line.strip_prefix("START WAL LOCATION: ")?.split(' ').next());
     // A wrong checksum gets only a warning, which the versions print in different places.
     let text = run_with_warnings(command, "")?.concat();
     if text.contains("CRC checksum does not match") {
@@ -136,7 +136,6 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
     }
     let field = |name: &str| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
     let read = || {
-        let oldest_running = field("Latest checkpoint's oldestActiveXID:")?.parse().ok()?;
         let checksums = Checksums {
             page_bytes: field("Database block size:")?.parse().ok()?,
             pages_per_file: field("Blocks per segment of large relation:")?.parse().ok()?,
@@ -144,12 +143,11 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
         Some(ControlData {
             system: field("Database system identifier:")?.parse().ok()?,
             checkpoint: field("Latest checkpoint location:")?.parse().ok()?,
-            redo: field("Latest checkpoint's REDO location:")?.parse().ok()?,
+            redo: start.or(field("Latest checkpoint's REDO location:"))?.parse().ok()?,
             timeline: field("Latest checkpoint's TimeLineID:")?.parse().ok()?,
             limits: Option::from_iter(
                 LIMITS.map(|(_, name)| field(&format!("{name} setting:"))?.parse().ok()),
             )?,
-            oldest_running: Some(oldest_running).filter(|&xid| xid != 0 && !is_base_backup),
             checksums: (field("Data page checksum version:")? != "0").then_some(checksums),
         })
     };

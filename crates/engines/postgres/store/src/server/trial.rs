@@ -7,13 +7,15 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use synod_postgres_shared::{Lsn, shrunk};
+use synod_postgres_shared::Lsn;
+use synod_postgres_shared::page_notes::{self, Notes};
 use synod_types::Epoch;
 
 use super::link::Link;
 use super::{Lock, Programs, RunFolder, tools};
 use crate::Error;
-use crate::folder::open_folder::unless_missing;
+use crate::damage::census;
+use crate::folder::open_folder::{OpenFolder, unless_missing};
 
 /// Runs the trial in the folder `scratch`, which it makes and removes.
 pub fn run(programs: &Programs, scratch: &Path) -> Result<(), Error> {
@@ -38,8 +40,10 @@ fn try_in(programs: &Programs, scratch: &Path) -> Result<(), Error> {
     let (link, _ends) = Link::attach(&mut server, programs, &run, Lock::take(&scratch.join("lock"))?, "")?;
     // There is no log here, so everything counts as chosen.
     link.memory.begin_term(Epoch(1), Lsn(u64::MAX));
-    data.write(shrunk::LIST, "", programs.account)?;
-    let sql = "CREATE TABLE trial AS SELECT 1;\nDELETE FROM trial;\nVACUUM trial;\nDROP TABLE trial;\n";
+    OpenFolder::create(&data.join(page_notes::FOLDER), programs.account)?;
+    // The vacuum and the drop each shrink a file with another call.
+    let sql = "CREATE TABLE cut AS SELECT 1;\nCREATE TABLE dropped AS SELECT 1;\nCHECKPOINT;\n\
+        DELETE FROM cut;\nVACUUM cut;\nDROP TABLE dropped;\nCREATE ROLE last;\n";
     tools::run_alone(server, "postgres", sql)?;
     if link.memory.creations.load(SeqCst) == 0 {
         return Err(Error::Refused("It has created a table's file without the barrier.".into()));
@@ -51,9 +55,9 @@ fn try_in(programs: &Programs, scratch: &Path) -> Result<(), Error> {
             "Its WAL ends just after {checkpoint}, but the barrier saw it end at {passed}."
         )));
     }
-    // The vacuum, the drop and the last checkpoint each use another call.
-    if data.read(shrunk::LIST)?.unwrap_or_default().split_whitespace().count() < 3 {
-        return Err(Error::Refused("It has shrunk a table's file without announcing that.".into()));
+    // Only the last checkpoint has written to the catalog of roles.
+    if !Notes::open(&data.path(), "global/1260")?.map_or(Ok(false), |notes| notes.reach(0))? {
+        return Err(Error::Refused("It has written a page without noting that.".into()));
     }
-    Ok(())
+    census::check_lengths(&data)
 }

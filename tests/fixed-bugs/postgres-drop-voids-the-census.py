@@ -4,8 +4,6 @@ A replica crashes just after such a `DROP`, and its disk cuts an old table's fil
 
 Expected: it is rebuilt, as the manual says of a short file.
 Seen: it serves the rest of the table as the whole. The control drops one table.
-
-It depends on timing.
 """
 
 import os

@@ -1,7 +1,5 @@
 """A table's file is cut short under a running PostgreSQL primary, which then gives too few rows until it notices.
 The control leaves the file alone.
-
-It depends on timing. It is played on request.
 """
 
 import os

@@ -3,8 +3,6 @@
 Expected: the two sound replicas keep all 10,000 old rows.
 Seen: the primary makes the missing pages anew, and the replicas replay that over their sound pages. The primary is then
 rebuilt from them, and the rows are gone everywhere. The control leaves the file alone.
-
-It depends on timing.
 """
 
 import contextlib

@@ -1,0 +1,79 @@
+//! What [`pages`](crate::pages) must know of the server beyond its calls of the C library.
+
+use std::ffi::{c_int, c_void};
+use std::io;
+use std::ptr::null_mut;
+
+use super::{pg, server};
+use crate::pages::dropping;
+use crate::pages::noting::{self, Source};
+use crate::refusal::{Refusal, SqlState};
+
+static mut NEXT_ACCESS: pg::object_access_hook_type = None;
+static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+
+pub(super) fn install() {
+    // SAFETY: this is how an extension installs its hooks.
+    unsafe {
+        pg::RegisterXactCallback(Some(on_transaction), null_mut());
+        NEXT_ACCESS = (&raw mut pg::object_access_hook).replace(Some(on_access));
+        let databases = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_DBASE_ID as usize);
+        NEXT_DATABASE_REDO = (*databases).rm_redo.replace(on_database_redo);
+    }
+}
+
+/// That of the page which is being written. The server writes a copy of a buffer, so the address tells nothing. But it names the
+/// buffer in the context for its errors, which the store's trial proves.
+pub(super) fn source() -> Source {
+    // SAFETY: the context lives on the caller's stack, and its argument is followed only if it points at a buffer's descriptor.
+    unsafe {
+        let buffers = pg::BufferDescriptors..pg::BufferDescriptors.wrapping_add(pg::NBuffers as usize);
+        let named = pg::error_context_stack.as_ref().map(|it| it.arg.cast::<pg::BufferDescPadded>());
+        let Some(buffer) = named.filter(|it| buffers.contains(it)) else { return Source::Process };
+        match (&raw const (*buffer).bufferdesc.state.value).read_volatile() & pg::BM_PERMANENT {
+            0 => Source::Unlogged,
+            _ => Source::Buffer,
+        }
+    }
+}
+
+extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
+    match event {
+        pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_PRE_PREPARE => or_raise(noting::before_commit()),
+        pg::XACT_EVENT_ABORT => noting::after_abort(),
+        _ => {}
+    }
+    dropping::end();
+}
+
+unsafe extern "C" fn on_access(
+    access: pg::ObjectAccessType,
+    class: pg::Oid,
+    object: pg::Oid,
+    part: c_int,
+    details: *mut c_void,
+) {
+    // SAFETY: the arguments are passed on as they came.
+    unsafe { { NEXT_ACCESS }.inspect(|next| next(access, class, object, part, details)) };
+    if access == pg::OAT_DROP && class == pg::DatabaseRelationId {
+        or_raise(dropping::begin(object));
+    }
+}
+
+unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader has a decoded record, and that of a drop begins with the database's number.
+    unsafe {
+        let record = (*reader).record;
+        if u32::from((*record).header.xl_info) & !pg::XLR_INFO_MASK == pg::XLOG_DBASE_DROP {
+            or_raise(dropping::begin((*record).main_data.cast::<pg::Oid>().read_unaligned()));
+        }
+        { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
+    }
+    dropping::end();
+}
+
+fn or_raise(result: io::Result<()>) {
+    server::or_raise(result.map_err(|error| {
+        Refusal::error(SqlState::of_disk(&error), format!("cannot keep the notes of pages: {error}"))
+    }));
+}
