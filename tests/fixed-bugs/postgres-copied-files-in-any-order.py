@@ -34,6 +34,12 @@ def put_back(member, name, *options):
     succeed(command("tar", "-C", store(member), "-xpf", f"{WORK}/{name}.tar", *options))
 
 
+def outlive_the_backup(member):
+    pulse = f"{store(member)}/engine/synod-origin-pulse"
+    last = read(pulse)
+    wait(lambda: not last or read(pulse) != last)
+
+
 if "moved" in sys.argv:
     for member in cluster.members:
         cluster.kill(f"m{member}/store", signal.SIGTERM)
@@ -76,9 +82,7 @@ for first, spans_a_stop, is_in_place in [
         cluster.kill("m3/store", signal.SIGTERM)
     back_up(3, "rest", *(f"--exclude={it}" for it in first), ".")
     if not spans_a_stop:
-        # The store outlives its backup.
-        pulse = f"{store(3)}/engine/synod-origin-pulse"
-        wait(lambda pulse=pulse, last=read(pulse): not last or read(pulse) != last)
+        outlive_the_backup(3)
         cluster.kill("m3/store")
         wait_for("the server to exit", lambda: not os.path.exists(f"{store(3)}/engine/data/postmaster.pid"))
     if not is_in_place:
