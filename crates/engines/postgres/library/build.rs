@@ -23,7 +23,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     AlterSystemStmt AlterTableStmt AlterTableCmd CreateStmt CreateSeqStmt CreateTableAsStmt ExplainStmt Query RELPERSISTENCE_.* \
     copyObjectImpl defGetString makeString NOTICE ObjectAccessPostCreate RelationRelationId RelationIdGetRelation RelationClose \
     RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY ShmemAddrIsValid \
-    BLCKSZ BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
+    BLCKSZ BM_PERMANENT XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \
     XLogSetAsyncXactLSN XLogBeginInsert XLogRegisterData XLogInsert RmgrIds XLOG_NOOP \

@@ -6,7 +6,6 @@ use std::ffi::{CStr, c_int, c_void};
 
 use synod_postgres_shared::{Lsn, PAGE_BYTES};
 
-use super::shrinking::path_of;
 use super::{pg, wal};
 use crate::refusal::SqlState;
 use crate::store;
@@ -78,7 +77,8 @@ pub(super) unsafe fn or_no_commit_times(file: c_int, to: *mut c_void, length: us
     unsafe {
         if (read, length as u64) == (0, PAGE_BYTES)
             && pg::MyBackendType == pg::B_STARTUP
-            && path_of(file).is_some_and(|path| path.starts_with("pg_commit_ts/"))
+            && std::fs::read_link(format!("/proc/self/fd/{file}"))
+                .is_ok_and(|path| path.parent().is_some_and(|it| it.ends_with("pg_commit_ts")))
         {
             to.write_bytes(0, length);
             return length as isize;

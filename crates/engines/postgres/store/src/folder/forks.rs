@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use synod_postgres_shared::written;
+use synod_postgres_shared::page_notes::is_blank;
 
 use super::open_folder::{OpenFolder, unless_missing};
 use crate::damage::{Checksums, has_right_checksum};
@@ -23,7 +23,7 @@ pub fn blank_torn_maps(data: &OpenFolder, checksums: Checksums) -> io::Result<()
         for index in 0..file.metadata()?.len() / page.len() as u64 {
             let at = index * page.len() as u64;
             file.read_exact_at(&mut page, at)?;
-            if !written::is_blank(&page) && !has_right_checksum(&page, first + index as u32) {
+            if !is_blank(&page) && !has_right_checksum(&page, first + index as u32) {
                 tracing::warn!(
                     "page {index} of the map `{path}` is torn, and is left for a vacuum to make anew"
                 );
