@@ -50,7 +50,7 @@ impl Object {
 }
 
 /// When in a replay the rows are summed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     /// Before its first transaction.
     Start,

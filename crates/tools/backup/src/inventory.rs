@@ -146,9 +146,11 @@ impl Inventory {
             Point::Latest => self.end().await,
             Point::Time(time) => self.last_at(time).await,
             Point::Before(id) => {
-                for segment in self.segments.iter().rev().filter(|segment| segment.may_hold(id)) {
+                // A statement that takes effect before it commits is preceded by its ID's sequel.
+                let ids = [id, id.sequel()];
+                for segment in self.segments.iter().rev().filter(|it| ids.iter().any(|&id| it.may_hold(id))) {
                     if let Some(position) =
-                        self.find(segment, |txn| (txn.id == id).then_some(txn.position)).await?
+                        self.find(segment, |txn| ids.contains(&txn.id).then_some(txn.position)).await?
                     {
                         return Ok(position.previous());
                     }

@@ -99,6 +99,7 @@ impl Instance {
         let backlog = Backlog::new(mark, earlier.unwrap_or_default());
         slots::drop_left_behind(&data, &saved.timelines, config.member)?;
         control.checksums.map_or(Ok(()), |checksums| forks::blank_torn_maps(&data, checksums))?;
+        forks::remove_drafts(&data)?;
         let with_unlogged = forks::databases_with_unlogged(&data)?;
 
         let pulse = SIGNS.note_start(dir)?;

@@ -145,6 +145,17 @@ impl<'a> Replayer<'a> {
 
     /// Fetches the backup, has the engine read all of its pages, and replays the log on it. The rows are `summed` on the way.
     pub async fn run(&self, plan: &RestorePlan, summed: &[Moment]) -> Result<Replayed> {
+        if driver(self.template.engine).sums_before_replay() || !summed.contains(&Moment::Start) {
+            return self.run_once(plan, summed).await;
+        }
+        let backup_alone = self.inventory.plan(&plan.backup, plan.backup.position)?;
+        let start = self.run_once(&backup_alone, &[Moment::End]).await?.into_trial().end;
+        let mut replayed = self.run_once(plan, summed).await?;
+        replayed.trial.start = start;
+        Ok(replayed)
+    }
+
+    async fn run_once(&self, plan: &RestorePlan, summed: &[Moment]) -> Result<Replayed> {
         let is_empty = plan.is_from_founding;
         let unusable = || if is_empty { Unusable("the founding".into()) } else { Unusable::of(&plan.backup) };
         let mut template = self.template.clone();

@@ -139,7 +139,7 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
         None => inventory.backups_for(position)?,
     };
     let replay_from = async |backup| {
-        let plan = replayer.plan(backup, position, args.before.is_some()).await?;
+        let plan = replayer.plan(backup, position, args.before.is_some() || args.time.is_some()).await?;
         let replayed = match args.backup {
             Some(_) => replayer.run(&plan, &[]).await?,
             None => replayer.run_witnessed(&plan).await?,

@@ -166,6 +166,11 @@ pub trait Driver: Sync {
         false
     }
 
+    /// Whether a replay can sum the rows before its first transaction. Otherwise that takes a replay of its own.
+    fn sums_before_replay(&self) -> bool {
+        true
+    }
+
     /// Whether it writes any [`RecordKind::Announcement`]. If so, a change that the log has chosen can still turn out void.
     fn announces_schema_changes(&self) -> bool {
         false

@@ -73,6 +73,10 @@ impl Driver for PostgresDriver {
         bail!("PostgreSQL's log fits only the database that it was founded with, so a restore needs a backup")
     }
 
+    fn sums_before_replay(&self) -> bool {
+        false
+    }
+
     async fn replay(
         &self,
         store: &Store,

@@ -36,6 +36,11 @@ pub fn blank_torn_maps(data: &OpenFolder, checksums: Checksums) -> io::Result<()
     Ok(())
 }
 
+/// Removes the drafts of file maps that a deposed primary has left. The server's tools take their names for damage.
+pub fn remove_drafts(data: &OpenFolder) -> io::Result<()> {
+    named(data, &[".map.tmp"])?.iter().try_for_each(|(folder, name)| data.remove(&format!("{folder}/{name}")))
+}
+
 /// The OIDs of the databases that may have unlogged tables or sequences.
 pub fn databases_with_unlogged(data: &OpenFolder) -> io::Result<BTreeSet<u32>> {
     let marks = named(data, &["_init"])?;

@@ -97,21 +97,24 @@ pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Resul
         String::from_iter(roles.iter().filter(|role| !role.is_superuser).map(Role::refuse_built_in));
     sql.extend(roles.iter().skip(1).map(Role::displace_ordinary));
     sql.extend(roles.iter().map(|role| Role::ensure(role.name, &role.attributes())));
-    let (timelines, tried) = if holds_rows(dir) {
+    let is_restored = holds_rows(dir);
+    let (timelines, tried) = if is_restored {
+        // The cluster that the rows come from may still subscribe, and each change is sent only once.
+        sql += "UPDATE pg_subscription SET subenabled = false WHERE subenabled;\n";
         Saved::load(dir).map(|saved| (saved.timelines, saved.tried))?
     } else {
         fs::create_dir_all(dir)?;
         trial::run(&programs, &dir.join("trial"))?;
         tools::initdb(&programs, &dir.join(DATA))?;
         for database in FIRST_DATABASES {
-            tools::run_alone_in(&programs, dir, database, &functions_sql())?;
+            tools::run_alone_in(&programs, dir, None, database, &functions_sql())?;
         }
         sql.extend(
             config.database.as_ref().zip(roles.first()).map(|(name, owner)| database_sql(name, owner)),
         );
         (Timelines::first(tip.id.epoch), programs.fingerprint()?)
     };
-    tools::run_alone_in(&programs, dir, "template0", &sql)?;
+    tools::run_alone_in(&programs, dir, is_restored.then_some(config), "template0", &sql)?;
 
     let data = OpenFolder::open(&dir.join(DATA))?;
     let ControlData { checkpoint, timeline, .. } = tools::control_data(&programs, &data)?;

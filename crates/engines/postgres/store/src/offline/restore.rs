@@ -22,8 +22,8 @@ use crate::pages::Pages;
 use crate::server::tools;
 use crate::{Error, Postgres, Programs};
 
-/// A standby that has replayed all that it has admits sessions at once, or never. The rows then go without their sums.
-const WAIT_FOR_SESSIONS: Duration = Duration::from_secs(10);
+/// A standby of recovered rows admits sessions at once, unless a prepared transaction has locked a catalog.
+const WAIT_FOR_SESSIONS: Duration = Duration::from_secs(30);
 
 /// Applies `batches` to the rows in `dir`, checks all their pages, and returns the tip that they have reached. The rows are
 /// then ready for [`found`](crate::found).
@@ -35,9 +35,6 @@ pub async fn replay(
 ) -> Result<Tip, Fault> {
     let tasks = tokio::runtime::Handle::current();
     let restore = move || {
-        if Moment::Start.is_asked(&config) {
-            read_out(&dir, &config, Moment::Start)?;
-        }
         // A standby that admits sessions would stop wherever the WAL raises `max_connections`.
         let instance = Instance::start(&dir, &config, &["--listen_addresses=", "--hot_standby=off"])?;
         let reached = tasks.block_on(async {
@@ -58,8 +55,8 @@ pub async fn replay(
 
 /// Recovers the rows in `dir` from their own WAL, and checks all their pages. Returns the last tip that was saved. Blocks.
 pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
-    let (programs, end) = read_out(dir, config, Moment::End)?;
-    tools::run_alone_in(&programs, dir, "template0", "")?;
+    let (programs, end) = read_out(dir, config)?;
+    tools::run_alone_in(&programs, dir, Some(config), "template0", "")?;
     let (saved, data) = (Saved::load(dir)?, OpenFolder::open(&dir.join(DATA))?);
     let control = tools::control_data(&programs, &data)?;
     if control.checkpoint < end || control.timeline != saved.timelines.last().number {
@@ -69,15 +66,26 @@ pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
         )));
     }
     tools::checksums(&programs, &data, "--check")?;
+    if Moment::End.is_asked(config) {
+        sum(&programs, dir, config)?;
+    }
     Ok(saved.mark.tip)
 }
 
-/// Has a standby replay all WAL that the rows have, and sums them if that was asked for. Returns where the WAL ends.
-fn read_out(
-    dir: &Path,
-    config: &Config,
-    moment: Moment,
-) -> Result<(Programs, synod_postgres_shared::Lsn), Error> {
+/// Only recovered rows can always be summed. Before that, an open transaction can hold a lock, or keep a standby from admitting sessions.
+fn sum(programs: &Programs, dir: &Path, config: &Config) -> Result<(), Error> {
+    let standby = Standby::start(programs, dir, config, &|_| {})?;
+    let summing = Moment::End.answer(config, async || {
+        standby.wait_for_sessions(WAIT_FOR_SESSIONS).map_err(std::io::Error::other)?;
+        Ok(Some(Pages::at_rest(standby.server.clone())))
+    });
+    summing.now_or_never().expect("it waits only for the snapshot");
+    standby.shut_down();
+    Ok(())
+}
+
+/// Has a standby replay all WAL that the rows have. Returns where the WAL ends.
+fn read_out(dir: &Path, config: &Config) -> Result<(Programs, synod_postgres_shared::Lsn), Error> {
     let programs = Programs::find(config, Some(major_version(dir)?))?;
     programs.account.give_tree(&dir.join(DATA))?;
     let (data, saved) = (OpenFolder::open(&dir.join(DATA))?, Saved::load(dir)?);
@@ -87,11 +95,6 @@ fn read_out(
     let end = PgWal::of(&data)?.keep_chosen(&saved, control.checkpoint)?;
     let standby = Standby::start(&programs, dir, config, &|_| {})?;
     standby.wait_for_replay(end)?;
-    let summing = moment.answer(config, async || {
-        standby.wait_for_sessions(WAIT_FOR_SESSIONS).map_err(std::io::Error::other)?;
-        Ok(Some(Pages::at_rest(standby.server.clone())))
-    });
-    summing.now_or_never().expect("it waits only for the snapshot");
     standby.shut_down();
     Ok((programs, end))
 }

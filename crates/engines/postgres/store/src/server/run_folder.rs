@@ -89,9 +89,7 @@ impl RunFolder {
                 &format!("ssl = on\nssl_cert_file = '{}'\n", self.put("cert.pem", certificate.into())?);
             settings += &format!("ssl_key_file = '{}'\n", self.put("key.pem", key.into())?);
         }
-        if let Some(file) = &config.postgres.options_file {
-            settings += &format!("include '{}'\n", self.put("options.conf", read(file)?)?);
-        }
+        settings += &self.include_options(config)?;
         let remote = if store.require_tls { "hostssl" } else { "host" };
         // The method `md5` uses SCRAM too, unless an adopted role has only the older kind of password.
         let logins = ["all", "replication"]
@@ -103,6 +101,12 @@ impl RunFolder {
             self.account,
         )?;
         Ok(self.folder.write("pg_ident.conf", "", self.account)?)
+    }
+
+    /// The line that has the server read the operator's options, if there are any.
+    pub fn include_options(&self, config: &Config) -> Result<String, Error> {
+        let Some(file) = &config.postgres.options_file else { return Ok(String::new()) };
+        Ok(format!("include '{}'\n", self.put("options.conf", read(file)?)?))
     }
 
     /// The server's account may be unable to read the operator's own file.

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use synod_config::Config;
 use synod_postgres_shared::{Lsn, STORE_ROLE};
 
 use super::account::pass_on;
@@ -82,8 +83,6 @@ pub fn alone(programs: &Programs, data: &OpenFolder, run: &RunFolder) -> Command
         "--log_min_error_statement=panic",
         "--log_checkpoints=off",
     ]);
-    // A standby refuses to start with a lower limit than the last server that wrote its WAL.
-    command.arg("--max_connections=4");
     run.point_at(&mut command, programs, data);
     command
 }
@@ -94,17 +93,31 @@ pub fn run_alone(mut server: Command, database: &str, sql: &str) -> Result<(), E
     run(server, sql).map(drop)
 }
 
-/// The same on the rows in the engine's folder `dir`, which this first recovers.
-pub fn run_alone_in(programs: &Programs, dir: &Path, database: &str, sql: &str) -> Result<(), Error> {
+/// The same on the rows in the engine's folder `dir`, which this first recovers. Rows that a member has had need the settings of
+/// one, from `config`: prepared transactions keep their locks, for example, and commit times are erased without their option.
+pub fn run_alone_in(
+    programs: &Programs,
+    dir: &Path,
+    config: Option<&Config>,
+    database: &str,
+    sql: &str,
+) -> Result<(), Error> {
     let (data, run) = (OpenFolder::open(&dir.join(DATA))?, RunFolder::create(&dir.join("run"), programs)?);
     data.remove("standby.signal")?;
-    data.write("postgresql.conf", "", programs.account)?;
+    // This has one member's own settings.
+    data.write("postgresql.auto.conf", "", programs.account)?;
+    // A standby refuses to start with a lower limit than the last server that wrote its WAL.
+    let mut settings = format!("max_connections = {}\n", config.map_or(4, |it| it.store.max_connections));
+    settings.extend(config.map(|it| run.include_options(it)).transpose()?);
+    data.write("postgresql.conf", settings, programs.account)?;
     // This server keeps no notes of its pages.
     crate::damage::census::discard(dir)?;
     let mut server = alone(programs, &data, &run);
     server.arg(format!("--{}={}", LIMITS[0].0, control_data(programs, &data)?.limits[0]));
     // In this mode the server itself ignores event triggers, and the settings of databases and roles.
     server.args(["--search_path=pg_catalog", "--default_transaction_read_only=off"]);
+    // It waits for nobody, and runs no worker.
+    server.args(["--synchronous_standby_names=", "--archive_mode=off", "--shared_preload_libraries="]);
     run_alone(server, database, sql)?;
     // Each start writes its own. Without these, nobody can start the server by hand and so write outside the log.
     ["postgresql.conf", "pg_hba.conf", "pg_ident.conf"].into_iter().try_for_each(|file| data.remove(file))?;
