@@ -8,6 +8,8 @@
 
 **Fix.** It has three named answers. A comparison that was due and did not happen fails `verify`, and keeps `prune` from dropping anything.
 
-**Cost.** A sound backup that cannot be summed fails too.
+That alone failed sound backups too, as `backups::a_position_is_restored_at_which_a_standby_admits_no_session` showed. So PostgreSQL's rows are now summed only after recovery has ended all open transactions.
+
+**Cost.** Recovered rows cannot replay any further. So a PostgreSQL backup that is compared with an older one is fetched twice.
 
 **Test.** `tests/fixed-bugs/verify-passes-what-it-could-not-compare.py`.

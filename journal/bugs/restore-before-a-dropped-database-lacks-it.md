@@ -1,0 +1,14 @@
+# A restore to before a `DROP DATABASE` lacked the database
+
+**Found by** an independent test of backups.
+
+**Problem.** `restore --before ID` succeeded on PostgreSQL, and a login got "cannot connect to invalid database".
+
+**Cause.** The server marks the database invalid and removes its files before it commits, and the ID named the commit.
+
+**Fix.** Such a statement now [commits its ID's sequel before its first effect](postgres-lost-drop-database-reads-aborted.md), and `--before` finds a sequel too.
+Ending the WAL at the last commit before the point was proposed. But the statement waits for a checkpoint between its steps, so on a busy cluster other commits lie in between.
+
+**Cost.** The commits that others made during the `DROP` are left out too.
+
+**Test.** `tests/fixed-bugs/restore-before-a-dropped-database-lacks-it.py`.
