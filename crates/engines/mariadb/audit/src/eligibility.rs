@@ -258,6 +258,12 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             note(setting.into(), &format!("it is not {wanted}; move the data with mariadb-dump instead"));
         }
     }
+    if texts(sql, "SELECT @@innodb_data_file_path RLIKE '^ibdata1:[^;]*$'")? != [["1"]] {
+        note(
+            "innodb_data_file_path".into(),
+            "it names other files than ibdata1; move the data with mariadb-dump instead",
+        );
+    }
     findings.sort();
     findings.dedup();
     Ok(Eligibility { tables: all.len(), findings })
