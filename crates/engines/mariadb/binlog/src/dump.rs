@@ -15,6 +15,7 @@ use crate::events::{Encoder, Options};
 use crate::link::Link;
 use crate::source::{Feed, Step};
 use crate::voids::{Heard, covering};
+use crate::way_back::{CLOSED, REOPENED, has_gtid};
 
 /// The flags of the request: end at the end of the log; send the statements' text with their rows.
 const NON_BLOCKING: u16 = 1;
@@ -66,7 +67,12 @@ impl Request {
         let is_blocking = flags & NON_BLOCKING == 0 && server_id != 0;
         let is_replica = signs.has_registered && signs.has_read_clock;
         let is_tool_by_offset = gtids.is_none() && !signs.has_registered && !first_has_checksum;
+        let has = |gtid| gtids.as_ref().is_some_and(|list| has_gtid(list, gtid));
+        if has(REOPENED) {
+            return Err(Stranded::Reopened.into());
+        }
         let options = Options {
+            is_closed: has(CLOSED),
             // The greeting has a prefix for the sake of old clients.
             version: version.trim_start_matches("5.5.5-").into(),
             first_has_checksum,

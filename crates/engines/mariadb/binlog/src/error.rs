@@ -34,6 +34,10 @@ pub enum Error {
 pub enum Stranded {
     #[error("`{0}` is not a binlog position of this cluster")]
     Foreign(String),
+    #[error(
+        "This server has been reopened since its cut-over, so the cluster's rows would overwrite its own. Run RESET SLAVE ALL"
+    )]
+    Reopened,
     #[error("Transaction {wanted} is beyond the end of the log, which is {head}")]
     Ahead { wanted: Position, head: Position },
     #[error(

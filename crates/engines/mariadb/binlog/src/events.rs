@@ -21,6 +21,7 @@ use crate::joining::join;
 use crate::layout::{OPENING_EVENTS, is_crowded, is_shared, lay_out, squeeze};
 use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
 use crate::voids::covering;
+use crate::way_back::{guarded, is_about_accounts};
 
 const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
@@ -75,6 +76,8 @@ const OWN_SIZES: [u8; 12] = [0, 4, 19, 4, 0, 13, 8, 8, 8, 10, 10, 10];
 
 /// What a reader has asked for, apart from where to start.
 pub struct Options {
+    /// Whether it is a server that a cut-over has closed.
+    pub is_closed: bool,
     /// The primary's version, from which a reader infers the layout of events.
     pub version: String,
     /// Whether the very first event has a checksum. All others do.
@@ -297,6 +300,7 @@ impl Encoder {
         // Only a copy of a temporary table has a statement before it. The text is the end of the event.
         let reworded = match statements.pop() {
             Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),
+            None if self.options.is_closed && is_about_accounts(&text) => Some(guarded(&text)),
             None => with_definer(&text),
         };
         if let Some(reworded) = reworded {

@@ -22,6 +22,7 @@ mod session;
 mod source;
 mod statement;
 mod voids;
+pub mod way_back;
 
 use std::path::PathBuf;
 use std::sync::Arc;
