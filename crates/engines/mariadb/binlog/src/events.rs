@@ -565,6 +565,7 @@ mod tests {
 
     fn stream_to(is_replica: bool, batch: &Batch, offset: u64) -> Result<Vec<(u64, u64)>, Stranded> {
         let options = Options {
+            is_closed: false,
             version: String::new(),
             first_has_checksum: true,
             annotates: true,
