@@ -1,43 +1,49 @@
 //! Collects the old server's events into what the cluster commits as one transaction.
 //!
-//! Many small transactions share one, so that they need only one round of the log. A large one is split, since the cluster
-//! limits a transaction's size and the old server does not.
-
-use std::collections::BTreeMap;
+//! Many small transactions share one, so that they need only one round of the log. One is split only if the cluster
+//! refuses it for its size, which the old server does not limit.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
-use crate::mark::Mark;
+use crate::mark::{Mark, note_bulk_load};
 use crate::runs::{ENDS_STATEMENT, Runs, TABLE_ID_BYTES};
-use crate::sequences::{self, Sequences};
+use crate::sequences::{Sequences, Steps};
 use crate::statement::Statement;
 use crate::stream::{Event, FORMAT_DESCRIPTION};
-use crate::{Error, Place};
+use crate::{Error, Place, whole};
 
-const QUERY: u8 = 2;
+pub const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
 const COMMIT: u8 = 16;
-const TABLE_MAP: u8 = 19;
-const ROWS: std::ops::RangeInclusive<u8> = 23..=25;
+pub const TABLE_MAP: u8 = 19;
+const INSERTED_ROWS: u8 = 23;
+pub const ROWS: std::ops::RangeInclusive<u8> = INSERTED_ROWS..=25;
 const INCIDENT: u8 = 26;
 pub const HEARTBEAT: u8 = 27;
+pub const ANNOTATION: u8 = 160;
 const GTID: u8 = 162;
 /// Events that change nothing: a stop, the text of a statement whose rows follow, a checkpoint, a list of GTIDs, and the start
 /// of encryption.
-const REMARKS: [u8; 5] = [3, 160, 161, 163, 164];
+const REMARKS: [u8; 5] = [3, ANNOTATION, 161, 163, 164];
 /// Those that only a statement which is logged as text needs: its variables, and the file of a `LOAD DATA`.
 const CONTEXT: [u8; 6] = [5, 9, 13, 14, 17, 18];
 
 // Flags of a GTID event.
 const HAS_NO_COMMIT: u8 = 1;
+const HAS_GROUP_ID: u8 = 2;
 const IS_SCHEMA_CHANGE: u8 = 32;
 const IS_XA: u8 = 64 | 128;
+/// Among its further flags: it starts an `ALTER` of two phases, or rolls one back. The one that commits it has the statement too.
+const IS_UNFINISHED: u8 = 2 | 8;
+
+/// Flags of a rows event: `foreign_key_checks` and `unique_checks` are off.
+const UNCHECKED: u8 = 2 | 4;
 
 /// A batch takes no further transaction once it has this many bytes.
 const FULL_BYTES: usize = 128 << 10;
-/// It ends inside a transaction at this many.
-const SPLIT_BYTES: usize = 1 << 20;
+/// A request takes no further rows at this many, and nor does a part of a transaction that is split.
+const PART_BYTES: usize = 1 << 20;
 
 const AS_TEXT: &str = "it is logged as a statement, so some session's binlog_format is not ROW";
 const MALFORMED: &str = "one of its events is malformed";
@@ -61,17 +67,21 @@ pub struct Batch<'a> {
     pub time: u32,
     /// The cluster's, which the caller must renew after a schema change.
     pub sequences: Sequences,
+    /// Where a transaction begins that is too large for the cluster.
+    pub oversized: Option<Place>,
     skipped: &'a [Place],
     open: Option<Transaction>,
     /// A format description that the session has not had yet.
     format: Vec<u8>,
+    /// The events of each request that is full, and those of the last.
+    parts: Vec<Vec<u8>>,
     runs: Runs,
+    has_bulk_load: bool,
     /// The table maps of the current statement.
     maps: Vec<Event>,
     /// The ID and the name of each sequence that it maps.
     mapped_sequences: Vec<(Vec<u8>, String)>,
-    /// The last step of each sequence.
-    steps: BTreeMap<String, String>,
+    steps: Steps,
 }
 
 impl<'a> Batch<'a> {
@@ -84,11 +94,14 @@ impl<'a> Batch<'a> {
             skipped,
             open: None,
             format: Vec::new(),
+            oversized: None,
+            parts: Vec::new(),
             runs: Runs::default(),
+            has_bulk_load: false,
             maps: Vec::new(),
             sequences,
             mapped_sequences: Vec::new(),
-            steps: BTreeMap::new(),
+            steps: Steps::default(),
         }
     }
 
@@ -98,7 +111,12 @@ impl<'a> Batch<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.runs.bytes() >= if self.is_open() { SPLIT_BYTES } else { FULL_BYTES }
+        let limit = match &self.oversized {
+            _ if !self.is_open() => FULL_BYTES,
+            Some(place) if *place == self.mark.place => PART_BYTES,
+            _ => whole::MAX_BYTES,
+        };
+        self.parts.iter().map(Vec::len).sum::<usize>() + self.runs.bytes() >= limit
     }
 
     /// Takes the next event. If it is a schema change, the caller must send the batch, run that, and then [`pass`](Self::pass) it.
@@ -155,11 +173,14 @@ impl<'a> Batch<'a> {
     /// A `BINLOG` must end its request. The server's answer to it says that no more answers follow, even if some do.
     pub fn take_requests(&mut self, stored: &Mark) -> Vec<String> {
         self.transactions = 0;
-        let [format, events] = [std::mem::take(&mut self.format), self.runs.take()]
-            .map(|bytes| (!bytes.is_empty()).then(|| format!("BINLOG '{}'", STANDARD.encode(bytes))));
-        let mut work = vec!["BEGIN".into(), stored.move_to(&self.mark)];
-        work.extend(std::mem::take(&mut self.steps).into_values().chain(events));
-        format.into_iter().chain([work.join("; "), "COMMIT".into()]).collect()
+        let binlog =
+            |bytes: Vec<u8>| (!bytes.is_empty()).then(|| format!("BINLOG '{}'", STANDARD.encode(bytes)));
+        let mut parts = self.parts.drain(..).chain([self.runs.take()]).filter_map(binlog);
+        let mut first = vec!["BEGIN".into(), stored.move_to(&self.mark)];
+        first.extend(std::mem::take(&mut self.has_bulk_load).then(note_bulk_load));
+        first.extend(self.steps.take().chain(parts.next()));
+        let format = binlog(std::mem::take(&mut self.format));
+        format.into_iter().chain([first.join("; ")]).chain(parts).chain(["COMMIT".into()]).collect()
     }
 
     fn rotate(&mut self, body: &[u8]) -> Result<(), Error> {
@@ -183,10 +204,13 @@ impl<'a> Batch<'a> {
             let (domain, rest) = rest.split_first_chunk()?;
             let gtid =
                 format!("{}-{}-{}", u32::from_le_bytes(*domain), event.server(), u64::from_le_bytes(*number));
-            Some((gtid, *rest.first()?))
+            let flags = *rest.first()?;
+            let further = rest.get(if flags & HAS_GROUP_ID == 0 { 1 } else { 9 });
+            Some((gtid, flags, flags & IS_XA == 0 && further.is_some_and(|it| it & IS_UNFINISHED != 0)))
         };
-        let (gtid, flags) = read().filter(|_| !self.is_open()).ok_or_else(|| self.stuck(MALFORMED))?;
-        let is_skipped = self.skipped.contains(&self.mark.place);
+        let (gtid, flags, is_unfinished) =
+            read().filter(|_| !self.is_open()).ok_or_else(|| self.stuck(MALFORMED))?;
+        let is_skipped = is_unfinished || self.skipped.contains(&self.mark.place);
         if flags & IS_XA != 0 && !is_skipped {
             return Err(self.stuck("it is an XA transaction"));
         }
@@ -209,14 +233,15 @@ impl<'a> Batch<'a> {
         let flags = self.open.as_ref().ok_or_else(|| self.stuck(MALFORMED))?.flags;
         match &statement.text[..] {
             b"COMMIT" => self.commit(),
-            b"ROLLBACK" if !is_wanted => self.commit(),
+            b"ROLLBACK" if !is_wanted || self.mark.is_whole() => self.commit(),
             _ if !is_wanted => self.pass(),
-            text if text.starts_with(b"SAVEPOINT ") => {}
             text if text.starts_with(b"ROLLBACK") => {
-                return Err(self.stuck("it has rolled back after it used a table without transactions"));
+                return Err(
+                    self.stuck("it has rolled back too many rows, or to a savepoint with an unusual name")
+                );
             }
             _ if flags & (HAS_NO_COMMIT | IS_SCHEMA_CHANGE) == 0 => return Err(self.stuck(AS_TEXT)),
-            _ => return Ok(Some(statement)),
+            _ => return statement.obstacle.map_or(Ok(Some(statement)), |why| Err(self.stuck(why))),
         }
         Ok(None)
     }
@@ -242,10 +267,13 @@ impl<'a> Batch<'a> {
         let flags = *body.get(TABLE_ID_BYTES).ok_or_else(|| self.stuck(MALFORMED))?;
         if is_wanted {
             if let Some((_, name)) = self.mapped_sequences.iter().find(|(id, _)| body.starts_with(id)) {
-                let step = sequences::step(name, body).ok_or_else(|| self.stuck(MALFORMED))?;
-                self.steps.insert(name.clone(), step);
+                self.steps.add(name, body).ok_or_else(|| self.stuck(MALFORMED))?;
             } else {
+                self.has_bulk_load |= event.kind() == INSERTED_ROWS && flags & UNCHECKED == UNCHECKED;
                 self.runs.add(&self.maps, event);
+                if self.runs.bytes() >= PART_BYTES {
+                    self.parts.push(self.runs.take());
+                }
             }
             self.mark.applied = event.end();
         }

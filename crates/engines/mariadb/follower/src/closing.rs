@@ -6,36 +6,27 @@
 
 use std::time::{Duration, Instant};
 
+use synod_binlog::way_back::{AFTER, BEFORE, CLOSED, REOPENED, has_gtid};
 use synod_mariadb_audit::{Client, Session, one_row, texts};
 
-use crate::{Error, Place};
+use crate::accounts::{self, Closer, FLUSH};
+use crate::mark::LOCK;
+use crate::programs::{DISABLE_EVENTS, WAITING_EVENTS, enable_events};
+use crate::{Error, Place, SETTINGS};
 
 /// What every session needs that closes or reopens the server.
-const SESSION: &str = "SET NAMES utf8mb4, sql_log_bin = 0, tx_read_only = 0, sql_mode = ''";
-pub const FLUSH: &str = "FLUSH LOCAL PRIVILEGES";
-const POLL: Duration = Duration::from_millis(5);
+const SESSION: &str = "SET NAMES utf8mb4, sql_log_bin = 0, tx_read_only = 0";
+pub const POLL: Duration = Duration::from_millis(5);
+/// How long a login or an event that is under way may go on. The server blocks a machine after too many aborted logins.
+const GRACE: Duration = Duration::from_secs(1);
 
 /// The clients' sessions, apart from this one and the binlog's readers.
 const OTHER_SESSIONS: &str = "FROM information_schema.processlist
     WHERE id <> CONNECTION_ID() AND command NOT IN ('Binlog Dump', 'Daemon') AND user <> 'system user'";
 
-const OPEN_ACCOUNTS: &str = "SELECT CONCAT('(', QUOTE(User), ', ', QUOTE(Host), ')') FROM mysql.global_priv
-    WHERE NOT JSON_EXTRACT(Priv, '$.is_role') <=> 'true'
-    AND NOT JSON_EXTRACT(Priv, '$.account_locked') <=> 'true' AND BINARY CONCAT(User, '@', Host) <> CURRENT_USER()";
-
-const OWN_ACCOUNT: &str =
-    "SELECT CURRENT_USER(), CONCAT(QUOTE(User), ', ', QUOTE(Host)), JSON_VALUE(Priv, '$.access')
-    FROM mysql.global_priv WHERE BINARY CONCAT(User, '@', Host) = CURRENT_USER()";
-
-/// The bits of `INSERT`, `UPDATE`, `DELETE`, `CREATE`, `DROP`, `INDEX`, `ALTER`, `EXECUTE` and `DELETE HISTORY`.
-const WRITING: u64 = 0b11111 << 1 | 0b11 << 12 | 1 << 18 | 1 << 29;
-/// All privileges of an entry that names no release. A new server's root has every bit set, and just some of those are invalid.
-const ALL_OF_NO_RELEASE: u64 = (1 << 30) - 1;
-
 /// The statements that close one server, and those that reopen it.
 pub struct Closing {
-    /// Our own, as `user@host`.
-    pub account: String,
+    pub account: Closer,
     steps: Vec<String>,
     /// It does no harm after only some of the steps, or none.
     pub reopening: String,
@@ -67,18 +58,50 @@ pub fn check_alone(old: &mut Client) -> Result<(), Error> {
     }
 }
 
-/// Ends the clients' sessions that meet the condition `which`, and waits until they are gone.
-pub fn end_sessions(old: &mut Client, which: &str, deadline: Instant) -> Result<(), Error> {
+/// Fails if the server has a source. A restart would start its replication, which no closing stops.
+pub fn check_no_source(old: &mut Client) -> Result<(), Error> {
+    if !old.query("SHOW ALL SLAVES STATUS")?.is_empty() {
+        return Err(Error::Refused(
+            "the old server is set up as a replica, and would go on taking its source's writes; run RESET SLAVE ALL there".into(),
+        ));
+    }
+    Ok(())
+}
+
+/// Makes this session the only one that may close or reopen the server.
+pub fn take_turn(old: &mut Client) -> Result<(), Error> {
+    if one_row(old, &format!("SELECT GET_LOCK({LOCK}, 5)"))? != ["1"] {
+        let [holder] = one_row(old, &format!("SELECT IS_USED_LOCK({LOCK})"))?;
+        return Err(Error::Refused(format!(
+            "another cut-over is closing the old server, in its session {holder}"
+        )));
+    }
+    Ok(())
+}
+
+/// Whether some cut-over has got as far as to [`seal`](Closing::seal) it. None opens the cluster before that.
+pub fn is_sealed(old: &mut Client) -> Result<bool, Error> {
+    Ok(has_gtid(&one_row::<1>(old, "SELECT @@gtid_slave_pos")?[0], CLOSED))
+}
+
+/// Ends the clients' sessions that have begun by now, and waits until they are gone.
+pub fn end_sessions(old: &mut Client, deadline: Instant) -> Result<(), Error> {
+    let [newest] = one_row(old, "SELECT MAX(id) FROM information_schema.processlist")?;
+    let query = format!(
+        "SELECT id, command = 'Connect' OR user = 'unauthenticated user' {OTHER_SESSIONS} AND id <= {newest}"
+    );
+    let spared_until = Instant::now() + GRACE;
     loop {
-        let sessions = texts(old, &format!("SELECT id {OTHER_SESSIONS} AND {which}"))?;
+        let mut sessions = texts(old, &query)?;
         if sessions.is_empty() {
             return Ok(());
         }
         if Instant::now() > deadline {
-            return Err(Error::Refused("the old server's sessions have not ended in time".into()));
+            return Err(Error::Refused("some sessions have not ended in time".into()));
         }
+        sessions.retain(|[_, is_spared]| is_spared != "1" || Instant::now() >= spared_until);
         // One request ends them all, however far away the server is. A session may have ended by itself.
-        let kills = String::from_iter(sessions.iter().map(|[id]| format!("KILL {id}; ")));
+        let kills = String::from_iter(sessions.iter().map(|[id, _]| format!("KILL {id}; ")));
         old.query(&format!("BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; {kills}END"))?;
         std::thread::sleep(POLL);
     }
@@ -94,61 +117,37 @@ impl Closing {
     /// Changes nothing yet.
     pub fn plan(old: &mut Client) -> Result<Self, Error> {
         old.query(SESSION)?;
-        let (mut steps, mut undoing, mut settings) = (Vec::new(), vec![SESSION.to_string()], Vec::new());
-        // The second holds for privileged accounts too, and so for whoever logs in with this one. Without the last, a crash
-        // could take the server's final commits, and its place in the cluster's binlog.
-        for (variable, closed) in [
-            ("read_only", "ON"),
-            ("tx_read_only", "ON"),
-            ("event_scheduler", "OFF"),
-            ("innodb_flush_log_at_trx_commit", "1"),
-        ] {
-            let [_, now] = one_row(old, &format!("SHOW GLOBAL VARIABLES LIKE '{variable}'"))?;
-            if now != "DISABLED" {
-                steps.extend((variable != "read_only").then(|| format!("SET GLOBAL {variable} = {closed}")));
-                settings.push(format!("SET GLOBAL {variable} = {now}"));
-            }
-        }
-        // `ALTER USER` and `REVOKE` would rewrite the whole entry, and a later comparison would take that for a difference.
-        let set = |accounts: &str, entry: &str| {
-            format!("UPDATE mysql.global_priv SET Priv = {entry} WHERE (User, Host) IN ({accounts})")
-        };
-        let accounts = texts::<1>(old, OPEN_ACCOUNTS)?.concat().join(", ");
-        if !accounts.is_empty() {
-            steps.push(set(&accounts, "JSON_SET(Priv, '$.account_locked', TRUE)"));
-            undoing.push(set(&accounts, "JSON_REMOVE(Priv, '$.account_locked')"));
-        }
-        for [key] in texts(
+        let account = Closer::read(old)?;
+        let [settings, scheduler] = one_row(
             old,
-            "SELECT CONCAT(QUOTE(db), ', ', QUOTE(name)) FROM mysql.event WHERE status = 'ENABLED'",
-        )? {
-            let set = |status| {
-                format!(
-                    "UPDATE mysql.event SET status = '{status}', modified = modified WHERE (db, name) = ({key})"
-                )
-            };
-            steps.push(set("SLAVESIDE_DISABLED"));
-            undoing.push(set("ENABLED"));
-        }
-        let [account, own, access] = one_row(old, OWN_ACCOUNT)?;
-        let bits = access.parse().ok().filter(|&it| it != u64::MAX).unwrap_or(ALL_OF_NO_RELEASE);
-        let set_access =
-            |access: &str| set(&format!("({own})"), &format!("JSON_SET(Priv, '$.access', {access})"));
-        // In these orders the account can always run the script, wherever either is interrupted.
-        steps.extend([
-            format!(
-                "INSERT mysql.db (User, Host, Db, Update_priv, Delete_priv) VALUES ({own}, 'mysql', 'Y', 'Y')"
-            ),
-            set_access(&(bits & !WRITING).to_string()),
-            FLUSH.into(),
-        ]);
-        undoing.extend([
-            set_access(&access),
-            format!("DELETE FROM mysql.db WHERE (User, Host, Db) = ({own}, 'mysql')"),
-            FLUSH.into(),
-        ]);
-        undoing.append(&mut settings);
-        Ok(Self { account, steps, reopening: undoing.join(";\n") + ";\n" })
+            "SELECT CONCAT('SET GLOBAL read_only = ', @@read_only + 0, ', tx_read_only = ', @@GLOBAL.tx_read_only + 0,
+                ', innodb_flush_log_at_trx_commit = ', @@innodb_flush_log_at_trx_commit), @@event_scheduler",
+        )?;
+        let switch = |to| {
+            Vec::from_iter((scheduler != "DISABLED").then(|| format!("SET GLOBAL event_scheduler = {to}")))
+        };
+        let steps = [
+            switch("OFF"),
+            // Without the syncs, a crash could take the server's final commits, and its place in the cluster's binlog.
+            vec![DISABLE_EVENTS.into(), "SET GLOBAL innodb_flush_log_at_trx_commit = 1".into()],
+            account.lock(),
+            // This holds for privileged accounts too. A session keeps it, so it is on only while the others are locked.
+            vec!["SET GLOBAL tx_read_only = ON".into()],
+        ];
+        let leave = format!(
+            "IF FIND_IN_SET('{CLOSED}', @@gtid_slave_pos) THEN STOP ALL SLAVES; RESET SLAVE ALL;
+    SET GLOBAL gtid_slave_pos = REPLACE(@@gtid_slave_pos, '{CLOSED}', '{REOPENED}'); END IF"
+        );
+        // In quotes, a client does not split a compound statement.
+        let [leave, enable] = [leave, enable_events()].map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
+        let undoing = [
+            vec![SETTINGS.into(), SESSION.into(), leave, settings],
+            account.unlock(),
+            [BEFORE, AFTER].map(|it| format!("DROP PROCEDURE IF EXISTS {it}")).into(),
+            switch(&scheduler),
+            vec![enable, WAITING_EVENTS.into()],
+        ];
+        Ok(Self { account, steps: steps.concat(), reopening: undoing.concat().join(";\n") + ";\n" })
     }
 
     /// Returns once no transaction can be added to the binlog.
@@ -157,12 +156,41 @@ impl Closing {
         for step in &self.steps {
             old.query(step)?;
         }
-        end_sessions(old, "TRUE", deadline)?;
+        end_sessions(old, deadline)?;
         // This comes last. It would wait for a statement that waits for a row, and hold up the transaction that has the row.
         old.query("SET GLOBAL read_only = ON")?;
         if !old.query("XA RECOVER")?.is_empty() {
             return Err(Error::Refused("the old server has a prepared XA transaction".into()));
         }
+        check_no_source(old)
+    }
+
+    /// Makes the closed server fit to be restarted, and to follow the cluster from `gtid`. The two can then no longer be compared.
+    pub fn seal(&self, old: &mut Client, gtid: &str) -> Result<(), Error> {
+        // Whoever logs in before a new account is locked gets a session that cannot write, and loses that.
+        let kill = format!(
+            "FOR it IN (SELECT id {OTHER_SESSIONS} AND command <> 'Connect' AND BINARY user <> {}) DO KILL it.id; END FOR",
+            self.account.user
+        );
+        let before = [vec!["SET GLOBAL tx_read_only = 1".into()], accounts::expose()].concat();
+        let after = [
+            self.account.hide_further_grants(),
+            self.account.lock(),
+            vec![kill, "SET GLOBAL tx_read_only = 0".into()],
+        ]
+        .concat();
+        for (name, steps) in [(BEFORE, before), (AFTER, after)] {
+            old.query(&format!(
+                "CREATE OR REPLACE PROCEDURE {name}() SQL SECURITY INVOKER BEGIN DECLARE CONTINUE HANDLER FOR 1094 DO 0;
+                    SET sql_log_bin = 0; {}; SET sql_log_bin = @@log_slave_updates; END",
+                steps.join(";\n")
+            ))?;
+        }
+        old.query(&format!("{}; {FLUSH}", self.account.hide_further_grants().join("; ")))?;
+        // A replica asks for its own domains too, unless it is told how far it has those.
+        old.query(&format!(
+            "SET GLOBAL gtid_slave_pos = CONCAT_WS(',', NULLIF(@@gtid_binlog_pos, ''), '{gtid}', '{CLOSED}')"
+        ))?;
         Ok(())
     }
 }

@@ -13,10 +13,11 @@ use synod_mariadb_server::following::{ACCOUNT, TABLE};
 use synod_mariadb_server::replace_file;
 use synod_types::{ClusterId, Position, TxnId};
 
-use crate::closing::{Closing, check_alone, check_grants, end_of_binlog};
+use crate::closing::{Closing, check_alone, check_grants, end_of_binlog, is_sealed, take_turn};
 use crate::error::{NO_SUCH_COLUMN, NO_SUCH_TABLE};
-use crate::follower::{Follower, find_primary};
-use crate::mark::{Mark, count_changes};
+use crate::follower::{Follower, LATE_CHANGE, find_primary};
+use crate::mark::{LOCK, Mark, count_changes};
+use crate::programs::{WAITING_EVENTS, copy_creators_grants, settle_events};
 use crate::sequences::Sequences;
 use crate::unlogged::{Counting, Watch};
 use crate::{Ends, Error, Place, REPORT_EVERY, connect};
@@ -33,6 +34,8 @@ const SNAPSHOT_TIME: Duration = Duration::from_secs(2);
 const CLOSE_BEHIND: Duration = Duration::from_millis(300);
 /// It is reopened unless the cluster has all of its commits this soon.
 const CLOSED_AT_MOST: Duration = Duration::from_secs(4);
+/// How long it may take to disable the cluster's events while the old server still takes writes.
+const SETTLING: Duration = Duration::from_secs(600);
 /// More rows than this cannot be compared in that time, so writes are not stopped to try.
 const ROWS_WHILE_CLOSED: u64 = 1_000_000;
 /// A schema change can look like a difference, since no snapshot covers it. A real one shows so many times in a row.
@@ -52,19 +55,25 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
     // The session of a command that was killed may still be closing the old server.
     let is_alone = follower.persist(LINGERING, |_| check_alone(&mut connect(&ends.old)?));
     if reopening.exists() {
-        reopen(ends, reopening)?;
+        reopen(ends, &mut follower, reopening, "0")?;
         (ends.report)("An earlier cut-over was interrupted. The old server takes writes again.");
     }
     is_alone?;
     check_grants(&mut connect(&ends.old)?)?;
+    come_close(ends, &mut follower)?;
+    follower.persist(OUTAGE, |it| copy_creators_grants(&mut connect(&ends.old)?, it))?;
     // This look spares the operator a long wait for bad news, and the clients the end of their sessions.
     confirm(ends, &mut follower, |sides| compare_catalogs(sides, ACCOUNT, None))?;
     (ends.report)("ending the old server's sessions, since it does not show which of them bypass the binlog");
-    let mut watch = follower.persist(OUTAGE, |_| Watch::begin(&counting))?;
+    let mut watch = follower.persist(OUTAGE, |it| Watch::begin(&counting, it.primary()?))?;
+    // This leaves few events or none for when writes are stopped.
+    follower.persist(OUTAGE, |it| settle_events(&mut connect(&ends.old)?, it, Instant::now() + SETTLING))?;
     let changes = compare_and_catch_up(ends, &mut follower, &mut watch)?;
 
     follower.persist(LINGERING, |_| check_alone(&mut connect(&ends.old)?))?;
     let mut old = connect(&ends.old)?;
+    take_turn(&mut old)?;
+    let [session] = one_row(&mut old, "SELECT CONNECTION_ID()")?;
     check_grants(&mut old)?;
     let (closing, sequences) = (Closing::plan(&mut old)?, Sequences::read(&mut old)?);
     come_close(ends, &mut follower)?;
@@ -75,20 +84,26 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         let last = last_transactions(&mut old)?;
         follower.catch_up(&end_of_binlog(&mut old)?, Some(deadline))?;
         if count_changes(follower.primary()?)? != changes {
-            return Err(Error::Refused("a schema change came after the comparison".into()));
+            return Err(Error::Refused(LATE_CHANGE.into()));
         }
-        if let Some(doubt) = watch.doubt(&mut old)? {
+        if let Some(doubt) = watch.doubt(&mut old, follower.primary()?)? {
             (ends.report)(&format!("comparing again while writes are stopped, since {doubt}"));
             let sides = [connect(&ends.old)?, follower.connect_again()?];
-            compare_while_closed(sides, closing.account.clone(), deadline, doubt)?;
+            compare_while_closed(sides, closing.account.name.clone(), deadline, doubt)?;
         }
         sequences.compare(&mut old, follower.primary()?)?;
-        let start = prepare_way_back(&mut old, follower.primary()?, cluster)?;
-        Ok((last, start))
+        settle_events(&mut old, &mut follower, deadline)?;
+        let events = texts::<1>(follower.primary()?, WAITING_EVENTS)?.concat();
+        let start = latest_gtid(follower.primary()?, cluster)?;
+        closing.seal(&mut old, &start)?;
+        Ok((last, start, events))
     });
-    let (last, start) = prepared.map_err(|error| {
-        Error::Refused(match reopen(ends, reopening) {
+    let (last, start, events) = prepared.map_err(|error| {
+        Error::Refused(match reopen(ends, &mut follower, reopening, &session) {
             Ok(()) => format!("{error}. Nothing was cut over, and the old server takes writes again"),
+            Err(Error::NotFollowing) => {
+                format!("{error}. Another cut-over has opened the cluster, so the old server stays closed")
+            }
             Err(other) => format!("{error}. The old server cannot be reopened ({other}), so run this again"),
         })
     })?;
@@ -105,6 +120,12 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
     (ends.report)(&format!(
         "The old server is closed, and can follow the cluster's binlog from {start}, its gtid_slave_pos."
     ));
+    if !events.is_empty() {
+        (ends.report)(&format!(
+            "These events wait for ALTER EVENT ... ENABLE in the cluster: {}",
+            events.join(", ")
+        ));
+    }
     drop_account(ends, &mut follower)
 }
 
@@ -136,7 +157,7 @@ fn compare(
     let mut reported = Instant::now();
     loop {
         confirm(ends, follower, |sides| rows.advance(sides, Instant::now() + SNAPSHOT_TIME))?;
-        follower.persist(OUTAGE, |_| match watch.doubt(&mut connect(&ends.old)?)? {
+        follower.persist(OUTAGE, |it| match watch.doubt(&mut connect(&ends.old)?, it.primary()?)? {
             Some(doubt) if rows.rows() > ROWS_WHILE_CLOSED => Err(too_much_to_compare(doubt)),
             _ => Ok(()),
         })?;
@@ -255,8 +276,8 @@ fn come_close(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
     Ok(())
 }
 
-/// Tells the old server where in the cluster's binlog its own rows stand, and returns that GTID.
-fn prepare_way_back(old: &mut Client, primary: &mut Client, cluster: ClusterId) -> Result<String, Error> {
+/// Where in the cluster's binlog the old server's rows stand.
+fn latest_gtid(primary: &mut Client, cluster: ClusterId) -> Result<String, Error> {
     // This commit changes nothing that matters, and has a known epoch and position.
     let [id] = one_row(primary, "SELECT synod_txn_id()")?;
     let [position] =
@@ -266,12 +287,7 @@ fn prepare_way_back(old: &mut Client, primary: &mut Client, cluster: ClusterId) 
             "the primary has given `{id}` as an ID, and `{position}` as a position"
         )));
     };
-    let gtid = synod_binlog::gtid(cluster, epoch, Position(position));
-    // A replica asks for its own domains too, unless it is told how far it has those.
-    old.query(&format!(
-        "SET GLOBAL gtid_slave_pos = CONCAT_WS(',', NULLIF(@@gtid_binlog_pos, ''), '{gtid}')"
-    ))?;
-    Ok(gtid)
+    Ok(synod_binlog::gtid(cluster, epoch, Position(position)))
 }
 
 /// Lets everybody write, provided that the old server is still closed, and has logged nothing after the `last` transactions.
@@ -307,7 +323,18 @@ fn drop_account(ends: &Ends, follower: &mut Follower) -> Result<(), Error> {
     }
 }
 
-fn reopen(ends: &Ends, script: &Path) -> Result<(), Error> {
-    connect(&ends.old)?.query(fs::read_to_string(script)?.trim_end())?;
+/// Reopens the old server, provided that no cut-over has opened the cluster. `closing` is the ID of our session that has closed it.
+///
+/// All goes through one session, which has the turn. So however long we pause, nobody gets between the look and the script.
+fn reopen(ends: &Ends, follower: &mut Follower, script: &Path, closing: &str) -> Result<(), Error> {
+    let mut old = connect(&ends.old)?;
+    old.query(&format!(
+        "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; IF IS_USED_LOCK({LOCK}) = {closing} THEN KILL {closing}; END IF; END"
+    ))?;
+    take_turn(&mut old)?;
+    if is_sealed(&mut old)? {
+        follower.persist(OUTAGE, |it| Mark::read(it.primary()?))?;
+    }
+    old.query(fs::read_to_string(script)?.trim_end())?;
     Ok(fs::remove_file(script)?)
 }

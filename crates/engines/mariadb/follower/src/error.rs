@@ -7,8 +7,10 @@ use synod_mariadb_audit::QueryError;
 use crate::Place;
 
 pub(crate) const NO_ANSWER: u32 = 0;
+pub(crate) const TOO_LARGE: u32 = 1041;
 pub(crate) const ACCESS_DENIED: u32 = 1045;
 pub(crate) const NO_SUCH_COLUMN: u32 = 1054;
+pub(crate) const NO_SUCH_SESSION: u32 = 1094;
 pub(crate) const NO_SUCH_TABLE: u32 = 1146;
 pub(crate) const UNKNOWN_OUTCOME: u32 = 1180;
 pub(crate) const ROLLED_BACK: u32 = 1213;

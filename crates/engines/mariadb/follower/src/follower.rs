@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use synod_mariadb_audit::{Client, Session, one_row};
 
 use crate::batch::{Batch, HEARTBEAT};
-use crate::error::{ACCESS_DENIED, NO_ANSWER, NO_SUCH_TABLE, ROLLED_BACK, UNKNOWN_OUTCOME};
+use crate::error::{ACCESS_DENIED, NO_ANSWER, NO_SUCH_TABLE, ROLLED_BACK, TOO_LARGE, UNKNOWN_OUTCOME};
 use crate::mark::{HAS_MOVED, LOCK, Mark};
 use crate::sequences::Sequences;
 use crate::statement::Statement;
@@ -17,6 +17,8 @@ const IDLE_STEP: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// A batch that is rolled back so many times in a row is refused, and not just unlucky.
 const MAX_ROLLBACKS: u32 = 5;
+
+pub const LATE_CHANGE: &str = "a schema change came after the comparison";
 
 pub struct Follower<'a> {
     ends: &'a Ends,
@@ -31,6 +33,10 @@ pub struct Follower<'a> {
     pub lag: Duration,
     /// A batch that reached this place has failed. Up to here each transaction goes alone, to find the one that is to blame.
     suspect: Option<Place>,
+    /// Where the last transaction begins that the cluster has refused for its size.
+    oversized: Option<Place>,
+    /// Whether writes are stopped, so that there is no time for a schema change.
+    is_hurried: bool,
     rollbacks: u32,
     /// How long a batch may take. It doubles when one does not finish, since the primary may be slow and not frozen.
     timeout: Duration,
@@ -58,6 +64,8 @@ impl<'a> Follower<'a> {
             transactions: 0,
             lag: Duration::ZERO,
             suspect: None,
+            oversized: None,
+            is_hurried: false,
             rollbacks: 0,
             timeout: REQUEST_TIMEOUT,
         }
@@ -99,6 +107,7 @@ impl<'a> Follower<'a> {
 
     /// Applies all before `end`, and nothing after it. Returns the mark, which is beyond `end` if it was so before.
     pub fn catch_up(&mut self, end: &Place, deadline: Option<Instant>) -> Result<Mark, Error> {
+        self.is_hurried = deadline.is_some();
         loop {
             let link = self.link()?;
             if link.batch.read >= *end {
@@ -119,6 +128,7 @@ impl<'a> Follower<'a> {
         let mut link = self.link.take().expect("it has just been made");
         let is_alone = self.suspect.as_ref().is_some_and(|it| link.batch.read < *it);
         link.primary.timeout = self.timeout;
+        link.batch.oversized.clone_from(&self.oversized);
         let began = Instant::now();
         let Err(error) = self.apply_batch(&mut link, end, is_alone) else {
             link.primary.timeout = REQUEST_TIMEOUT;
@@ -139,6 +149,14 @@ impl<'a> Follower<'a> {
                 self.suspect = Some(link.batch.read);
                 Err(Error::Interrupted("a batch has failed, so its transactions go one by one".into()))
             }
+            Error::Query(error)
+                if error.code == TOO_LARGE && self.oversized.as_ref() != Some(&link.stored.place) =>
+            {
+                let place = self.oversized.insert(link.stored.place);
+                Err(Error::Interrupted(format!(
+                    "the transaction at {place} is too large, so it goes in parts"
+                )))
+            }
             Error::Query(error) => {
                 if error.code == NO_SUCH_TABLE {
                     Mark::read(&mut link.primary)?;
@@ -153,6 +171,9 @@ impl<'a> Follower<'a> {
         let mut wait = IDLE_STEP;
         while let Some(event) = link.stream.next_within(wait).map_err(blame_old_server)? {
             if let Some(statement) = link.batch.add(&event)? {
+                if self.is_hurried {
+                    return Err(Error::Refused(LATE_CHANGE.into()));
+                }
                 self.commit(link)?;
                 self.run(link, &statement)?;
                 link.batch.sequences = Sequences::read(&mut link.primary)?;

@@ -12,21 +12,24 @@
 
 #![forbid(unsafe_code)]
 
+mod accounts;
 mod batch;
 mod closing;
 mod cut_over;
 mod error;
 mod follower;
 mod mark;
+mod programs;
 mod runs;
 mod sequences;
 mod statement;
 mod stream;
 mod unlogged;
+mod whole;
 
 use std::time::{Duration, Instant};
 
-use synod_mariadb_audit::Client;
+use synod_mariadb_audit::{Client, Session};
 use synod_mysql_protocol::client::Options;
 
 pub use crate::cut_over::cut_over;
@@ -39,6 +42,10 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// How long a login may take, and how long a request may unless its sender says otherwise.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What our statements rely on, whatever a server's defaults are.
+const SETTINGS: &str =
+    "SET sql_mode = '', autocommit = 1, sql_safe_updates = 0, sql_select_limit = 18446744073709551615";
 
 /// The two ends of a move.
 pub struct Ends {
@@ -70,5 +77,6 @@ pub fn follow(ends: &Ends, skipped: &[Place]) -> Result<(), Error> {
 fn connect(options: &Options) -> Result<Client, Error> {
     let mut client = Client::open_within(options, LOGIN_TIMEOUT)?;
     client.timeout = REQUEST_TIMEOUT;
+    client.query(SETTINGS)?;
     Ok(client)
 }

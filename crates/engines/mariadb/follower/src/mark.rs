@@ -56,6 +56,16 @@ pub fn count_changes(sql: &mut dyn Session) -> Result<String, Error> {
     Ok(one_row::<1>(sql, &format!("SELECT changes FROM {TABLE}"))?.concat())
 }
 
+/// A number that rises with each batch that inserts rows with both checks off. It is kept in the row's key, which nothing else needs.
+pub fn count_bulk_loads(sql: &mut dyn Session) -> Result<String, Error> {
+    Ok(one_row::<1>(sql, &format!("SELECT id FROM {TABLE}"))?.concat())
+}
+
+/// The statement that raises it.
+pub fn note_bulk_load() -> String {
+    format!("UPDATE {TABLE} SET id = id + 1")
+}
+
 /// The one row of [`TABLE`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mark {

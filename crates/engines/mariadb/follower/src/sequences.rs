@@ -2,6 +2,9 @@
 //!
 //! The server crashes at such a row in a `BINLOG` statement. So a step is sent as `SETVAL()`, which does no harm if it is repeated.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use synod_mariadb_audit::{Session, quote, sequences, texts};
 
 use crate::Error;
@@ -38,11 +41,31 @@ impl Sequences {
     }
 }
 
-/// The statement that moves the sequence `name` to the last of these `rows`.
-pub fn step(name: &str, rows: &[u8]) -> Option<String> {
-    let row = rows.last_chunk::<ROW_BYTES>()?;
-    let [next, round] = [row.first_chunk()?, row.last_chunk()?].map(|it| i64::from_le_bytes(*it));
-    Some(format!("DO SETVAL({name}, {next}, 0, {round})"))
+/// The highest and the lowest value of each sequence in its latest round. Steps are logged as their statements end, so the last
+/// need not be the furthest.
+#[derive(Default)]
+pub struct Steps(BTreeMap<String, [Step; 2]>);
+
+/// A round, and the next value.
+type Step = (i64, i64);
+
+impl Steps {
+    /// Adds the last of these `rows` of the sequence `name`.
+    pub fn add(&mut self, name: &str, rows: &[u8]) -> Option<()> {
+        let row = rows.last_chunk::<ROW_BYTES>()?;
+        let step = Step::from([row.last_chunk()?, row.first_chunk()?].map(|it| i64::from_le_bytes(*it)));
+        let [highest, lowest] = self.0.entry(name.into()).or_insert([step; 2]);
+        *highest = step.max(*highest);
+        *lowest = std::cmp::max_by_key(step, *lowest, |&(round, next)| (round, Reverse(next)));
+        Some(())
+    }
+
+    /// Empties it, and gives the statements. `SETVAL()` passes over a step that leads backwards.
+    pub fn take(&mut self) -> impl Iterator<Item = String> {
+        std::mem::take(&mut self.0).into_iter().flat_map(|(name, steps)| {
+            steps.map(|(round, next)| format!("DO SETVAL({name}, {next}, 0, {round})"))
+        })
+    }
 }
 
 fn quoted([database, name]: &[String; 2]) -> String {

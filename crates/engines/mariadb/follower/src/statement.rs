@@ -1,12 +1,18 @@
 //! A statement that the old server has logged as text, with the session that it ran in.
 
+use std::ops::Range;
+
 use bytes::Buf;
+use synod_binlog::way_back::is_about_accounts;
 use synod_mariadb_audit::{literal, quote};
+use synod_mariadb_server::tokens;
 
 use crate::stream::Event;
 
 /// A flag of the event: its database is the statement's subject, and need not exist.
 const NEEDS_NO_DATABASE: u8 = 8;
+/// Another: it has used something that only its session has, such as a temporary table.
+const NEEDS_ITS_SESSION: u8 = 4;
 
 /// The switches that are logged as bits: the variable, its bit, and whether a set bit means on.
 const SWITCHES: [(&str, u32, bool); 4] = [
@@ -23,6 +29,8 @@ pub struct Statement {
     pub text: Vec<u8>,
     /// The error in which it ended there, or 0.
     pub error: u32,
+    /// Why it would do something else in the cluster, if it would.
+    pub obstacle: Option<&'static str>,
 }
 
 impl Statement {
@@ -37,25 +45,67 @@ impl Statement {
         if !database.is_empty() && event.flags() & NEEDS_NO_DATABASE == 0 {
             preparation = format!("USE {}; {preparation}", quote(&database));
         }
-        Some(Self { preparation, text: naming(&sender, body.get(1..)?), error: error.into() })
+        let logged = body.get(1..)?;
+        let (named, is_rename) =
+            (naming(&sender, logged), words(logged).first().is_some_and(|it| it.0 == b"rename"));
+        let obstacle = match named {
+            None => Some("the binlog does not say who its CURRENT_USER or CURRENT_ROLE is"),
+            _ if is_rename && event.flags() & NEEDS_ITS_SESSION != 0 => Some("it renames a temporary table"),
+            _ => None,
+        };
+        Some(Self {
+            preparation,
+            text: named.unwrap_or_else(|| logged.into()),
+            error: error.into(),
+            obstacle,
+        })
     }
 }
 
-/// Spells out the `sender` where a statement means it without saying so. The follower would otherwise take its place, as an
-/// event's definer or a role's administrator.
-fn naming(sender: &str, text: &[u8]) -> Vec<u8> {
-    let lower = text.to_ascii_lowercase();
-    let words = Vec::from_iter(lower.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty()));
-    match words[..] {
-        _ if sender.is_empty() => text.into(),
-        [b"alter", b"event", ..] => {
-            [b"ALTER DEFINER = ", sender.as_bytes(), &text.trim_ascii_start()["alter".len()..]].concat()
-        }
-        [b"create", b"role", ..] if !words.windows(2).any(|it| matches!(it, [b"with", b"admin"])) => {
-            [text, b"\nWITH ADMIN ", sender.as_bytes()].concat()
-        }
-        _ => text.into(),
+/// A statement's words in lower case, each with its place, apart from any `SET STATEMENT ... FOR`.
+fn words(text: &[u8]) -> Vec<(Vec<u8>, Range<usize>)> {
+    let mut words = Vec::from_iter(tokens(text).map(|word| {
+        let start = word.as_ptr().addr() - text.as_ptr().addr();
+        (word.to_ascii_lowercase(), start..start + word.len())
+    }));
+    while matches!(&words[..], [(set, _), (next, _), ..] if set == b"set" && next == b"statement") {
+        let end = words.iter().position(|it| it.0 == b"for").unwrap_or(0);
+        words.drain(..=end);
     }
+    words
+}
+
+/// Spells out the `sender` where a statement means it without naming it. The follower would otherwise take its place, as an
+/// event's definer, a role's administrator or a grantee. Gives nothing if the sender is needed and unknown.
+fn naming(sender: &str, text: &[u8]) -> Option<Vec<u8>> {
+    let (words, places): (Vec<_>, Vec<_>) = words(text).into_iter().unzip();
+    let words = Vec::from_iter(words.iter().map(Vec::as_slice));
+    let after = |at: usize| places[at].end..places[at].end;
+    // The server logs either a user or a role, which has no host.
+    let own = if sender.contains("`@`") { b"current_user" } else { b"current_role" };
+    let mentions = |among: Range<usize>| {
+        let found = among.filter(|&at| matches!(words[at], b"current_user" | b"current_role"));
+        Option::<Vec<_>>::from_iter(found.map(|at| {
+            let last = if matches!(words[at + 1..], [b"(", b")", ..]) { at + 2 } else { at };
+            (words[at] == own).then(|| (places[at].start..places[last].end, ""))
+        }))
+    };
+    let edits = match words[..] {
+        [b"alter", b"event", ..] => vec![(after(0), " DEFINER = ")],
+        [b"alter", b"definer", b"=", _, ..] => mentions(3..4)?,
+        [b"create", b"role", ..] | [b"create", b"or", b"replace", b"role", ..]
+            if !words.windows(2).any(|it| matches!(it, [b"with", b"admin"])) =>
+        {
+            vec![(after(words.len() - 1), " WITH ADMIN ")]
+        }
+        _ if is_about_accounts(text) => mentions(0..words.len())?,
+        _ => Vec::new(),
+    };
+    let mut named = text.to_vec();
+    for (place, start) in edits.iter().rev() {
+        named.splice(place.clone(), format!("{start}{sender} ").into_bytes());
+    }
+    (edits.is_empty() || !sender.is_empty()).then_some(named)
 }
 
 /// Each setting is a code and a value, whose size depends on the code. Newer ones come last. Also gives the sender's account,
@@ -77,7 +127,14 @@ fn assignments(mut rest: &[u8], time: u32) -> Option<(Vec<String>, String)> {
             _ => (&[], 0),
         };
         for variable in variables {
-            all.push(format!("{variable} = {}", number(&mut rest, bytes)?));
+            let value = number(&mut rest, bytes)?;
+            all.push(match *variable {
+                // It is logged as the ID of a collation, which need not be its default one.
+                "character_set_client" => format!(
+                    "{variable} = (SELECT character_set_name FROM information_schema.collation_character_set_applicability WHERE id = {value})"
+                ),
+                _ => format!("{variable} = {value}"),
+            });
         }
         match code {
             0 => {
@@ -95,7 +152,8 @@ fn assignments(mut rest: &[u8], time: u32) -> Option<(Vec<String>, String)> {
             ),
             11 => {
                 let parts = [name(&mut rest)?, name(&mut rest)?];
-                sender = parts.map(|it| quote(&String::from_utf8_lossy(&it))).join("@");
+                let parts = parts.iter().take(if parts[1].is_empty() { 1 } else { 2 });
+                sender = Vec::from_iter(parts.map(|it| quote(&String::from_utf8_lossy(it)))).join("@");
             }
             128 => all.push(format!("timestamp = {time}.{:06}", number(&mut rest, 3)?)),
             // The catalog, the database's collation, and the tables of an update.

@@ -9,6 +9,7 @@ use synod_mysql_protocol::client::Options;
 use synod_mysql_protocol::command;
 
 use crate::mark::Mark;
+use crate::whole::Whole;
 use crate::{Error, REQUEST_TIMEOUT, connect};
 
 pub const HEADER_BYTES: usize = 19;
@@ -104,12 +105,11 @@ impl Stream {
 
         let (events, receiver) = sync_channel(READ_AHEAD);
         std::thread::Builder::new().spawn(move || {
-            let mut has_checksums = false;
+            let (mut has_checksums, mut whole) = (false, Whole::default());
             loop {
-                let event = read_event(&mut client, &mut has_checksums);
-                let has_failed = event.is_err();
-                if events.send(event).is_err() || has_failed {
-                    return;
+                match read_event(&mut client, &mut has_checksums) {
+                    Ok(event) => whole.add(event).into_iter().try_for_each(|it| events.send(Ok(it)))?,
+                    Err(error) => return events.send(Err(error)),
                 }
             }
         })?;

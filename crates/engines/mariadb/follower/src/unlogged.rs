@@ -5,6 +5,9 @@
 //!
 //! That holds only for sessions that log in while we watch. An older one may have a privilege that has been revoked since, or a
 //! write that it has yet to commit. The server shows neither, so the watch begins by ending them all.
+//!
+//! Two more things can set the binlog and the rows apart. A replica's writes are neither counted nor logged. And if a statement
+//! fails in a bulk load without checks, InnoDB undoes the earlier ones too, but the binlog keeps them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -14,7 +17,9 @@ use std::time::{Duration, Instant};
 use synod_mariadb_audit::{Client, Session, one_row, texts};
 use synod_mariadb_server::replace_file;
 
-use crate::closing::{FLUSH, end_sessions};
+use crate::accounts::FLUSH;
+use crate::closing::{check_no_source, end_sessions};
+use crate::mark::count_bulk_loads;
 use crate::{Ends, Error, connect};
 
 /// The names whose accounts all lack both privileges, also through their roles, as proxies, and through `PUBLIC` or an anonymous
@@ -39,6 +44,15 @@ const PROGRAMS: &str = "WITH programs AS (
 /// When the server was started, and whether it counts.
 const COUNTING: &str = "SELECT UNIX_TIMESTAMP() - variable_value, @@userstat + 0
     FROM information_schema.global_status WHERE variable_name = 'UPTIME'";
+
+const REPLICA_STARTS: &str = "SELECT SUM(variable_value) FROM information_schema.global_status
+    WHERE variable_name IN ('COM_START_SLAVE', 'COM_START_ALL_SLAVES')";
+
+/// This changes nothing, but counts as a write of our own account. So the counts are never the same after a flush.
+/// It takes two requests, since the one with which an account enters the statistics is not counted.
+const TRACE: [&str; 2] = ["SET sql_log_bin = 0, tx_read_only = 0", "DELETE FROM mysql.db WHERE FALSE"];
+
+const FLUSHED: &str = "the old server's user statistics have been flushed";
 
 /// A number for each account that has written, which grows with each row and each statement. It leaves out the asking session,
 /// which closes the server.
@@ -75,6 +89,8 @@ impl Drop for Counting<'_> {
 /// What the old server has been like since the comparison began.
 pub struct Watch {
     counting: [String; 2],
+    replica_starts: [String; 1],
+    bulk_loads: String,
     writes: BTreeMap<String, String>,
     /// The names that have been unprivileged at every look.
     trusted: BTreeSet<String>,
@@ -83,26 +99,33 @@ pub struct Watch {
 
 impl Watch {
     /// Call it before any row is compared.
-    pub fn begin(Counting { ends, dir }: &Counting) -> Result<Self, Error> {
+    pub fn begin(Counting { ends, dir }: &Counting, primary: &mut Client) -> Result<Self, Error> {
         let old = &mut connect(&ends.old)?;
         if one_row::<2>(old, COUNTING)?[1] == "0" {
             replace_file(dir, NOTE, "")?;
         }
         // Logins go by the server's copy of the accounts, and we go by the tables.
         old.query(&format!("SET GLOBAL userstat = ON; {FLUSH}"))?;
+        for request in TRACE {
+            old.query(request)?;
+        }
+        let (replica_starts, bulk_loads) = (one_row(old, REPLICA_STARTS)?, count_bulk_loads(primary)?);
+        check_no_source(old)?;
         let (counting, writes, trusted) = (one_row(old, COUNTING)?, count_writes(old)?, unprivileged(old)?);
-        let [newest] = one_row(old, "SELECT MAX(id) FROM information_schema.processlist")?;
-        end_sessions(old, &format!("id <= {newest}"), Instant::now() + ENDING)?;
+        if writes.is_empty() {
+            return Err(Error::Interrupted(FLUSHED.into()));
+        }
+        end_sessions(old, Instant::now() + ENDING)?;
         // It outlives its session.
         let doubt = old
             .query("XA RECOVER")?
             .pop()
             .map(|_| "an XA transaction was prepared before the comparison".into());
-        Ok(Self { counting, writes, trusted, doubt })
+        Ok(Self { counting, replica_starts, bulk_loads, writes, trusted, doubt })
     }
 
     /// Why the binlog may lack a write that has ended since the watch began, if it may.
-    pub fn doubt(&mut self, old: &mut Client) -> Result<Option<&str>, Error> {
+    pub fn doubt(&mut self, old: &mut Client, primary: &mut Client) -> Result<Option<&str>, Error> {
         let writes = count_writes(old)?;
         self.trusted = &self.trusted & &unprivileged(old)?;
         let mut privileged = writes.keys().chain(self.writes.keys()).filter(|it| !self.trusted.contains(*it));
@@ -113,13 +136,18 @@ impl Watch {
         });
         let gap = (one_row(old, COUNTING)? != self.counting)
             .then(|| "the old server has been restarted, or its userstat turned off".into());
+        let flush = self.writes.keys().any(|it| !writes.contains_key(it)).then(|| FLUSHED.into());
+        let replica = (one_row(old, REPLICA_STARTS)? != self.replica_starts)
+            .then(|| "the old server has been a replica for a while".into());
+        let load = (count_bulk_loads(primary)? != self.bulk_loads)
+            .then(|| "rows have been inserted with both unique_checks and foreign_key_checks off".into());
         let mut programs = texts::<3>(old, PROGRAMS)?.into_iter();
         let program = programs.find(|[.., definer]| !self.trusted.contains(definer)).map(|[database, name, definer]| {
             format!(
                 "the stored program {database}.{name} may set sql_log_bin or run dynamic SQL, and its definer {definer} has SUPER or BINLOG ADMIN"
             )
         });
-        self.doubt = self.doubt.take().or(gap).or(written).or(program);
+        self.doubt = self.doubt.take().or(gap).or(flush).or(replica).or(load).or(written).or(program);
         Ok(self.doubt.as_deref())
     }
 }

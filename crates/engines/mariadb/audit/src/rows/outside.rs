@@ -2,6 +2,7 @@
 //!
 //! The caller gives both snapshots of the same transactions. It may renew them between calls: rows that were the same stay so,
 //! since both sides then apply the same changes. A schema change can put other rows under a name, so that table is read again.
+//! It may do so on one side alone. Each member has IDs of its own, so all tables are read again after a failover.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -39,7 +40,7 @@ pub struct Comparison {
 
 #[derive(Default)]
 struct Progress {
-    version: Version,
+    versions: [Version; 2],
     is_recently_defined: bool,
     /// The last key that was the same, and the number of rows up to there.
     last: Option<Vec<u8>>,
@@ -47,12 +48,42 @@ struct Progress {
     is_finished: bool,
 }
 
+/// One side's IDs of its tables, when each was defined, and whether that was just now.
+struct Stamps {
+    ids: BTreeMap<TableName, String>,
+    defined: BTreeMap<TableName, (String, bool)>,
+}
+
+impl Stamps {
+    fn read(sql: &mut Client) -> io::Result<Self> {
+        let ids = texts(sql, TABLE_IDS)?.into_iter().map(|[database, name, id]| ((database, name), id));
+        let defined = texts(sql, &format!("{DEFINED_AT} {NOT_THE_SERVERS}"))?.into_iter();
+        let defined =
+            defined.map(|[database, name, time, is_recent]| ((database, name), (time, is_recent == "1")));
+        Ok(Self { ids: ids.collect(), defined: defined.collect() })
+    }
+
+    fn version(&self, sql: &mut Client, listed: &[String; 3]) -> io::Result<Version> {
+        let name = name_of(listed);
+        let time = self.defined.get(&name).map(|(time, _)| time.clone());
+        Ok((self.ids.get(&name).cloned(), hashes_of_definitions(sql, &[listed])?, time))
+    }
+
+    fn is_recent(&self, name: &TableName) -> bool {
+        self.defined.get(name).is_none_or(|&(_, is_recent)| is_recent)
+    }
+}
+
+fn name_of([database, name, _]: &[String; 3]) -> TableName {
+    (database.clone(), name.clone())
+}
+
 impl Comparison {
     /// Gives a session its settings, before it takes a snapshot.
     pub fn prepare(sql: &mut Client) -> io::Result<()> {
         prepare_session(sql)?;
         // A table without a key is read in one statement, however large it is.
-        sql.query("SET max_statement_time = 0, idle_transaction_timeout = 0")?;
+        sql.query("SET max_statement_time = 0, idle_transaction_timeout = 0, sql_select_limit = 18446744073709551615")?;
         sql.is_patient = true;
         Ok(())
     }
@@ -76,18 +107,9 @@ impl Comparison {
     pub fn advance(&mut self, sides: &mut [Client; 2], until: Instant) -> io::Result<Option<String>> {
         self.is_finished = false;
         let listing = BTreeSet::from_iter(list_tables(&mut sides[0])?.into_iter().filter(has_rows));
-        let name_of = |[database, name, _]: &[String; 3]| (database.clone(), name.clone());
-        let ids = BTreeMap::from_iter(
-            texts(&mut sides[0], TABLE_IDS)?.iter().map(|it| (name_of(it), it[2].clone())),
-        );
-        let defined = texts(&mut sides[0], &format!("{DEFINED_AT} {NOT_THE_SERVERS}"))?.into_iter();
-        let defined = BTreeMap::from_iter(
-            defined.map(|[database, name, time, is_recent]| ((database, name), (time, is_recent == "1"))),
-        );
-        let version_of = |old: &mut Client, listed| -> io::Result<Version> {
-            let name = name_of(listed);
-            let time = defined.get(&name).map(|(time, _)| time.clone());
-            Ok((ids.get(&name).cloned(), hashes_of_definitions(old, &[listed])?, time))
+        let stamps = on_both(sides, Stamps::read)?;
+        let versions_of = |[old, new]: &mut [Client; 2], listed| -> io::Result<_> {
+            Ok([stamps[0].version(old, listed)?, stamps[1].version(new, listed)?])
         };
         for listed in &listing {
             let name = name_of(listed);
@@ -95,10 +117,10 @@ impl Comparison {
             if progress.is_finished {
                 continue;
             }
-            let version = version_of(&mut sides[0], listed)?;
-            if progress.version != version {
-                let is_recently_defined = defined.get(&name).is_none_or(|&(_, is_recent)| is_recent);
-                *progress = Progress { version, is_recently_defined, ..Progress::default() };
+            let versions = versions_of(sides, listed)?;
+            if progress.versions != versions {
+                let is_recently_defined = stamps.iter().any(|it| it.is_recent(&name));
+                *progress = Progress { versions, is_recently_defined, ..Progress::default() };
             }
             let table = Table::read(&mut sides[0], &name)?;
             while table.exists() {
@@ -124,9 +146,9 @@ impl Comparison {
         }
         let mut versions = BTreeMap::new();
         for listed in &listing {
-            versions.insert(name_of(listed), version_of(&mut sides[0], listed)?);
+            versions.insert(name_of(listed), versions_of(sides, listed)?);
         }
-        self.tables.retain(|name, it| versions.get(name) == Some(&it.version));
+        self.tables.retain(|name, it| versions.get(name) == Some(&it.versions));
         self.is_finished = self.tables.len() == versions.len();
         Ok(None)
     }
@@ -164,7 +186,8 @@ pub fn compare_catalogs(
     let exempt = [Some(format!(" {follower}@%")), closer.map(|it| format!(" {it}"))];
     // An account keeps this once a cut-over has locked it, and has then been given up.
     let without = |text: &str, lock: bool| text.replace(&format!(r#", "account_locked": {lock}"#), "");
-    let plain = |text: Option<&str>| text.map(|it| without(&without(it, false), closer.is_some()));
+    let unmarked = |text: &str| without(text, false).replace(r#", "synod_closed": true"#, "");
+    let plain = |text: Option<&str>| text.map(|it| without(&unmarked(it), closer.is_some()));
     let found = old.differences(&new).find(|(name, [old, new])| {
         !exempt.iter().flatten().any(|it| name.contains(it)) && plain(*old) != plain(*new)
     });

@@ -1,7 +1,5 @@
 """After `synod cut-over` and a restart, the old server lets that command's account write to a table that is granted to
 `PUBLIC`. The control grants it to an ordinary account.
-
-It is played on request.
 """
 
 import os

@@ -1,7 +1,5 @@
 """An account of the old server grants a right to `CURRENT_USER`, and `synod follow` gives it to its own account.
 The control names the account.
-
-It is played on request.
 """
 
 import os
