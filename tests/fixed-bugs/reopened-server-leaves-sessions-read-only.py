@@ -6,18 +6,36 @@ server, finds a prepared XA transaction, and reopens it. Any other reason to giv
 Expected: three seconds later every client writes again. Those that logged in between the unlocking of their account and
 `SET GLOBAL tx_read_only = OFF` get 1792 for as long as they stay connected. In the control they wait a second before they
 connect again. It depends on timing.
+
+With `slow`, one client connects to the closed server, and sends its password once the script has unlocked its account.
+
+More cases: slow
 """
 
+import socket
+import sys
 import threading
 import time
 
 import pymysql
-from lib import CONTROL, failed, need, run, verdict
-from moving import OldMariaDB
+from lib import CONTROL, failed, need, run, succeed, verdict, wait
+from moving import OLD_PORT, OldMariaDB
 
 old = OldMariaDB()
 old.sql("CREATE TABLE d.t (id INT AUTO_INCREMENT PRIMARY KEY)")
 cluster = old.adopt()
+if "slow" in sys.argv:
+    succeed(old.cut_over())
+    link, session = socket.create_connection(("127.0.0.1", OLD_PORT)), old.login(defer_connect=True)
+    link.recv(1, socket.MSG_PEEK)
+    (reopening := threading.Thread(target=old.return_to, args=[cluster])).start()
+    need(wait(lambda: not failed(old.ask("INSERT t VALUES ()")), pause=0.01), "it was not reopened")
+    try:
+        session.connect(link)
+    except pymysql.Error as error:
+        verdict(False, error)
+    reopening.join()
+    verdict((answer := run(session, "INSERT t VALUES ()")) == 1792, f"the session answers a write with {answer}")
 last = {}
 
 

@@ -24,6 +24,9 @@ const GRACE: Duration = Duration::from_secs(1);
 const OTHER_SESSIONS: &str = "FROM information_schema.processlist
     WHERE id <> CONNECTION_ID() AND command NOT IN ('Binlog Dump', 'Daemon') AND user <> 'system user'";
 
+/// Whether one of them is a login or an event.
+const IS_SPARED: &str = "command = 'Connect' OR user = 'unauthenticated user'";
+
 /// The statements that close one server, and those that reopen it.
 pub struct Closing {
     pub account: Closer,
@@ -87,9 +90,7 @@ pub fn is_sealed(old: &mut Client) -> Result<bool, Error> {
 /// Ends the clients' sessions that have begun by now, and waits until they are gone.
 pub fn end_sessions(old: &mut Client, deadline: Instant) -> Result<(), Error> {
     let [newest] = one_row(old, "SELECT MAX(id) FROM information_schema.processlist")?;
-    let query = format!(
-        "SELECT id, command = 'Connect' OR user = 'unauthenticated user' {OTHER_SESSIONS} AND id <= {newest}"
-    );
+    let query = format!("SELECT id, {IS_SPARED} {OTHER_SESSIONS} AND id <= {newest}");
     let spared_until = Instant::now() + GRACE;
     loop {
         let mut sessions = texts(old, &query)?;
@@ -138,12 +139,27 @@ impl Closing {
             "IF FIND_IN_SET('{CLOSED}', @@gtid_slave_pos) THEN STOP ALL SLAVES; RESET SLAVE ALL;
     SET GLOBAL gtid_slave_pos = REPLACE(@@gtid_slave_pos, '{CLOSED}', '{REOPENED}'); END IF"
         );
+        // A login that has begun under `tx_read_only` may end after its account is unlocked, and could then never write.
+        let settings = format!(
+            "SET @was_closed = @@GLOBAL.tx_read_only, @turns = 0;\n{settings};
+SELECT @was_closed * variable_value INTO @newest FROM information_schema.global_status WHERE variable_name = 'CONNECTIONS'"
+        );
+        let stale = format!("SELECT id {OTHER_SESSIONS} AND id <= @newest");
+        let end_stale = format!(
+            "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; WHILE EXISTS ({stale}) AND @turns <= {turns} DO
+    FOR it IN ({stale} AND (NOT ({IS_SPARED}) OR @turns = {turns})) DO KILL it.id; END FOR;
+    SET @turns = @turns + 1 + SLEEP({}); END WHILE; END",
+            POLL.as_secs_f64(),
+            turns = GRACE.as_millis() / POLL.as_millis()
+        );
         // In quotes, a client does not split a compound statement.
-        let [leave, enable] = [leave, enable_events()].map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
+        let [leave, end_stale, enable] =
+            [leave, end_stale, enable_events()].map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
         let undoing = [
             vec![SETTINGS.into(), SESSION.into(), leave, settings],
             account.unlock(),
             [BEFORE, AFTER].map(|it| format!("DROP PROCEDURE IF EXISTS {it}")).into(),
+            vec![end_stale],
             switch(&scheduler),
             vec![enable, WAITING_EVENTS.into()],
         ];
