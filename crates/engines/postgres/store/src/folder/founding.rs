@@ -57,7 +57,9 @@ impl Role<'_> {
 
     fn attributes(&self) -> String {
         let rights = if self.is_superuser { "SUPERUSER" } else { "NOSUPERUSER CREATEDB" };
-        format!("LOGIN {rights} PASSWORD {} VALID UNTIL 'infinity'", quote(self.password, '\''))
+        // A server that is being adopted may log the statement.
+        let verifier = postgres_protocol::password::scram_sha_256(self.password.as_bytes());
+        format!("LOGIN {rights} PASSWORD {} VALID UNTIL 'infinity'", quote(&verifier, '\''))
     }
 
     /// One line of SQL that fails if this role owns the catalogs or is the store's, and so could never be an ordinary one.
