@@ -30,7 +30,7 @@ A standby pauses its replay if the primary has a higher limit. Stopping such a m
 
 Every founder must stop at the same LSN, and the old server must take no write after it. Its clean shutdown was rejected as the signal: a routine restart would found the cluster, while clients went on writing to the old server.
 The signal is its restart *as a standby of nobody*. That fences it, and it can still give the last LSN and the WAL to a founder that comes late. Synod's functions need the library, so the first primary adds them.
-Checksums are turned on in the copy.
+Checksums are turned on in the copy. That signal proved too weak, and [a command now gives it](postgres-cut-over.md).
 
 In one run of the test, on three cores of a crowded machine, writes stopped for 1.2 s. A large server adds its shutdown checkpoint, and each member's last restart point.
 

@@ -146,7 +146,7 @@ class OldPostgres:
 
     def lay_out(self, *options, name="c", members=3, url=URL):
         """Step 1. Gives the cluster, and the command's status and output."""
-        cluster = Postgres(name)
+        cluster = self.cluster = Postgres(name)
         cluster.members = tuple(range(1, members + 1))
         words = [
             "up",
@@ -173,11 +173,26 @@ class OldPostgres:
         ready = f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '{end}'"
         return wait(lambda: self.sql(ready)[0][0] >= count, seconds)
 
-    def hand_over(self, *options):
-        """Step 3."""
-        self.sql("CHECKPOINT")
-        open(f"{self.dir}/standby.signal", "w").close()
+    def begin_cut_over(self):
+        """Runs `synod cut-over` until it asks for the restart, or has ended."""
+        ends = ["--dir", self.cluster.dir, "--server", f"127.0.0.1:{OLD_PORT}", "--user", "postgres"]
+        write(f"{WORK}/cut-over.out", "")
+        moving = spawn("cut-over.out", SYNOD, "cut-over", *ends, env={**os.environ, "PGPASSWORD": "secret"})
+        has_asked = wait(lambda: moving.poll() is not None or "Now restart" in read(f"{WORK}/cut-over.out"), 120)
+        need(has_asked, f"the cut-over hangs: {read(f'{WORK}/cut-over.out')}")
+        return moving
+
+    def restart_as_standby(self, *options):
+        write(f"{self.dir}/standby.signal", "")
         return self.pg_ctl("restart", *options)
+
+    def hand_over(self, *options):
+        """Step 3. Gives the status and the output of `synod cut-over`."""
+        moving = self.begin_cut_over()
+        if moving.poll() is None and (restart := self.restart_as_standby(*options))[0]:
+            moving.kill()
+            return restart
+        return moving.wait(120), read(f"{WORK}/cut-over.out")
 
 
 def as_app(cluster, *statements, member=0, dbname="d", **how):

@@ -86,6 +86,11 @@ async fn a_running_server_is_adopted_with_every_row_that_it_has_acknowledged() {
 
     origin.must("touch data/standby.signal; pg_ctl -l log restart");
     let (acknowledged, stopped) = writing.await.unwrap();
+    let cut_over = format!(
+        "PGPASSWORD=secret {BINARY} cut-over --dir {} --server {address} --user postgres",
+        cluster.folder
+    );
+    run("env", &Vec::from_iter(cut_over.split_whitespace())).await.ok();
     let old_user = async || Session::open_as(cluster.ports.router(), "postgres", "secret").await.ok();
     let session = eventually("the cluster", old_user).await;
     session.run("INSERT INTO t VALUES (0)").await;

@@ -38,7 +38,7 @@ pub use engine::Postgres;
 pub use error::Error;
 pub use folder::founding::{Role, found};
 pub use folder::holds_rows;
-pub use offline::adoption::{Origin, follow_origin};
+pub use offline::adoption::{Beginning, LogState, Origin, Point, cut_over, follow_origin};
 pub use offline::restore::{replay, settle};
 pub use server::Programs;
 pub use server::session_options;

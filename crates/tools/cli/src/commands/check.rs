@@ -25,7 +25,7 @@ pub struct Server {
     /// An account there. A check sees only the tables that it may read, and a cut-over needs ALL PRIVILEGES
     #[arg(long, value_name = "U")]
     user: String,
-    /// That user's password
+    /// That user's password. For PostgreSQL it may be in PGPASSWORD
     #[arg(long, value_name = "P", env = "MYSQL_PWD", hide_env_values = true, default_value = "")]
     password: String,
     /// Insist on TLS, and trust the authority in this PEM file

@@ -10,7 +10,7 @@ use crate::layout::Folder;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder that `synod up` or `synod init` wrote with --follow
+    /// The folder that `synod up` or `synod init` wrote with --adopt, and for MariaDB with --follow
     #[arg(long, value_name = "D")]
     dir: PathBuf,
     #[command(flatten)]

@@ -75,7 +75,8 @@ enum Command {
     Follow(follow::FollowArgs),
     /// Compare such a cluster with the old server, close that server, and let the cluster take writes
     ///
-    /// Writes go on during the comparison. If the command is interrupted, run it again.
+    /// Writes go on during the comparison. PostgreSQL needs none: there the command checks the members, and waits for
+    /// you to restart the old server as a standby. If the command is interrupted, run it again.
     CutOver(follow::Args),
     /// Run a member's log node, in the foreground
     Log(serve::LogArgs),

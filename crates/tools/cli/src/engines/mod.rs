@@ -6,6 +6,7 @@
 mod mariadb;
 mod mysql;
 mod postgres;
+mod postgres_log;
 mod rowstore;
 mod store;
 
@@ -146,7 +147,7 @@ pub trait Driver: Sync {
 
     /// Makes that cluster take the writes in place of `server`, if both have the same data.
     fn cut_over(&self, _cluster: &Folder, _server: &OutsideServer) -> Result<()> {
-        bail!("only a MariaDB cluster needs this command")
+        bail!("only a MariaDB or PostgreSQL cluster needs this command")
     }
 
     /// The operator's options that lie in a store's folder or in a checkpoint, unless `config` names others.

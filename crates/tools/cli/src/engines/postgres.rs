@@ -15,8 +15,9 @@ use tempfile::NamedTempFile;
 use tokio::process::Command;
 use tokio::sync::mpsc;
 
-use super::{Describer, Description, Driver, Founder, LoginFailure, SqlClient, Store};
-use crate::layout::PidFile;
+use super::postgres_log::LogWatch;
+use super::{Describer, Description, Driver, Founder, LoginFailure, OutsideServer, SqlClient, Store};
+use crate::layout::{Folder, PidFile};
 use crate::system;
 
 /// They serve the store's port and the sessions' calls. The WAL has threads of its own.
@@ -48,7 +49,10 @@ impl Driver for PostgresDriver {
     }
 
     fn serve(&self, store @ Store { config, .. }: &Store, _claim: Option<PidFile>) -> Result<()> {
-        synod_postgres::follow_origin(&store.rows(), config)?;
+        if let Some(origin) = Origin::of(&store.rows())? {
+            let log = LogWatch::new(&store.config_file, config)?;
+            synod_postgres::follow_origin(&origin, &store.rows(), config, &|| log.look().beginning)?;
+        }
         system::run(WORKERS, async { Ok(synod_postgres::serve(config, system::termination()?).await?) })
     }
 
@@ -103,9 +107,33 @@ impl Driver for PostgresDriver {
         let origin = Origin { url, password: std::env::var("PGPASSWORD").unwrap_or_default() };
         let tip = found_at(Epoch(1), Position(1))?;
         eprintln!(
-            "note: that server will keep WAL in a slot named synod_N for each member; drop those if you give up"
+            "note: that server will keep WAL in a slot named synod_N for each store; drop those if you give up"
         );
         Ok(on_own_thread(|| origin.copy(dir, config, tip))?)
+    }
+
+    fn cut_over(&self, cluster: &Folder, server: &OutsideServer) -> Result<()> {
+        let mut configs = cluster.members().into_iter().filter_map(|member| cluster.member(member).ok());
+        let config =
+            configs.find(|it| !it.founders.is_empty()).context("that folder has no founder's files")?;
+        let encode = |text: &str| String::from_iter(text.bytes().map(|byte| format!("%{byte:02X}")));
+        let database = config.database.as_deref().unwrap_or("postgres");
+        let mut url =
+            format!("postgresql://{}@{}/{}", encode(&server.user), server.address, encode(database));
+        if let Some(ca) = &server.ca {
+            url += &format!(
+                "?sslmode=verify-full&sslrootcert={}",
+                encode(&std::path::absolute(ca)?.to_string_lossy())
+            );
+        }
+        let password = match server.password.as_str() {
+            "" => std::env::var("PGPASSWORD").unwrap_or_default(),
+            given => given.into(),
+        };
+        let log = LogWatch::new(&cluster.admin_file(), &config)?;
+        synod_postgres::cut_over(&Origin { url, password }, &config, &|| log.look(), &|news| say!("{news}"))?;
+        say!("The cluster has taken over, with all that the old server has committed.");
+        Ok(())
     }
 
     fn has_tagged(&self, payload: &[u8]) -> bool {

@@ -66,9 +66,7 @@ impl Standby {
     fn wait_until(&self, patience: Duration, check: impl Fn() -> Result<(), String>) -> Result<(), Error> {
         let (mut reached, mut since) = (Lsn(0), Instant::now());
         while let Err(why) = check() {
-            if let Some(fault) = self.exit.get() {
-                return Err(Error::Refused(fault.to_string()));
-            }
+            self.check_running()?;
             if self.replayed() != reached {
                 (reached, since) = (self.replayed(), Instant::now());
             } else if since.elapsed() > patience {
@@ -77,6 +75,11 @@ impl Standby {
             std::thread::sleep(LOOK_EVERY);
         }
         Ok(())
+    }
+
+    /// Fails if it has exited.
+    pub fn check_running(&self) -> Result<(), Error> {
+        self.exit.get().map_or(Ok(()), |fault| Err(Error::Refused(fault.to_string())))
     }
 
     fn replayed(&self) -> Lsn {

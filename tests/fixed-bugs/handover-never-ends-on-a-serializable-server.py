@@ -10,6 +10,7 @@ The members ask the old server for its last LSN, and drop every error of that qu
 In each, `pg_stat_replication` shows before step 3 that all three members have caught up.
 
 Expected: the adoption refuses, or the members do not catch up, or the cluster takes writes. The control has none of these.
+A cut-over may refuse while the old server still takes writes. After the crash, the operator does as the command says.
 
 More cases: logins, locale, crash
 """
@@ -18,7 +19,7 @@ import os
 import shutil
 import sys
 
-from lib import CONTROL, WORK, need, verdict, wait, write
+from lib import CONTROL, WORK, need, succeed, verdict, wait, write
 from moving import OldPostgres, as_app, last_words
 
 case = "control" if CONTROL else [*sys.argv[3:], "serializable"][0]
@@ -44,7 +45,13 @@ if not old.has_caught_up():
 if case == "crash":
     job = old.connect()
     job.execute("BEGIN;" + "SAVEPOINT s; INSERT INTO t VALUES (0);" * 80)
-old.hand_over("-t", "15", "-m", "immediate" if case == "crash" else "fast")
+status, said = old.hand_over(*["-t", "15", "-m", "immediate"] * (case == "crash"))
+if case == "locale" and status and "too few members are ready" in said:
+    old.sql("INSERT INTO t VALUES (1)")
+    verdict(len(cluster.saying("could not take over.*locale")) < 3, said)
+if case == "crash" and status and "promote it" in old.hand_over()[1]:
+    succeed(old.pg_ctl("promote"))
+    succeed(old.hand_over())
 is_served = wait(lambda: as_app(cluster, "INSERT INTO t VALUES (1) RETURNING id"), 60)
 verdict(
     not is_served,

@@ -4,7 +4,7 @@ Members 2 and 3 go down just as the old server is restarted as a standby. The cl
 `standby.signal` again, and the old server goes on. Member 1 has taken that restart for the handover, and founds the cluster
 as soon as the others' log nodes are back. Their stores follow the old server, and catch up. The operator repeats step 3.
 
-Expected: the cluster has every commit, or does not call itself healthy. In the control member 1 is down as well.
+Expected: the cluster has every commit. In the control member 1 is down as well.
 """
 
 import os
@@ -20,8 +20,10 @@ succeed(result)
 old.start_members(cluster)
 need(old.has_caught_up(), "the members do not follow")
 down = (1, 2, 3) if CONTROL else (2, 3)
+moving = old.begin_cut_over()
 cluster.crash(*down)
-succeed(old.hand_over())
+succeed(old.restart_as_standby())
+need(moving.wait(90), "the cut-over has succeeded without a majority")
 time.sleep(5)
 os.remove(f"{old.dir}/standby.signal")
 succeed(old.pg_ctl("restart"))
@@ -33,5 +35,5 @@ succeed(old.hand_over())
 is_healthy = wait(lambda: cluster.synod("status").startswith("healthy"), 60)
 rows = [wait(lambda: as_app(cluster, "SELECT * FROM payment", member=it), 3) for it in cluster.members]
 verdict(
-    is_healthy and rows != [[(1,), (2,)]] * 3, f"{cluster.synod('status').splitlines()[0]}; the members have {rows}"
+    not is_healthy or rows != [[(1,), (2,)]] * 3, f"{cluster.synod('status').splitlines()[0]}; the members have {rows}"
 )
