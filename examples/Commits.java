@@ -3,6 +3,7 @@
 
 import java.sql.*;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 
 class Commits {
     interface Connect { Connection open() throws SQLException; }
@@ -32,6 +33,31 @@ class Commits {
         }
     }
 
+    /** A pool may keep the connection open, and its next user's BEGIN would commit half a payment. */
+    static void rollBack(Connection connection) {
+        // rollback() does nothing for a transaction that the driver does not know of.
+        try (var statement = connection.createStatement()) {
+            statement.execute("ROLLBACK");
+        } catch (SQLException failed) {
+            try {
+                connection.abort(Runnable::run); // Unlike close(), this hangs up even in a pool.
+            } catch (SQLException alreadyBroken) {
+                // The server has rolled it back, or a lookup will.
+            }
+        }
+    }
+
+    /** Runs the work with autocommit off, and rolls it back after any failure. */
+    static void inTransaction(Connection connection, Work work) throws SQLException {
+        try {
+            connection.setAutoCommit(false);
+            work.run(connection);
+        } catch (Throwable failure) {
+            rollBack(connection);
+            throw failure;
+        }
+    }
+
     /** Asks until the answer is final. */
     static boolean hasCommitted(Connect connect, String id) throws SQLException, InterruptedException {
         while (true) {
@@ -49,17 +75,18 @@ class Commits {
     /** Ask, then commit: runs the work until one attempt commits, and returns that attempt's ID. */
     static String commitOnce(Connect connect, Work work) throws SQLException, InterruptedException {
         while (true) {
-            String id = null;
+            var id = new AtomicReference<String>();
             try (var connection = connect.open()) {
-                connection.setAutoCommit(false);
-                id = ask(connection, "SELECT synod_txn_id()");
-                work.run(connection);
-                connection.commit();
-                return id;
+                inTransaction(connection, it -> {
+                    id.set(ask(it, "SELECT synod_txn_id()"));
+                    work.run(it);
+                    it.commit();
+                });
+                return id.get();
             } catch (SQLException error) {
                 pauseOrThrow(error);
                 // The error may come from a pool that tidied up after the commit, so every one is looked up.
-                if (id != null && hasCommitted(connect, id)) return id;
+                if (id.get() != null && hasCommitted(connect, id.get())) return id.get();
             }
         }
     }
@@ -73,32 +100,41 @@ class Commits {
         OneRoundTrip(Connect connect) { this.connect = connect; }
 
         String commitOnce(String statements, Object... arguments) throws SQLException, InterruptedException {
-            var query = "BEGIN; " + statements + "; COMMIT; SELECT synod_txn_id()";
+            // The line break ends any comment behind the last statement.
+            var query = "BEGIN; " + statements + "\n; COMMIT; SELECT synod_txn_id()";
             while (true) {
                 String id = null;
                 try {
                     if (connection == null) {
                         connection = connect.open();
+                        ask(connection, "ROLLBACK"); // The ID must not be that of a transaction which a pool has left open.
                         nextId = ask(connection, "SELECT synod_txn_id()");
                     }
                     id = nextId;
                     nextId = ask(connection, query, arguments);
+                    if (nextId == null || nextId.equals(id) || !nextId.matches("\\d+-\\d+"))
+                        throw new IllegalStateException("the query did not run to its end: look " + id + " up");
                     return id;
                 } catch (SQLException error) {
                     close();
                     pauseOrThrow(error);
                     boolean unknown = !NOT_COMMITTED.contains(error.getErrorCode());
                     if (id != null && unknown && hasCommitted(connect, id)) return id;
+                } catch (RuntimeException | Error failure) {
+                    close();
+                    throw failure;
                 }
             }
         }
 
-        /** Closing rolls back whatever a failed query left open. */
+        /** Rolls back whatever a failed query left open. */
         public void close() {
+            if (connection == null) return;
+            rollBack(connection);
             try {
-                if (connection != null) connection.close();
+                connection.close();
             } catch (SQLException alreadyBroken) {
-                // The server has rolled it back, or a lookup will.
+                // Nothing is left open.
             }
             connection = null;
         }
@@ -108,16 +144,17 @@ class Commits {
     static void commitByKey(Connect connect, Work insertKey, Work work) throws SQLException, InterruptedException {
         while (true) {
             try (var connection = connect.open()) {
-                connection.setAutoCommit(false);
-                try {
-                    insertKey.run(connection);
-                } catch (SQLException error) {
-                    if (error.getErrorCode() != 1062) throw error;
-                    connection.rollback();
-                    return;
-                }
-                work.run(connection);
-                connection.commit();
+                inTransaction(connection, it -> {
+                    try {
+                        insertKey.run(it);
+                    } catch (SQLException error) {
+                        if (error.getErrorCode() != 1062) throw error;
+                        rollBack(it);
+                        return;
+                    }
+                    work.run(it);
+                    it.commit();
+                });
                 return;
             } catch (SQLException error) {
                 pauseOrThrow(error);

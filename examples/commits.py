@@ -3,8 +3,10 @@
 `connect` opens a connection to the router with a read timeout. `OneRoundTrip` also needs `CLIENT.MULTI_STATEMENTS`.
 """
 
+import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import pymysql  # type: ignore[import-untyped]
@@ -28,7 +30,28 @@ def ask(connection: pymysql.connections.Connection, sql: str, arguments: object 
         cursor.execute(sql, arguments)
         while cursor.nextset():
             pass
-        return cursor.fetchone()[0]
+        row = cursor.fetchone()
+        return row[0] if row else None
+
+
+def roll_back(connection: pymysql.connections.Connection) -> None:
+    """A pool may keep the connection open, and its next user's BEGIN would commit half a payment."""
+    try:
+        connection.rollback()
+    except pymysql.Error:
+        connection._force_close()  # Unlike close(), this hangs up even in a pool.
+
+
+@contextmanager
+def transaction(connect: Connect) -> Iterator[pymysql.connections.Connection]:
+    """Begins a transaction, and rolls it back after any failure."""
+    with connect() as connection:
+        try:
+            connection.begin()
+            yield connection
+        except BaseException:
+            roll_back(connection)
+            raise
 
 
 def has_committed(connect: Connect, txn_id: str) -> bool:
@@ -52,8 +75,7 @@ def commit_once(connect: Connect, work: Work) -> str:
     while True:
         txn_id: str = ""
         try:
-            with connect() as connection, connection.cursor() as cursor:
-                connection.begin()
+            with transaction(connect) as connection, connection.cursor() as cursor:
                 txn_id = ask(connection, "SELECT synod_txn_id()")
                 work(cursor)
                 connection.commit()
@@ -74,35 +96,43 @@ class OneRoundTrip:
         self.next_id = ""
 
     def commit_once(self, statements: str, arguments: object = None) -> str:
-        query = f"BEGIN; {statements}; COMMIT; SELECT synod_txn_id()"
+        # The line break ends any comment behind the last statement.
+        query = f"BEGIN; {statements}\n; COMMIT; SELECT synod_txn_id()"
         while True:
             txn_id = ""
             try:
                 if not self.connection:
                     self.connection = self.connect()
+                    self.connection.rollback()  # The ID must not be that of a transaction which a pool has left open.
                     self.next_id = ask(self.connection, "SELECT synod_txn_id()")
                 txn_id = self.next_id
                 self.next_id = ask(self.connection, query, arguments)
+                if self.next_id == txn_id or not re.search(r"\d-\d", str(self.next_id)):
+                    raise LookupError(f"the query did not run to its end: look transaction {txn_id} up")
                 return txn_id
             except pymysql.Error as error:
                 self.close()
                 pause_or_raise(error)
                 if txn_id and error.args[0] in UNKNOWN and has_committed(self.connect, txn_id):
                     return txn_id
+            except BaseException:
+                self.close()
+                raise
 
     def close(self) -> None:
-        """Closing rolls back whatever a failed query left open."""
+        """Rolls back whatever a failed query left open."""
         connection, self.connection = self.connection, None
-        if connection and connection.open:
-            connection.close()
+        if connection:
+            roll_back(connection)
+            with suppress(pymysql.Error):
+                connection.close()
 
 
 def commit_by_key(connect: Connect, insert_key: Work, work: Work) -> None:
     """By key: runs insert_key(cursor) and work(cursor) in a transaction, unless the key is there."""
     while True:
         try:
-            with connect() as connection, connection.cursor() as cursor:
-                connection.begin()
+            with transaction(connect) as connection, connection.cursor() as cursor:
                 try:
                     insert_key(cursor)
                 except pymysql.IntegrityError as error:
