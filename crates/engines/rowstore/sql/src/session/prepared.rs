@@ -11,8 +11,9 @@ use crate::syntax::ast::{Statement, TableName};
 use crate::syntax::{Parameters, Parser};
 use crate::{Column, Sink, Value, plan};
 
-/// The errors for a statement that does not fit the schema, whatever its values.
-const OF_NAMES: [u16; 5] = [1046, 1054, 1110, 1136, 1146];
+/// The errors for a statement that would fail as text too, whatever its values. After any other, a driver may send
+/// that text and succeed.
+const UNSOUND: [u16; 9] = [1046, 1054, 1110, 1111, 1136, 1146, 1193, 1367, 1582];
 
 self_cell::self_cell! {
     /// A statement together with the text that it borrows from.
@@ -53,17 +54,22 @@ impl Session {
     }
 
     async fn parse_and_check(&mut self, sql: &[u8]) -> Result<Prepared> {
-        let mut parameters = 0;
+        let (mut parameters, mut is_write) = (0, false);
         let parse = || {
             // Strings with escapes are held twice.
             work::allocate(2 * sql.len())?;
+            is_write = Parser::new(sql).is_at_write();
             Parsed::try_new(sql.into(), |text| {
                 let (statement, count) = Parser::prepared(text)?;
                 parameters = count;
                 Ok::<_, Error>(statement)
             })
         };
-        let (parsed, mut charge) = work::build(parse).await?;
+        let (parsed, mut charge) = work::build(parse).await.inspect_err(|error| {
+            if is_write && UNSOUND.contains(&error.code) {
+                self.note_unrun_write();
+            }
+        })?;
         let statement = parsed.borrow_dependent();
         let columns = match statement {
             Statement::Select(select) => {
@@ -77,8 +83,7 @@ impl Session {
                     plan::change(&self.context(&catalog, Binding::Unknown), change).map(|_| Vec::new())
                 })
                 .await;
-                // After any other error, a driver may send the statement as text and succeed.
-                if planned.as_ref().is_err_and(|error| OF_NAMES.contains(&error.code)) {
+                if planned.as_ref().is_err_and(|error| UNSOUND.contains(&error.code)) {
                     self.note_unrun_write();
                 }
                 planned?

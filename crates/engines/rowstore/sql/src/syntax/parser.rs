@@ -84,8 +84,17 @@ impl<'a> Parser<'a> {
 
     /// Whether that statement changes rows or the schema.
     pub fn is_in_write(&self) -> bool {
+        Self::is_write(self.verb.kind)
+    }
+
+    /// The same for the next statement.
+    pub fn is_at_write(&self) -> bool {
+        Self::is_write(self.token.kind)
+    }
+
+    fn is_write(verb: TokenKind) -> bool {
         matches!(
-            self.verb.kind,
+            verb,
             TokenKind::Keyword(
                 INSERT | UPDATE | DELETE | REPLACE | CREATE | DROP | ALTER | RENAME | TRUNCATE
             )
