@@ -468,7 +468,8 @@ class Check(ServiceCheck):
                 return  # the cluster never said
             self.hold(
                 "B15 D22",
-                change["status"] == ("committed" if change["took"] or change["txn"] in failed else "aborted")
+                change["status"]
+                == ("committed" if change["took"] else "void" if change["txn"] in failed else "aborted")
                 or (change["status"] in ("void", "aborted") and change in self.void),
                 "a schema change's outcome is wrong",
                 change,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_client::{Client, Confirmation, Credentials, PeerStore};
+use synod_client::{Client, Confirmation, Credentials, PeerStore, Subscription};
 use synod_config::Config;
-use synod_types::{Batch, Epoch, Level, MemberId, Outcome, Position, TxnId};
+use synod_types::{Epoch, Level, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -235,8 +235,8 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Chosen transactions, of which the first is the one at `position`.
-    pub async fn read_from(&self, position: Position) -> Option<Batch> {
-        self.client()?.subscribe(position.previous()).await.ok()?.next().await.ok()
+    pub async fn read_from(&self, position: Position) -> Option<Subscription> {
+        self.client()?.subscribe(position.previous()).await.ok()
     }
 
     fn client(&self) -> Option<&Client> {

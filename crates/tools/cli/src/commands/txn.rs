@@ -32,6 +32,12 @@ pub async fn run(args: Args) -> Result<()> {
     let outcome = loop {
         let answer = remote.insist(args.wait, async |log| ask_log(log, args.id, turn).await).await?;
         let outcome = match answer {
+            // A schema change that has failed is in the log too, and only the stores list those.
+            Answer::Known(Outcome::Committed)
+                if ask_stores(&remote, args.id, Position(0)).await == Outcome::Void =>
+            {
+                Outcome::Void
+            }
             Answer::Known(outcome) => outcome,
             Answer::MayBeVoid { chosen } => ask_stores(&remote, args.id, chosen).await,
         };
@@ -44,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
     match outcome {
         Outcome::Committed | Outcome::Aborted | Outcome::Void => Ok(()),
         Outcome::Pending => bail!("it is not settled yet: ask again once `synod status` shows a primary"),
-        Outcome::Unclear => bail!("it failed, and its procedure committed something else: look at the rows"),
+        Outcome::Unclear => bail!("its session committed a part of it, or something else: look at the rows"),
         Outcome::Forgotten => bail!("it is older than `log.outcome_retention`: look for its rows instead"),
     }
 }

@@ -1,10 +1,10 @@
-//! What became of a transaction. The log says whether it was chosen, but a schema change that was chosen and then lost its
-//! primary may be void.
+//! What became of a transaction. The log says whether it was chosen, but a schema change that was chosen and then failed, or
+//! lost its primary, may be void.
 
 use std::time::Duration;
 
 use synod_mariadb_record::Record;
-use synod_mariadb_server::{VoidChanges, following};
+use synod_mariadb_server::VoidChanges;
 use synod_runtime::{Fault, Runtime};
 use synod_types::{Outcome, TxnId};
 use tokio::time::{sleep, timeout};
@@ -38,7 +38,7 @@ pub async fn outcome(
     }
 }
 
-/// Whether `id`, which is chosen, is a schema change that ends its epoch so far, and this member has yet to pass its result.
+/// Whether `id`, which is chosen, is a schema change whose result this member has yet to pass.
 async fn may_lack_result(provider: &ProviderState, runtime: &Runtime<MariaDb>, id: TxnId) -> Option<bool> {
     if provider.order.tip().id.epoch > id.epoch {
         return Some(false);
@@ -52,17 +52,23 @@ async fn may_lack_result(provider: &ProviderState, runtime: &Runtime<MariaDb>, i
             return Some(is_held && tip.id == id);
         }
     }
-    let batch = runtime.read_from(end).await?;
-    let last = batch.txns().next().filter(|last| last.id.epoch == id.epoch)?;
-    Some(last.id == id && matches!(Record::decode(last.payload), Ok(Record::SchemaChange { .. })))
+    let applied = provider.order.tip().position;
+    let mut next = if provider.schema.outcome_at(applied).is_some() { applied } else { applied.next() };
+    let mut rest = runtime.read_from(next).await?;
+    while next <= end {
+        for txn in rest.next().await.ok()?.txns() {
+            if txn.id == id {
+                return Some(matches!(Record::decode(txn.payload), Ok(Record::SchemaChange { .. })));
+            }
+            next = next.next();
+        }
+    }
+    Some(false)
 }
 
-/// The change with this ID has failed, and has changed nothing. It usually reads `committed`, since it is in the log. A follower
-/// that has lost the answer would then pass over it. So it reads `void` while the cluster follows another server.
+/// The change with this ID has failed, and has changed nothing. It is in the log, but must not read `committed`.
 pub fn note_failure(provider: &ProviderState, id: TxnId) {
-    if following::may_be_following(".".as_ref()) {
-        note_void(provider, id);
-    }
+    set_void(provider, id, true);
 }
 
 /// The member is about to apply the change with this ID. It may have seen that fail as the primary, before a successor ran it.
@@ -81,6 +87,7 @@ fn set_void(provider: &ProviderState, id: TxnId, is_void: bool) {
     let mut voids = VoidChanges(provider.void_changes.lock().clone());
     voids.0.retain(|it| *it != id);
     voids.0.extend(is_void.then_some(id));
+    voids.trim();
     if let Err(error) = voids.write(".".as_ref()) {
         provider.process.fail(Fault::Disk(format!("cannot record a void schema change: {error}")));
     }
