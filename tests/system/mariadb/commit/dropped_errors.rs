@@ -208,8 +208,8 @@ async fn a_do_hides_no_refusal_of_a_function_and_no_interruption() {
         assert_eq!(error_of(&mut session, &format!("{sql}; {NEXT}")).await, Some(error), "{sql}");
         assert_unchanged(&mut session, sql).await;
     }
-    // A handler still takes the error, and a `DO` still passes over those of the server.
-    play(&mut session, "DO @answer := careful() | DO (SELECT id FROM t) | DO synod_wait(0, 1)").await;
+    // A handler still takes the error, and a `DO` hides none of a subquery either.
+    play(&mut session, "DO @answer := careful() | 1242 DO (SELECT id FROM t) | DO synod_wait(0, 1)").await;
     assert_eq!(ask(&mut session, "SELECT @answer").await, "7");
 }
 

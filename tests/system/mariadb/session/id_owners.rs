@@ -29,9 +29,9 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("ID | UPDATE t a JOIN t b USING (id) SET a.n = 0 WHERE b.n > 999 | PAY", "aborted"),
         ("ID | EXECUTE IMMEDIATE 'DECLINE' | PAY", "aborted"),
         ("ID | EXECUTE IMMEDIATE 'DECLINE'; PAY", "aborted"),
-        ("ID | CALL decline(); PAY", "aborted"),
-        ("ID | CALL decline() | PAY", "aborted"),
-        ("ID | SELECT decline() | PAY", "aborted"),
+        ("ID | CALL decline(); PAY", "unclear"),
+        ("ID | CALL decline() | PAY", "unclear"),
+        ("ID | SELECT decline() | PAY", "unclear"),
         ("LOCK TABLES t WRITE | ID | DECLINE | PAY", "aborted"),
         ("BEGIN | ID | DECLINE | BEGIN | PAY | COMMIT", "aborted"),
         ("BEGIN | ID | DECLINE | LOCK TABLES t WRITE | PAY", "aborted"),
@@ -60,7 +60,7 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("DECLINE; ID | PAY", "committed"),
         ("MANUAL | DECLINE | COMMIT; ID | BEGIN | PAY | COMMIT", "committed"),
         ("CALL next_id() | PAY", "committed"),
-        ("ID | CALL second_try()", "committed"),
+        ("ID | CALL second_try()", "unclear"),
     ] {
         let steps = script.replace("ID", "SET @id = synod_txn_id()").replace("MANUAL", "SET autocommit = 0");
         let steps = steps.replace("DECLINE", "UPDATE t SET n = 0 WHERE n > 999");
@@ -273,10 +273,10 @@ async fn no_later_transaction_commits_under_the_id_of_a_calls_failed_one() {
             "0 unclear 1",
         ),
         ("ID | CALL p()", "START TRANSACTION; PAY; ROLLBACK", "0 aborted 0"),
-        // A write that succeeds and changes no lasting row is like a read.
-        ("ID | CALL p()", "INSERT IGNORE t VALUES (1, 0); DELETE FROM note; PAY", "0 committed 1"),
-        ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; PAY", "0 committed 1"),
-        ("MANUAL | ID | CALL p()", "DECLINE; START TRANSACTION; PAY; COMMIT", "0 committed 1"),
+        // A write that changes no row may be a declined payment, unless its table is temporary.
+        ("ID | CALL p()", "INSERT IGNORE t VALUES (1, 0); DELETE FROM note; PAY", "0 unclear 1"),
+        ("ID | CALL p()", "START TRANSACTION; DECLINE; COMMIT; PAY", "0 unclear 1"),
+        ("MANUAL | ID | CALL p()", "DECLINE; START TRANSACTION; PAY; COMMIT", "0 unclear 1"),
         ("ID | CALL p()", "CREATE TEMPORARY TABLE w (a INT); INSERT w VALUES (1); PAY", "0 committed 1"),
         ("ID | CALL p()", "DROP TEMPORARY TABLE IF EXISTS w; PAY", "0 committed 1"),
         ("ID | CALL p()", "SELECT n INTO @n FROM t WHERE id = 9; PAY", "0 committed 1"),

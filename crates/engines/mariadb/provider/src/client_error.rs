@@ -169,7 +169,11 @@ impl ClientError {
     /// The same failure, in a request that has committed `id` before it.
     pub fn after_commit(self, id: TxnId) -> Self {
         let Self { code, message } = self;
-        let fate = if id == id.sequel() { "failed, a later one was committed" } else { "was committed" };
+        let fate = if id == id.sequel() {
+            "is unclear, a part or a later one was committed"
+        } else {
+            "was committed"
+        };
         let story =
             format!("transaction {} {fate}, and then the request failed with error {code}", id.original());
         Self::new(UNKNOWN_OUTCOME, format!("{story}: {message}"))

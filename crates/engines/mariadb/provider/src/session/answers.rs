@@ -83,7 +83,27 @@ pub fn refuse(thread: &Thread, failure: ClientError) -> Refusal {
         thread.forget_error();
     }
     raise(thread, &failure);
+    thread.insist_on_error();
     Refusal
+}
+
+/// Fails if the request was refused or has lost work, and the server has gone on as if it had not. It does so between the rows
+/// of a batch. Such a request may run and commit nothing more.
+pub fn check_nothing_hidden(thread: &Thread) -> Result<(), ClientError> {
+    let Some((code, message)) = thread.hidden_error() else { return Ok(()) };
+    Err(with(thread, |local| local.make_truthful(ClientError::new(code, message))))
+}
+
+/// Nor may it end in OK. Puts the error in the place of that last answer, and returns false if the session must be closed instead.
+pub fn reveal_failure(thread: &Thread) -> bool {
+    let Err(failure) = check_nothing_hidden(thread) else { return true };
+    let (is_owed_abort, has_sent) = with(thread, |local| (local.is_owed_abort, local.request.has_sent));
+    refuse(thread, if is_owed_abort { ClientError::aborted() } else { failure });
+    let is_revealed = !has_sent && thread.error() != 0 && thread.answer_with_raised_error();
+    if !is_revealed {
+        tracing::info!("closing session {}, whose OK would hide an error", thread.connection());
+    }
+    is_revealed
 }
 
 /// A schema change has been judged by the error that stopped it. That may now be replaced, if it denies an earlier commit.

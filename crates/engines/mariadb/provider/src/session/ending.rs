@@ -6,7 +6,7 @@ use std::time::Duration;
 use wsrep::Thread;
 
 use crate::session::held_id::Ending;
-use crate::session::statements::{addresses, has_denial, only_explains, only_reads};
+use crate::session::statements::{addresses, cannot_be_prepared, has_denial, only_explains, only_reads};
 use crate::session::{Local, Request, last_call, with};
 use crate::state::ProviderState;
 use crate::{admission, client_error};
@@ -73,14 +73,20 @@ impl Local {
         let is_read = || self.prepared_read == Some(thread.statement()) || thread.with_query(only_reads);
         let is_failed_attempt = failed
             && (self.request.unsound_write == Some(thread.error())
-                || !thread.is_selecting() && (is_denial && !is_read() || thread.commits_first()));
+                || !thread.is_selecting()
+                    && (is_denial && !is_read() && !thread.is_in_prepare_request()
+                        || thread.commits_first()));
         self.id.end_statement(&Ending {
             has_failed: failed,
             is_denied: is_denial && !thread.has_written(),
             ends_request,
             is_attempt: has_run && thread.is_writing() && !thread.with_query(only_explains)
                 || is_failed_attempt,
+            may_be_attempt: failed && ends_request && !is_read() && !cannot_be_prepared(thread)
+                || is_denial && thread.is_in_text_request() && thread.is_before_first_statement(),
+            has_function: thread.has_stored_function(),
             is_nested: thread.is_nested(),
+            is_programs: thread.is_run_by_program(),
             is_call: has_run && (thread.is_calling() || thread.is_running_block()),
             is_block: has_run && thread.is_running_block(),
             commits_first: has_run && thread.commits_first(),

@@ -13,11 +13,11 @@ use crate::reads::reads_no_rows;
 use crate::rules::{self, Occasion, examined, unlogged};
 use crate::schema::{collations, primary, system_tables, time_limit};
 use crate::session::abort_delivery::report_rollback;
-use crate::session::answers::{is_raising, raise, refuse};
+use crate::session::answers::{check_nothing_hidden, is_raising, raise, refuse};
 use crate::session::confirmation::{self, confirm_late};
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
-use crate::session::statements::{addresses, has_denial, is_unsound_write, only_reads};
+use crate::session::statements::{addresses, commits_row_by_row, has_denial, is_unsound_write, only_reads};
 use crate::session::{LOCAL, Local, last_call, verdict, with};
 use crate::state::ProviderState;
 
@@ -28,7 +28,12 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
     match event {
         Event::Connected => connect(provider, thread),
         Event::Began => begin_statement(provider, thread),
-        Event::UsingTable { is_servers, is_system } => use_table(provider, thread, is_servers, is_system),
+        Event::UsingTable { is_servers, is_system, is_for_writing } => {
+            if is_for_writing && !is_servers {
+                with(thread, |local| local.id.lock_for_writing());
+            }
+            use_table(provider, thread, is_servers, is_system)
+        }
         Event::AlteringTable => unlogged::before_alter(thread),
         Event::CreatedTable => unlogged::after_creation(thread),
         Event::DroppedTable { database, table } => {
@@ -89,7 +94,7 @@ fn connect(provider: &ProviderState, thread: &Thread) {
 fn begin_statement(provider: &ProviderState, thread: &Thread) {
     let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
     with(thread, |local| {
-        local.id.watch_for_program(thread);
+        local.id.begin_statement(thread);
         local.program.begin_statement(thread);
         if thread.is_nested() {
             local.request.inner_statements += 1;
@@ -99,6 +104,9 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
             local.request.prepared_end = is_end.then(|| thread.statement());
             if local.id.get().is_some() && thread.prepared_statement().is_some() {
                 local.prepared_read = thread.with_query(only_reads).then(|| thread.statement());
+                if commits_row_by_row(thread) {
+                    local.id.cast_doubt();
+                }
             }
         }
         collations::begin_statement();
@@ -121,6 +129,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
 /// Stops the statement that has just begun, if it may not run.
 fn check_statement(provider: &ProviderState, thread: &Thread) {
     let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| check_nothing_hidden(thread).err())
         .or_else(|| last_call::begin_statement(provider, thread).err())
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
     // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither. And a

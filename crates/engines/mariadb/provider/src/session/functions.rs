@@ -170,6 +170,7 @@ fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
             client_error::BAD_ARGUMENT,
             "synod_txn_status takes an ID such as '21-4711'",
         ))?;
+        session::with(thread, |local| local.id.before_lookup(thread, id));
         let is_admin = |name: &str| match &provider.config.users[..] {
             [] => true,
             users => users.iter().any(|user| user.name == name && user.access == Access::Admin),

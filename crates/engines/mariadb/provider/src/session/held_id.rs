@@ -8,6 +8,10 @@
 //!
 //! Nor can a client see that a program has ended its open transaction. The ID is then kept in the same way, until the client
 //! ends that transaction itself, hears that it has failed, or asks again.
+//!
+//! Some statements may be a payment that came to nothing, or only a step before the payment: a `SELECT` of a function that can
+//! write, for one. Neither `aborted` nor `committed` would be true of both. Such a statement spends nothing, but makes the ID
+//! *doubtful*: a commit goes under its sequel, and a client that asks again gets a new one.
 
 use synod_types::TxnId;
 use wsrep::Thread;
@@ -26,6 +30,14 @@ pub struct HeldId {
     /// Whether a program has got it after ending its transaction, and may have passed it on as the ID of the client's next.
     /// A block that has only read counts as such a program, since it may have been a check before the payment.
     is_given_again: bool,
+    /// Whether it is unknown which transaction the client takes the ID to speak for.
+    is_doubtful: bool,
+    /// Whether the client itself has sent a write or a call since it got the ID.
+    has_client_tried: bool,
+    /// Whether the client's current statement, or a program that it names, could write a lasting table.
+    could_write: bool,
+    /// The same for the current transaction of that statement.
+    could_transaction_write: bool,
     /// Whether that statement has entered a stored program.
     has_run_program: bool,
     /// Whether the client's current statement has asked for it.
@@ -34,7 +46,7 @@ pub struct HeldId {
     has_failed: bool,
     /// Whether the current transaction has tried to write, or has met an error.
     has_tried: bool,
-    /// Whether it has met an error or undone some work. Any other that logs nothing leaves a program's ID to the next.
+    /// Whether it has met an error, undone some work, or tried to write a lasting table. Any other that logs nothing leaves a program's ID to the next.
     has_lost_work: bool,
     /// Whether the current statement has ended a transaction without a commit in the log.
     has_abandoned: bool,
@@ -60,11 +72,17 @@ pub struct Ending {
     pub ends_request: bool,
     /// With `autocommit` it is a transaction of its own, even if it has changed nothing. A failed `SET` or `SHOW` is none.
     pub is_attempt: bool,
+    /// It has failed, and nothing shows that it was only a read.
+    pub may_be_attempt: bool,
+    /// It names a stored function.
+    pub has_function: bool,
     /// It is a `CALL`, or a block that the client has sent.
     pub is_call: bool,
     pub is_block: bool,
     /// It is a stored program's, or is prepared, so the client's own statement has yet to end.
     pub is_nested: bool,
+    /// It is a stored program's, so the client does not know of it.
+    pub is_programs: bool,
     /// It is a `BEGIN`, a schema change or the like.
     pub commits_first: bool,
     pub has_locked_tables: bool,
@@ -81,14 +99,15 @@ pub struct Ending {
 impl HeldId {
     /// The ID for `synod_txn_id()`.
     pub fn get_or_reserve(&mut self, thread: &Thread, reserve: impl FnOnce() -> Reservation) -> &Reservation {
-        if self.is_outlived && !self.has_run_program {
-            // The client itself asks for the ID of what the program has left open, or of its next transaction.
+        if (self.is_outlived || self.is_doubtful) && !self.has_run_program && !thread.is_writing() {
+            // The client itself asks for the ID of what the program has left open, or of its next transaction. A write that
+            // stores the ID does not tell it to the client.
             (self.reservation, self.is_outlived, self.is_for_clients_transaction) = (None, false, false);
         }
         self.is_given_again |= self.is_outlived
             || (self.has_failed && (self.is_for_clients_transaction || self.is_in_manual_call()));
         if self.reservation.is_none() {
-            self.is_given_again = false;
+            (self.is_given_again, self.is_doubtful, self.has_client_tried) = (false, false, false);
             // No statement ends when the server answers a request with an abort that came while the session was idle.
             // The end of that transaction must not spend the ID of the next.
             self.had_begun = thread.has_begun();
@@ -102,8 +121,32 @@ impl HeldId {
         self.reservation.as_ref().map(|it| it.id)
     }
 
+    /// The session itself looks `id` up. If it holds that only for a sequel, it lets it go, or the lookup would close it.
+    pub fn before_lookup(&mut self, thread: &Thread, id: TxnId) {
+        if self.outlived() == Some(id)
+            && !self.has_run_program
+            && !thread.is_writing()
+            && !thread.has_written()
+        {
+            self.reservation = None;
+        }
+    }
+
+    /// Has any commit go under the ID's sequel.
+    pub fn cast_doubt(&mut self) {
+        self.is_doubtful = self.reservation.is_some();
+    }
+
+    pub fn begin_statement(&mut self, thread: &Thread) {
+        self.watch_for_program(thread);
+        // A function in a program's `SET` or `IF` is a transaction with which no statement ends.
+        let is_over = || thread.is_autocommitting() && !thread.is_transaction_running();
+        self.is_outlived |=
+            self.has_lost_work && self.is_for_whole_statement && self.has_run_program && is_over();
+    }
+
     /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
-    pub fn watch_for_program(&mut self, thread: &Thread) {
+    fn watch_for_program(&mut self, thread: &Thread) {
         self.has_run_program |= self.reservation.is_some() && thread.is_in_program();
         if self.has_run_program && self.is_for_clients_transaction && !self.is_for_whole_statement {
             self.is_for_whole_statement = true;
@@ -114,7 +157,7 @@ impl HeldId {
 
     /// The ID, if it cannot speak for the transaction that is about to commit.
     pub fn outlived(&self) -> Option<TxnId> {
-        self.get().filter(|_| self.is_outlived)
+        self.get().filter(|_| self.is_outlived || self.is_doubtful)
     }
 
     /// The transaction has been rolled back. That is a loss if it had written, or has met an error.
@@ -127,7 +170,7 @@ impl HeldId {
 
     /// Gives it up, for a commit or for good.
     pub fn take(&mut self) -> Option<Reservation> {
-        (self.is_outlived, self.is_given_again) = (false, false);
+        (self.is_outlived, self.is_given_again, self.is_doubtful) = (false, false, false);
         (self.is_for_whole_statement, self.is_for_clients_transaction) = (false, false);
         self.has_failed = false;
         self.has_used_table = false;
@@ -138,9 +181,25 @@ impl HeldId {
     /// end, and a lookup closes a session that still holds it.
     pub fn before_last_answer(&mut self, thread: &Thread, is_denied: impl FnOnce() -> bool) {
         let may_go_on = (self.is_outlived && !thread.is_autocommitting()) || self.may_client_go_on();
-        if self.has_failed && (!may_go_on || is_denied()) {
+        if !self.has_failed || (may_go_on && !is_denied()) {
+            return;
+        }
+        let is_attempt = thread.is_writing() || thread.is_calling() || thread.is_running_block();
+        let is_unseen = (self.is_read_of_function(thread.has_stored_function()) && !is_attempt)
+            || self.is_from_program(thread.error() != 0);
+        if !is_unseen {
             self.reservation = None;
         }
+    }
+
+    /// Whether the client's statement is a `SELECT`, a `SET` or the like with `autocommit`, in which only a function can write.
+    fn is_read_of_function(&self, has_function: bool) -> bool {
+        has_function && !self.was_manual && !self.has_client_tried
+    }
+
+    /// Whether the client may take the ID for that of its next transaction, since a program that succeeded has fetched it.
+    fn is_from_program(&self, has_failed: bool) -> bool {
+        self.was_asked_for && self.has_run_program && !has_failed
     }
 
     /// Whether the client may take a transaction to be open after its statement, or the ID for its next one's. With `autocommit` off, a call begins one.
@@ -158,7 +217,7 @@ impl HeldId {
     /// A schema change has committed what was open. If that wrote nothing, its ID must not go to the schema change.
     pub fn begin_schema_change(&mut self) {
         if self.was_left_open {
-            self.abandon();
+            self.end_implicitly();
             self.is_outlived |= self.is_for_whole_statement;
         }
     }
@@ -166,8 +225,18 @@ impl HeldId {
     /// The statement has committed what was open, and may yet fail.
     pub fn note_implicit_commit(&mut self) {
         if self.was_left_open {
-            self.abandon();
+            self.end_implicitly();
         }
+    }
+
+    /// With `autocommit` off a mere read opens a transaction, and so does a chained `COMMIT`.
+    /// A client that then says `BEGIN` may mean the ID for what follows.
+    fn end_implicitly(&mut self) {
+        if self.has_client_tried || self.is_for_whole_statement {
+            return self.abandon();
+        }
+        self.cast_doubt();
+        self.has_used_table = false;
     }
 
     /// Whether the ID, if there is one, is for a transaction that has yet to begin.
@@ -175,6 +244,7 @@ impl HeldId {
         !(self.is_open()
             || self.is_for_clients_transaction
             || self.is_outlived
+            || self.is_doubtful
             || self.is_given_again
             || self.has_failed)
     }
@@ -198,6 +268,10 @@ impl HeldId {
         self.has_used_table = true;
     }
 
+    pub fn lock_for_writing(&mut self) {
+        (self.could_write, self.could_transaction_write) = (true, true);
+    }
+
     pub fn note_lost_work(&mut self) {
         self.has_lost_work = true;
     }
@@ -215,15 +289,21 @@ impl HeldId {
     pub fn end_statement(&mut self, ending: &Ending) {
         let was_open = self.is_open();
         let has_left_begin = self.had_begun && !ending.has_begun;
-        self.had_begun = ending.has_begun;
+        // Under `LOCK TABLES` no statement locks its own.
+        if ending.has_locked_tables {
+            self.lock_for_writing();
+        }
         let has_unlocked = std::mem::replace(&mut self.had_locked_tables, ending.has_locked_tables)
             && !ending.has_locked_tables;
         let is_explicit_end = ending.ends_transaction && (was_open || !ending.is_autocommitting);
         let is_implicit_end =
             self.was_left_open && (ending.commits_first || has_unlocked || ending.is_autocommitting);
-        if has_left_begin || ((is_explicit_end || is_implicit_end) && !ending.has_failed) {
+        if has_left_begin || (is_explicit_end && !ending.has_failed) {
             self.abandon();
+        } else if is_implicit_end && !ending.has_failed {
+            self.end_implicitly();
         }
+        self.had_begun = ending.has_begun;
         if ending.is_autocommitting {
             self.has_used_table = false;
             self.is_given_again |= ending.is_block
@@ -231,7 +311,13 @@ impl HeldId {
                 && !(ending.has_failed || self.has_failed || self.was_asked_for);
             // It may have failed before InnoDB heard of it. A handler may also go on, and the statement around it commit.
             // A call may fetch the ID of the client's next transaction, so it spends only one that it has not asked for.
-            self.has_failed |= ending.is_attempt || (ending.is_call && !self.was_asked_for);
+            // And one that has tried no write may have been a check before the payment.
+            let is_clients_call = ending.is_call && !ending.is_programs && !self.was_asked_for;
+            self.has_failed |=
+                ending.is_attempt || (is_clients_call && (ending.has_failed || ending.is_block));
+            if is_clients_call && !self.has_failed {
+                self.cast_doubt();
+            }
             // A program that turns `autocommit` on ends its client's transaction, even one that has used no table.
             self.has_failed |= self.is_in_manual_call();
         } else {
@@ -240,19 +326,37 @@ impl HeldId {
                 ending.has_failed && (ending.is_attempt || ending.is_call) && self.reservation.is_some();
         }
         self.was_left_open = self.is_open();
-        if ending.has_failed || ending.is_rollback {
+        let is_clients_try =
+            ending.is_attempt || (ending.is_call && (self.has_failed || !ending.is_autocommitting));
+        self.has_client_tried |= is_clients_try && !ending.is_programs;
+        if ending.has_failed || ending.is_rollback || (ending.is_attempt && self.could_transaction_write) {
             self.note_lost_work();
         }
         self.has_tried |= ending.is_attempt || self.has_lost_work;
         let is_over = std::mem::take(&mut self.has_abandoned)
             || (ending.is_autocommitting && !ending.leaves_transaction_running);
         self.has_tried &= !is_over;
+        self.could_transaction_write &= !is_over;
         let has_missed = is_over && std::mem::take(&mut self.has_lost_work);
         if ending.is_nested && !ending.ends_request {
             self.is_outlived |= has_missed && self.is_for_whole_statement;
-            return;
+        } else {
+            self.end_clients_statement(ending, has_missed);
         }
-        let may_go_on = self.may_client_go_on();
+    }
+
+    fn end_clients_statement(&mut self, ending: &Ending, has_missed: bool) {
+        if self.is_read_of_function(ending.has_function) {
+            if ending.has_failed || has_missed || self.is_outlived || self.could_write {
+                self.cast_doubt();
+            }
+            self.has_failed = false;
+        }
+        if ending.may_be_attempt && !self.is_open() {
+            self.cast_doubt();
+        }
+        (self.could_write, self.could_transaction_write) = (false, false);
+        let (may_go_on, is_from_program) = (self.may_client_go_on(), self.is_from_program(ending.has_failed));
         self.was_manual = !ending.is_autocommitting;
         (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);
         // The program may have left a later transaction for the client to commit.
@@ -266,7 +370,12 @@ impl HeldId {
         self.has_failed |= is_over_unseen;
         self.is_outlived = self.has_tried || is_over_unseen;
         if self.has_failed && !self.is_outlived {
-            self.take();
+            if is_from_program {
+                self.has_failed = false;
+                self.cast_doubt();
+            } else {
+                self.take();
+            }
         }
         self.is_for_whole_statement = self.reservation.is_some() && !self.is_open();
         self.is_for_clients_transaction = self.reservation.is_some() && (self.is_open() || is_over_unseen);

@@ -15,8 +15,23 @@ pub(super) fn has_denial(thread: &Thread) -> bool {
 
 /// The server gives `EXPLAIN UPDATE` the kind of an `UPDATE`.
 pub(super) fn only_explains(statement: &[u8]) -> bool {
-    let verb = statement.trim_ascii_start().split(u8::is_ascii_whitespace).next().unwrap_or_default();
-    ["explain", "describe", "desc"].iter().any(|it| verb.eq_ignore_ascii_case(it.as_bytes()))
+    tokens(statement)
+        .take_while(|word| !is_listed("delete insert load replace update", word))
+        .any(|word| is_listed("desc describe explain", word))
+}
+
+/// Whether the statement is a batch's, and each row of values may be a transaction. Only a plain insert surely takes all at once.
+pub(super) fn commits_row_by_row(thread: &Thread) -> bool {
+    let is_plain = |text: &[u8]| !tokens(text).any(|word| is_listed("escape select", word));
+    thread.is_in_batch()
+        && thread.is_autocommitting()
+        && !(thread.is_inserting_values() && thread.with_query(is_plain))
+}
+
+/// Whether a preparation has failed in a way after which drivers send the same statement as text.
+pub(super) fn cannot_be_prepared(thread: &Thread) -> bool {
+    const OF_SYNTAX_AND_LIMITS: [u32; 4] = [1064, 1295, 1390, 1461];
+    (thread.is_in_prepare_request() || thread.is_in_batch()) && OF_SYNTAX_AND_LIMITS.contains(&thread.error())
 }
 
 /// Whether `text` has statements, and none of a kind that writes or begins a transaction.
@@ -37,8 +52,9 @@ pub(super) fn only_reads(text: &[u8]) -> bool {
 /// Whether the error is about a write that is being prepared, and would also stop it as text. After any other, such as one of
 /// syntax or about the number of prepared statements, a driver may send that text and succeed.
 pub(super) fn is_unsound_write(thread: &Thread, code: u32) -> bool {
-    const OF_NAMES_AND_RIGHTS: [u32; 10] = [1046, 1052, 1054, 1110, 1136, 1142, 1143, 1146, 1305, 1792];
-    OF_NAMES_AND_RIGHTS.contains(&code)
+    const OF_NAMES_AND_RIGHTS: [u32; 11] = [1046, 1052, 1054, 1110, 1136, 1142, 1143, 1146, 1193, 1305, 1792];
+    const OF_EXPRESSIONS: [u32; 6] = [1111, 1241, 1267, 1288, 1367, 1582];
+    (OF_NAMES_AND_RIGHTS.contains(&code) || OF_EXPRESSIONS.contains(&code))
         && thread.is_in_prepare_request()
         && thread.is_writing()
         && !thread.with_query(only_explains)

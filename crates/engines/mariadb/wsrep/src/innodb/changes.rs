@@ -15,7 +15,6 @@ use crate::server::fields::Fields;
 use crate::server::provider::{allows, calls};
 use crate::server::search;
 use crate::server::thread::Isolation;
-use crate::session::cleared;
 use crate::sys::abi::Opaque;
 use crate::sys::engines::FAILED;
 use crate::sys::layout::{outer_handler, table_of};
@@ -304,7 +303,6 @@ impl Row<'_> {
         // logging off.
         unsafe {
             if self.with_image(record, |image| log(thread, self.name, image, &mut write)).is_err() {
-                cleared::note(thread, thread.error(), thread.message());
                 return FAILED;
             }
             (symbols().reset_handler)(outer_handler(self.table));

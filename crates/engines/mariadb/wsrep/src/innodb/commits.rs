@@ -97,6 +97,7 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
         crate::innodb::snapshot::note_end(&Thread::new(thread), is_whole);
         let own = || innodb().roll_back.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        session.thread.insist_on_error();
         skip_locked::end_statement(&session.thread);
         if !is_whole && !session.thread.is_autocommitting() {
             return session.roll_back(own);

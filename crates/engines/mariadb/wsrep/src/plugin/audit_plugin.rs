@@ -49,13 +49,10 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         return;
     }
     guarded(|| {
-        let names = || {
-            // SAFETY: this is called only for a table event.
-            unsafe {
-                let TableEvent { database, table, .. } = &*event.cast();
-                (database.bytes(), table.bytes())
-            }
-        };
+        // SAFETY: this is called only for a table event.
+        let table_event = || unsafe { &*event.cast::<TableEvent>() };
+        // SAFETY: its names live as long as it does.
+        let names = || unsafe { (table_event().database.bytes(), table_event().table.bytes()) };
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         // SAFETY: general events name their command with a C string, unless the server has no name for it.
@@ -75,14 +72,17 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                         snapshot::forget_position();
                     }
                 }
-                answers::begin_statement();
+                // No statement ends when the server answers a request with an abort that came while the session was idle.
+                if answers::begin_statement() {
+                    cleared::end_statement(true);
+                }
                 Event::Began
             }
             (GENERAL, ERROR) => {
                 crate::schema::table_cache::note_error(&thread);
                 crate::session::reordering::note_kill(&thread);
                 // An error's event has its message in place of a command.
-                if thread.interruption() == event.error as u32 {
+                if event.error != NEEDS_PREPARING {
                     cleared::note(&thread, event.error as u32, command().to_string_lossy().into());
                 }
                 let quoted = || command().to_bytes().splitn(2, |&byte| byte == b'\'').nth(1);
@@ -136,6 +136,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 Event::UsingTable {
                     is_servers: matches!(names().0, b"mysql" | b"performance_schema"),
                     is_system: crate::server::waits::is_system_table(names()),
+                    is_for_writing: table_event().is_read_only == 0,
                 }
             }
             (TABLE, CREATE) if definition::is_rehearsing() => return thread.interrupt(),
@@ -146,6 +147,11 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         };
         answers::probe(&thread, &event);
         tell(&thread, event);
+        if let Event::StatementEnded { ends_request, .. } = event
+            && (ends_request || !thread.is_nested())
+        {
+            cleared::end_statement(ends_request);
+        }
     });
 }
 

@@ -2,7 +2,6 @@
 
 use std::ffi::{c_int, c_ulong};
 
-use crate::session::cleared;
 use crate::sys::abi::{Arguments, Description, slice};
 use crate::sys::process::guarded;
 use crate::sys::symbols::is_loaded;
@@ -96,7 +95,7 @@ unsafe fn call<T: Default>(
         if thread.is_changing_schema() {
             return Ok(T::default());
         }
-        function(&thread, &values()).inspect_err(|_| cleared::note(&thread, thread.error(), thread.message()))
+        function(&thread, &values())
     };
     guarded(answer).inspect_err(|_| *failed = 1).ok()
 }

@@ -29,6 +29,14 @@ static RUN: Wrapped<RunInstruction> = Wrapped::new(methods::RUN_INSTRUCTION);
 thread_local! {
     /// Whether the current statement is a stored program's, or has run one.
     pub(crate) static HAS_RUN: Cell<bool> = const { Cell::new(false) };
+    static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Thread {
+    /// Whether a stored program has sent the current statement, be that prepared or not.
+    pub fn is_run_by_program(&self) -> bool {
+        IS_RUNNING.get()
+    }
 }
 
 /// # Safety
@@ -61,8 +69,10 @@ unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: *mut c_u
         }
         begin_instruction(&lent);
         HAS_RUN.set(true);
+        let was_running = IS_RUNNING.replace(true);
         // The number of the next instruction is a local variable of the program's run.
         let error = parsing::run_instruction(&lent, next.addr(), || own(instruction, thread, next));
+        IS_RUNNING.set(was_running);
         HAS_RUN.set(true);
         error
     })

@@ -99,6 +99,8 @@ pub enum Event<'a> {
         is_servers: bool,
         /// It is one of those with accounts, stored programs or plugins, which schema changes write.
         is_system: bool,
+        /// The statement, or one of its triggers or functions, may change the table or lock its rows for that.
+        is_for_writing: bool,
     },
     /// The statement has created a table that is not temporary.
     CreatedTable,

@@ -57,6 +57,7 @@ pub(crate) const EXECUTION: i32 = 23;
 const VALUE_AHEAD: i32 = 24;
 const CLOSING: i32 = 25;
 const FETCH: i32 = 28;
+const BATCH: i32 = 250;
 const READ_HANDLER: i32 = 69;
 /// `REPAIR TABLE` and `OPTIMIZE TABLE`.
 const REBUILDS: [i32; 2] = [39, 45];
@@ -178,6 +179,11 @@ impl Thread {
             && self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"aborted")
     }
 
+    /// Whether the current request executes a prepared statement for many rows of values.
+    pub fn is_in_batch(&self) -> bool {
+        ask!(self, thd_current_command) == BATCH
+    }
+
     /// Whether the current request only prepares a statement.
     pub fn is_in_prepare_request(&self) -> bool {
         ask!(self, thd_current_command) == PREPARATION
@@ -204,7 +210,7 @@ impl Thread {
     }
 
     /// Whether the current statement is an `INSERT` or a `REPLACE` of values that it lists.
-    pub(crate) fn is_inserting_values(&self) -> bool {
+    pub fn is_inserting_values(&self) -> bool {
         INSERTS.contains(&ask!(self, thd_sql_command))
     }
 

@@ -177,8 +177,9 @@ fn plain_length(thread: &Thread, answer: &[u8]) -> usize {
     }
 }
 
-pub(crate) fn begin_statement() {
-    IS_ANSWERED.set(false);
+/// Returns whether a request has had its last answer since the last call.
+pub(crate) fn begin_statement() -> bool {
+    IS_ANSWERED.replace(false)
 }
 
 fn set_errno(number: i32) {
@@ -284,7 +285,18 @@ impl Thread {
 
     /// The same with an error of the connection, for an answer of which nothing has been sent.
     pub fn answer_with_error(&self, code: u32, message: &str) -> bool {
-        self.replace_answer(&[&[0xff], &code.to_le_bytes()[..2], b"#08004", message.as_bytes()].concat())
+        self.replace_by_error(code, b"08004", message)
+    }
+
+    /// The same with an error that has been [raised](Self::raise) since the server wrote its answer.
+    pub fn answer_with_raised_error(&self) -> bool {
+        // SAFETY: the server has a static C string for any number.
+        let state = unsafe { std::ffi::CStr::from_ptr((symbols().mysql_errno_to_sqlstate)(self.error())) };
+        self.replace_by_error(self.error(), state.to_bytes(), &self.message())
+    }
+
+    fn replace_by_error(&self, code: u32, state: &[u8], message: &str) -> bool {
+        self.replace_answer(&[&[0xff], &code.to_le_bytes()[..2], b"#", state, message.as_bytes()].concat())
     }
 
     fn replace_answer(&self, body: &[u8]) -> bool {

@@ -155,6 +155,8 @@ pub struct TableEvent {
     _kind_and_session: [usize; 9],
     pub database: Buffer,
     pub table: Buffer,
+    _new_names: [Buffer; 2],
+    pub is_read_only: c_int,
 }
 
 /// One entry in a library's list of plugins. The list ends with an entry of zeros.

@@ -182,6 +182,7 @@ symbols! {
     init_alloc_root: unsafe extern "C" fn(c_uint, Opaque, usize, usize, c_ulong),
     // Only the address of this function is used.
     next_range = "_Z22sel_arg_range_seq_nextPvP18st_key_multi_range": &'static AtomicU8,
+    mysql_errno_to_sqlstate: unsafe extern "C" fn(c_uint) -> *const c_char,
     my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),
     my_message_sql: unsafe extern "C" fn(c_uint, *const c_char, c_ulong),
     error_handler_hook: &'static AtomicPtr<c_void>,
