@@ -16,6 +16,8 @@ If a part of the answer has left, or the session is compressed, the session is c
 **Options that lost,** by reading and without a trial. The request's last refusal would not do, since a handler may have taken that. Nor would a check at the answer alone:
 the server's loop goes on after an abort between two rows, and would commit the later ones by themselves.
 
+**A failed attempt.** The first version also kept the error of an abort that came while the session was idle. No request ends after that one, so the next was failed too. The tests of hidden aborts caught it.
+
 **Cost.** Each error's text is copied once. Each statement, commit and last answer reads one more thread-local variable.
 
 **Tests.** Those two scripts, and `no-ok-for-lost-work`, in `tests/fixed-bugs`. The last plays 378 sessions: three openings, 21 ways to send a payment, and five mishaps or none.

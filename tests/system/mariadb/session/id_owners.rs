@@ -185,7 +185,7 @@ async fn an_id_from_a_stored_program_or_before_a_kill_speaks_for_the_right_trans
     let mut wrong = Vec::new();
     for (script, status) in [
         ("CALL next_id() | CALL next_id() | PAY", "committed"),
-        ("CALL decline() | CALL decline() | PAY", "committed"),
+        ("CALL decline() | CALL decline() | PAY", "unclear"),
         ("CALL next_id() | BEGIN NOT ATOMIC DELETE FROM t WHERE FALSE; END | PAY", "aborted"),
         // A session's first use of a program reads that from a table of the server's.
         ("MANUAL | CALL next_id() | BEGIN | PAY | COMMIT", "committed"),

@@ -72,10 +72,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                         snapshot::forget_position();
                     }
                 }
-                // No statement ends when the server answers a request with an abort that came while the session was idle.
-                if answers::begin_statement() {
-                    cleared::end_statement(true);
-                }
+                answers::begin_statement();
                 Event::Began
             }
             (GENERAL, ERROR) => {

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
+use crate::session::cleared;
 use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATUS, TRANSPORT_WORDS};
@@ -162,6 +163,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     if is_last && (thread.error() != 0 || thread.is_interrupted()) {
         let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
         tell(&thread, Event::StatementEnded { failed: thread.error() != 0, ends_request: true });
+        cleared::end_statement(true);
         set_errno(errno);
     }
     written
@@ -177,9 +179,8 @@ fn plain_length(thread: &Thread, answer: &[u8]) -> usize {
     }
 }
 
-/// Returns whether a request has had its last answer since the last call.
-pub(crate) fn begin_statement() -> bool {
-    IS_ANSWERED.replace(false)
+pub(crate) fn begin_statement() {
+    IS_ANSWERED.set(false);
 }
 
 fn set_errno(number: i32) {

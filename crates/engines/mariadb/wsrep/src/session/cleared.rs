@@ -66,7 +66,8 @@ pub fn end_call() {
 
 /// The server is raising this error. A statement keeps its first.
 pub(crate) fn note(thread: &Thread, code: u32, message: String) {
-    if thread.error() == 0 {
+    // An abort that came while the session was idle is raised outside any request, so no end would follow it.
+    if thread.error() == 0 && (!thread.is_idle() || thread.is_nested()) {
         let is_binding = thread.is_in_batch() || thread.hidden_error().is_some();
         let (connection, statement) = (thread.connection(), thread.statement());
         OWED.set(Some(Error { connection, statement, code, message, is_binding }));
