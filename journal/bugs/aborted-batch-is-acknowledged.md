@@ -17,6 +17,7 @@ If a part of the answer has left, or the session is compressed, the session is c
 the server's loop goes on after an abort between two rows, and would commit the later ones by themselves.
 
 **A failed attempt.** The first version also kept the error of an abort that came while the session was idle. No request ends after that one, so the next was failed too. The tests of hidden aborts caught it.
+Synod's own sessions have no such end either. There a `DO SETVAL()` got the error of the `FLUSH` before it, and a new primary never served. A test of sequences caught that.
 
 **Cost.** Each error's text is copied once. Each statement, commit and last answer reads one more thread-local variable.
 

@@ -56,6 +56,8 @@ impl Sql {
 
     /// The same, for a statement in the session's character set.
     pub fn query_bytes(&mut self, statement: &[u8]) -> Result<Vec<Vec<Option<Vec<u8>>>>, SqlError> {
+        // The server gives these statements no new numbers, so an earlier error would pass for this one's.
+        crate::session::cleared::end_statement(true);
         let service = symbols().sql_service_handler;
         // SAFETY: the client is open. A row has a pointer and a length for each column, and is copied before the
         // result is freed.
