@@ -36,10 +36,13 @@ mod wal;
 
 pub use engine::Postgres;
 pub use error::Error;
+pub use folder::copies::refuse_copy;
 pub use folder::founding::{Role, found};
 pub use folder::holds_rows;
 pub use offline::adoption::{Origin, follow_origin};
 pub use offline::restore::{replay, settle};
 pub use server::Programs;
+pub use server::session_options;
 pub use sessions::serve;
+pub use synod_postgres_shared::own_session::APPLICATION;
 pub use wal::{Ending, Entry};

@@ -16,15 +16,18 @@ mod repair;
 mod report;
 mod settle;
 mod space;
+mod stalls;
+mod vetting;
 mod vitals;
 mod watchdog;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Client, Credentials, View};
 use synod_config::Config;
 use synod_types::{Addresses, DiskSpace, Level, MemberId, Membership, Position};
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -39,6 +42,9 @@ use crate::{Binlog, Closed, Engine, Error, Fault, Role, Verdict, dispute, scrub}
 
 /// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// A peer that restarts is back in this time, and its rows are to be had sooner than those of a replay of the whole log.
+const WAIT_FOR_SILENT_DONORS: Duration = Duration::from_secs(10);
 
 /// A store that has waited this long for the cluster's level says so.
 const LEVEL_RAISED_WITHIN: Duration = Duration::from_secs(5);
@@ -68,10 +74,13 @@ struct Carryover {
     may_stand: bool,
     /// Set when the log cannot bring the rows to this position, so that the next cycle rebuilds them.
     needs_checkpoint_at: Option<Position>,
+    /// When doubted rows first found no donor.
+    lacks_donor_since: Option<Instant>,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
     scrubber: JoinSet<()>,
+    stalls: stalls::Stalls,
 }
 
 /// Why a cycle ended.
@@ -172,6 +181,22 @@ impl<E: Engine> Supervisor<E> {
                         () = self.state.stop_requested() => return Ok(()),
                     }
                 }
+                Err(Interruption::Fault(Fault::Stalled { why, is_shortage })) => {
+                    self.state.withdraw();
+                    carryover.forget_engine();
+                    let pause = carryover.stalls.count(self.state.engine().position());
+                    if !is_shortage && self.stalls_alone(&mut carryover).await {
+                        self.repair(&mut carryover, Fault::Corrupt(why)).await?;
+                        continue;
+                    }
+                    tracing::warn!(
+                        "cannot replay the log ({why}); keeping the rows, and trying again in {pause:?}"
+                    );
+                    tokio::select! {
+                        engine = async { sleep(pause).await; self.restart_with_room().await } => self.state.replace_engine(engine?),
+                        () = self.state.stop_requested() => return Ok(()),
+                    }
+                }
                 Err(Interruption::Fault(Fault::Mismatch { position, why, is_of_void_change })) => {
                     self.object(&mut carryover, position, why, is_of_void_change).await?;
                 }
@@ -185,13 +210,31 @@ impl<E: Engine> Supervisor<E> {
     }
 
     async fn cycle(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
-        let mut attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
-        let mut reports = JoinSet::new();
-        reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
+        let folder = self.files.folder();
+        *self.state.has_stopped_copy.lock() = folder.is_stopped_copy();
+        *self.state.may_be_torn.lock() = folder.is_doubted() && !folder.is_stopped_copy();
+        let attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
+        let (mut reports, counted) = (JoinSet::new(), Arc::new(SetOnce::new()));
+        reports.spawn(report::run(attachment.reporter(), attachment.period(), self, counted.clone()));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
+        let vetting = async {
+            self.until_rows_count().await;
+            let _ = counted.set(());
+            std::future::pending().await
+        };
+        tokio::select! {
+            end = self.run_attached(carryover, attachment) => end,
+            never = vetting => never,
+        }
+    }
+
+    async fn run_attached(
+        &self,
+        carryover: &mut Carryover,
+        mut attachment: Attachment,
+    ) -> Result<(), Interruption> {
         self.interruptible(self.until_level_is_served()).await?;
         let peers = self.peers(carryover);
-        *self.state.has_stopped_copy.lock() = self.files.folder().is_stopped_copy();
         if self.files.folder().is_doubted() {
             // Rows that are ahead of the log are kept for the operator, and a rebuild would delete them.
             self.interruptible(follow::confirm_beyond_rows(self)).await??;
@@ -316,14 +359,20 @@ impl<E: Engine> Supervisor<E> {
         let donors = with_stores.map(|(id, at)| (id, at.store)).collect();
         let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
-            if matches!(fetched, Fetched::NobodyHasRows) && self.files.folder().is_doubted() {
-                return self.do_without_donor(carryover).await;
+            if self.files.folder().is_doubted() {
+                return self.do_without_donor(carryover, matches!(fetched, Fetched::NobodyHasRows)).await;
             }
             let engine = self.state.engine();
             if let Some(spare) = self.files.folder().spare().filter(|_| engine.position() == Position(0)) {
                 carryover.forget_engine();
                 let engine = self.files.take_back(engine, spare).await.map_err(Interruption::Fatal)?;
                 self.state.replace_engine(engine);
+            } else if let (Fetched::NobodyHasRows, Some(damaged)) = (fetched, self.files.folder().damaged()) {
+                tracing::warn!(
+                    "no peer has rows to send, and this member's seemed damaged; serving nothing. Restore from an archive if \
+                     there is one. To vouch for them and have them tried again, rename {} to `spare`",
+                    damaged.display()
+                );
             }
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
@@ -349,16 +398,24 @@ impl<E: Engine> Supervisor<E> {
         let engine = replacing.await.map_err(Interruption::Fatal)?;
         self.state.replace_engine(engine);
         *self.state.rebuild.lock() = None;
-        self.files.remove_retired();
         Ok(())
     }
 
-    /// Decides about copied rows that no peer can replace. A stopped store's are used. Those that may be torn give way to a log
-    /// that is still whole, and otherwise wait for a peer or for the operator.
-    async fn do_without_donor(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
+    /// Decides about copied rows that no peer has replaced. A stopped store's are used once all peers have said that they have
+    /// none. Those that may be torn give way to a log that is still whole, and otherwise wait for a peer or for the operator.
+    async fn do_without_donor(
+        &self,
+        carryover: &mut Carryover,
+        nobody_has_rows: bool,
+    ) -> Result<(), Interruption> {
         let (folder, engine) = (self.files.folder(), self.state.engine());
         let is_log_whole = self.interruptible(self.log.status()).await??.history.trimmed == Position(0);
         let may_be_torn = !folder.is_stopped_copy() && engine.position() > Position(0);
+        let has_waited =
+            carryover.lacks_donor_since.get_or_insert_with(Instant::now).elapsed() > WAIT_FOR_SILENT_DONORS;
+        if !(nobody_has_rows || may_be_torn && is_log_whole && has_waited) {
+            return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
+        }
         if may_be_torn && !is_log_whole {
             tracing::warn!(
                 "no peer has rows to send, and these may be a torn copy that lacks acknowledged commits; serving nothing. \

@@ -139,7 +139,7 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
         None => inventory.backups_for(position)?,
     };
     let replay_from = async |backup| {
-        let plan = replayer.plan(backup, position, args.before.is_some()).await?;
+        let plan = replayer.plan(backup, position, args.before.is_some() || args.time.is_some()).await?;
         let replayed = match args.backup {
             Some(_) => replayer.run(&plan, &[]).await?,
             None => replayer.run_witnessed(&plan).await?,
@@ -160,10 +160,10 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
 fn tell_standing(backup: &Backup, position: Position) {
     let (name, advice) = (backup.name(), "`synod backup verify` compares it with its neighbours");
     match backup.standing {
+        _ if backup.is_trusted_at(position) => {}
         Standing::Suspect => {
             tracing::warn!("backup {name} may have wrong rows: {}. {advice}", Backup::SUSPECT)
         }
-        _ if backup.is_confirmed_at(position) => {}
         _ => eprintln!(
             "note: backup {name} has the rows of one member, and no other has confirmed them; {advice}"
         ),

@@ -73,6 +73,10 @@ impl Driver for PostgresDriver {
         bail!("PostgreSQL's log fits only the database that it was founded with, so a restore needs a backup")
     }
 
+    fn sums_before_replay(&self) -> bool {
+        false
+    }
+
     async fn replay(
         &self,
         store: &Store,
@@ -80,6 +84,11 @@ impl Driver for PostgresDriver {
         batches: mpsc::Receiver<Batch>,
     ) -> Result<Tip> {
         Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
+    }
+
+    fn check_origin(&self, store_folder: &Path) -> Result<()> {
+        synod_postgres::refuse_copy(&store_folder.join("engine"))
+            .with_context(|| format!("cannot adopt {}", store_folder.display()))
     }
 
     fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
@@ -162,7 +171,9 @@ impl SqlClient for Psql {
             &login.user,
         ]);
         // Only a primary hands out IDs, and its answers wait for a majority.
-        psql.args(["--dbname", "postgres", "--command", "SELECT synod_txn_id()"]);
+        psql.args(["--dbname", "postgres", "--command", "SELECT pg_catalog.synod_txn_id()"]);
+        psql.env("PGOPTIONS", synod_postgres::session_options())
+            .env("PGAPPNAME", synod_postgres::APPLICATION);
         psql.env("PGPASSWORD", &login.password).env("LC_ALL", "C").kill_on_drop(true);
         let trusted = authority.map(as_file).transpose().map_err(LoginFailure::Lasting)?;
         if let Some(file) = &trusted {

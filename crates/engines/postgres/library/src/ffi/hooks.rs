@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use synod_postgres_shared::{Inheritance, Lsn, STORE_ROLE, probe};
 
 use super::server::or_raise;
-use super::{interposed, keyed, pg, reading, socket, wal, yielding};
+use super::{effects, interposed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
@@ -20,7 +20,6 @@ static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
 static mut NEXT_EXECUTOR_START: pg::ExecutorStart_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
-static mut NEXT_FUNCTION: pg::needs_fmgr_hook_type = None;
 static mut NEXT_LOG: pg::emit_log_hook_type = None;
 
 /// The server refuses a library that was built for another major version, or with other limits.
@@ -50,8 +49,12 @@ extern "C" fn _PG_init() {
     or_raise(interposed::prove().and_then(|()| reading::prove()));
     super::server::define_settings();
     super::server::define_strong_reads();
+    super::sums::install();
     socket::install();
     yielding::install();
+    effects::install();
+    super::utility::install();
+    super::redo::install();
     super::roles::watch();
     or_raise(gate::prove());
     // SAFETY: this is how an extension installs its hooks.
@@ -63,12 +66,12 @@ extern "C" fn _PG_init() {
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
         NEXT_EXECUTOR_START = (&raw mut pg::ExecutorStart_hook).replace(Some(on_executor_start));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
-        NEXT_FUNCTION = (&raw mut pg::needs_fmgr_hook).replace(Some(on_function));
         NEXT_LOG = (&raw mut pg::emit_log_hook).replace(Some(on_log));
         let transactions = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>().add(pg::RM_XACT_ID as usize);
         NEXT_TRANSACTION_REDO = (*transactions).rm_redo.replace(on_transaction_redo);
         pg::RegisterXactCallback(Some(on_transaction), null_mut());
     }
+    super::page_hooks::install();
     or_raise(register_tap());
 }
 
@@ -121,6 +124,7 @@ unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
         }
         if status == pg::STATUS_OK as c_int {
             or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));
+            super::own_session::after_authentication(&*port);
         }
     }
 }
@@ -131,7 +135,8 @@ pub(super) extern "C" fn on_exit(_: c_int, _: pg::Datum) {
 
 extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
     match event {
-        pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before_commit()),
+        pg::XACT_EVENT_PRE_COMMIT => or_raise(transaction::before(End::Committed)),
+        pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before(End::Prepared)),
         pg::XACT_EVENT_COMMIT => transaction::after(End::Committed),
         pg::XACT_EVENT_PREPARE => transaction::after(End::Prepared),
         pg::XACT_EVENT_ABORT => transaction::after(End::Aborted),
@@ -152,14 +157,18 @@ unsafe extern "C" fn on_utility(
 ) {
     // SAFETY: the plan has a statement, whose tag says which structure it is. The arguments are passed on as they came.
     unsafe {
+        let plan = super::utility::made_lasting(plan);
         let node = (*plan).utilityStmt;
+        // It reads a table without the executor.
+        if (*node).type_ == pg::T_CopyStmt {
+            or_raise(session::functions::check_not_behind());
+        }
+        effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
         let utility = match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
-                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => Utility::SpendsId,
                 pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
                 _ => Utility::Other,
             },
-            pg::T_CallStmt | pg::T_DoStmt => Utility::SpendsId,
             pg::T_DiscardStmt => Utility::Discard,
             pg::T_CreatedbStmt if has_option((*node.cast::<pg::CreatedbStmt>()).options, c"oid") => {
                 Utility::CreateDatabaseWithOid
@@ -168,14 +177,10 @@ unsafe extern "C" fn on_utility(
             pg::T_VacuumStmt => Utility::Vacuum,
             _ => Utility::Other,
         };
-        let is_about_transaction = (*node).type_ == pg::T_TransactionStmt;
         let next = { NEXT_UTILITY }.unwrap_or(pg::standard_ProcessUtility);
         or_raise(statement::run_utility(utility, || {
             next(plan, text, is_read_only, context, parameters, environment, receiver, completion)
         }));
-        if !is_about_transaction {
-            gate::basis::see_all();
-        }
     }
 }
 
@@ -208,31 +213,20 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
 
 unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
     session::before_executing();
-    // SAFETY: the arguments are passed on as they came, and the query is then set up.
+    or_raise(session::functions::check_not_behind());
+    // SAFETY: the arguments are passed on as they came.
     unsafe {
+        effects::before_query(&*query, flags);
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
-        keyed::after_start(&*query);
     }
 }
 
 unsafe extern "C" fn on_executor_end(query: *mut pg::QueryDesc) {
     // SAFETY: the query and its plan are alive until the standard function has run.
     unsafe {
-        if (*query).operation != pg::CMD_SELECT || (*(*query).plannedstmt).hasModifyingCTE {
-            statement::after_write();
-        }
-        keyed::before_end(&*query);
+        effects::after_query(&*query);
         { NEXT_EXECUTOR_END }.unwrap_or(pg::standard_ExecutorEnd)(query);
     }
-}
-
-/// The server is looking a function up, to call it or to inline it.
-extern "C" fn on_function(function: pg::Oid) -> bool {
-    if function >= pg::FirstNormalObjectId {
-        gate::basis::note_function();
-    }
-    // SAFETY: the next hook is called as the server would call it.
-    unsafe { { NEXT_FUNCTION }.is_some_and(|next| next(function)) }
 }
 
 /// Tells the store why the server is going down, so that it can tell damage from a full disk or a wrong setting.
@@ -250,8 +244,8 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             store::stop_for_damage(&CStr::from_ptr((*error).message).to_string_lossy());
         }
         if level == pg::PANIC || (level == pg::FATAL && is_vital) {
-            let memory = store::memory();
-            if memory.fatal_error.compare_exchange(0, (*error).sqlerrcode as u32, SeqCst, SeqCst).is_ok() {
+            let (memory, code) = (store::memory(), super::redo::code_of(&*error));
+            if memory.fatal_error.compare_exchange(0, code as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
         }

@@ -105,12 +105,6 @@ pub fn is_in_block() -> bool {
     unsafe { pg::IsTransactionBlock() }
 }
 
-/// Whether the rows that are being sent are those of a `RETURNING` clause. Such a statement has run to its end before the first.
-pub fn sends_returned_rows() -> bool {
-    // SAFETY: the active portal is alive.
-    unsafe { pg::ActivePortal.as_ref().is_some_and(|portal| portal.strategy == pg::PORTAL_ONE_RETURNING) }
-}
-
 /// The xid of the open transaction, or 0.
 pub fn xid() -> u32 {
     // SAFETY: it only reads a variable.
@@ -133,8 +127,13 @@ pub fn count_writes() -> u32 {
 
 /// Whether the next statement will read from a snapshot that has been taken already.
 pub fn keeps_snapshot() -> bool {
-    // SAFETY: both only read variables.
-    unsafe { pg::IsTransactionBlock() && pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
+    is_in_block() && is_above_read_committed()
+}
+
+/// Whether all statements of the open transaction share one snapshot.
+pub fn is_above_read_committed() -> bool {
+    // SAFETY: it is a plain variable.
+    unsafe { pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int }
 }
 
 /// Whether the open transaction has taken a snapshot that all its statements use.
@@ -143,15 +142,9 @@ pub fn has_lasting_snapshot() -> bool {
     keeps_snapshot() && unsafe { pg::FirstSnapshotSet }
 }
 
-/// Whether the open transaction, which is about to commit, has changed what other sessions keep in their caches of the catalogs.
-pub fn has_changed_catalogs() -> bool {
-    // SAFETY: the server makes the same call as it commits. The list is freed with the transaction.
-    unsafe { pg::xactGetCommittedInvalidationMessages(&mut std::ptr::null_mut(), &mut false) > 0 }
-}
-
 /// Whether the commit of the open transaction will remove the files of a table or an index.
 pub fn drops_files() -> bool {
-    // SAFETY: as above.
+    // SAFETY: the server makes the same call as it commits. The list is freed with the transaction.
     unsafe { pg::smgrGetPendingDeletes(true, &mut std::ptr::null_mut()) > 0 }
 }
 
@@ -218,11 +211,31 @@ pub fn has_interrupt() -> bool {
     unsafe { (&raw const pg::InterruptPending).read_volatile() != 0 }
 }
 
-/// Handles that signal. Can raise an error.
+/// Drops any cancel that waits, and the statement's time limit.
+pub fn forget_cancel() {
+    // SAFETY: the server does the same after an error. Signal handlers write the flag, so it is written as volatile.
+    unsafe {
+        pg::disable_timeout(pg::STATEMENT_TIMEOUT, false);
+        (&raw mut pg::QueryCancelPending).write_volatile(0);
+    }
+}
+
+/// Handles any signal that waits. Can raise an error.
 pub fn handle_interrupts() {
     if has_interrupt() {
         // SAFETY: callers hold no lock, and nothing with a destructor.
         unsafe { pg::ProcessInterrupts() }
+    }
+}
+
+/// Sends the client a notice. Can raise an error.
+pub(super) fn notice(message: &CStr) {
+    // SAFETY: this is what `ereport` expands to.
+    unsafe {
+        if pg::errstart(pg::NOTICE as c_int, null()) {
+            pg::errmsg_internal(c"%s".as_ptr(), message.as_ptr());
+            pg::errfinish(c"synod".as_ptr(), 0, c"synod".as_ptr());
+        }
     }
 }
 

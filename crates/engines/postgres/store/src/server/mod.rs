@@ -1,7 +1,7 @@
 //! Running PostgreSQL's programs.
 
 mod account;
-mod exit;
+pub mod exit;
 mod link;
 mod process;
 mod programs;
@@ -9,9 +9,11 @@ mod run_folder;
 mod session;
 pub mod tools;
 pub mod trial;
+mod unlogged;
 
 pub use self::account::Account;
 pub use self::link::Lock;
 pub use self::process::Server;
 pub use self::programs::Programs;
 pub use self::run_folder::RunFolder;
+pub use self::session::session_options;
