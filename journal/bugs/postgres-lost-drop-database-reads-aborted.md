@@ -4,7 +4,7 @@
 
 **Cause.** PostgreSQL marks the database invalid in place, long before the commit that carried the ID.
 
-**Fix.** If the session holds an ID, the library first commits an empty transaction as its sequel. So whenever the mark is in the log, the ID reads `unclear`. `COMMIT PREPARED` and `ROLLBACK PREPARED` do the same.
+**Fix.** If the session holds an ID, the library first logs its sequel. So whenever the mark is in the log, the ID reads `unclear`. `COMMIT PREPARED` and `ROLLBACK PREPARED` do the same.
 
 **Not chosen.** A trial refused these statements while an ID was held. That breaks programs which take an ID for everything.
 Naming the last commit too would turn an `unclear` that somebody has heard into `committed`, and outcomes are final.

@@ -37,7 +37,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
     disable_timeout QueryCancelPending \
-    ActiveSnapshotSet ForgetPortalSnapshots EnsurePortalSnapshotExists CommitTransactionCommand StartTransactionCommand \
+    ActiveSnapshotSet \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {

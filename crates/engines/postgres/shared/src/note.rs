@@ -11,6 +11,12 @@ pub struct IdNote {
 }
 
 impl IdNote {
+    /// Whether it makes an ID unclear. It then counts by itself, whether or not a commit follows.
+    pub fn is_sequel(self) -> bool {
+        let id = synod_types::TxnId { epoch: Default::default(), number: self.number };
+        id != id.original()
+    }
+
     /// The last byte is the format's version.
     const TAG: [u8; 8] = *b"synodid\x01";
 

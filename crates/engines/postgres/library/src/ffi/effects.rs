@@ -54,7 +54,7 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
         let acts_early = || {
             // There the server refuses the statement.
             if !pg::IsInTransactionBlock(is_clients_own) {
-                work::before_early_effect();
+                server::or_raise(work::before_early_effect());
             }
         };
         match (*node).type_ {
@@ -109,9 +109,10 @@ pub(super) unsafe fn after_query(query: &pg::QueryDesc) {
         let lists = [state.es_opened_result_relations, state.es_tuple_routing_result_relations];
         for target in lists.into_iter().flat_map(|list| pg::items::<pg::ResultRelInfo>(list)) {
             let method = (*(*target).ri_RelationDesc).rd_tableam;
-            if !(*target).ri_FdwRoutine.is_null()
-                || !method.is_null() && method != pg::GetHeapamTableAmRoutine()
-            {
+            if !(*target).ri_FdwRoutine.is_null() {
+                // The other server commits first.
+                server::or_raise(work::before_early_effect());
+            } else if !method.is_null() && method != pg::GetHeapamTableAmRoutine() {
                 work::note(Deed::OtherEffect);
             }
         }
@@ -158,20 +159,6 @@ pub fn changed_rows() -> Option<Rows> {
 pub fn take_xid() {
     // SAFETY: `pg_current_xact_id()` makes the same call.
     unsafe { pg::GetTopTransactionId() };
-}
-
-/// Commits before the client's statement has begun, which must be alone in its transaction. Can raise an error.
-pub fn commit_step() {
-    // SAFETY: `VACUUM` and procedures go from one transaction to the next with the same calls.
-    unsafe {
-        let had_snapshot = pg::ActiveSnapshotSet();
-        pg::ForgetPortalSnapshots();
-        pg::CommitTransactionCommand();
-        pg::StartTransactionCommand();
-        if had_snapshot {
-            pg::EnsurePortalSnapshotExists();
-        }
-    }
 }
 
 /// Whether the commit that is under way leaves a statement unfinished, as those of `CREATE INDEX CONCURRENTLY` do.

@@ -73,6 +73,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
             session::end_request();
             session::strong_reads::before_request();
         }
+        b'2' => session::work::note_bound(),
         b'C' => session::strong_reads::before_statement(),
         b'E' => visibility::end_commit(),
         _ => {}

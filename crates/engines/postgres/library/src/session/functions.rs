@@ -26,7 +26,9 @@ pub fn txn_id() -> Result<TxnId, Refusal> {
     if !is_on_primary()? {
         return Err(Refusal::error(SqlState::READ_ONLY, "only the primary gives transaction IDs"));
     }
-    id::get()
+    let id = id::get()?;
+    super::work::after_asking()?;
+    Ok(id)
 }
 
 /// `synod_txn_status(id)`

@@ -71,9 +71,23 @@ pub fn name_commit(is_proof: bool) -> Result<(), Refusal> {
     if !own_slot().begin_commit(held.id.number) {
         return Err(fenced());
     }
-    HELD.set(Some(Held { is_committing: true, ..held }));
-    let id = if is_proof && !held.is_spent { held.id } else { held.id.sequel() };
-    wal::insert_noop(&IdNote { number: id.number }.encode());
+    if is_proof && !held.is_spent {
+        HELD.set(Some(Held { is_committing: true, ..held }));
+        wal::insert_noop(&IdNote { number: held.id.number }.encode());
+    } else {
+        wal::insert_noop(&IdNote { number: held.id.sequel().number }.encode());
+        own_slot().finish_commit(wal::reserved());
+        HELD.set(None);
+    }
+    Ok(())
+}
+
+/// Returns once any ID that is held reads `unclear` for good.
+pub fn make_unclear() -> Result<(), Refusal> {
+    if is_held() {
+        name_commit(false)?;
+        store::wait_chosen(own_slot().last_commit());
+    }
     Ok(())
 }
 

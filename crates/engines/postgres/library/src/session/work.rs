@@ -10,10 +10,15 @@ use crate::ffi::effects::{self, Rows};
 use crate::ffi::server;
 use crate::refusal::Refusal;
 
+/// With more statements than this and no `COMMIT`, a transaction may be just the first part of a batch. pgJDBC cuts one after about 255.
+const MOST_BOUND: u32 = 16;
+
 thread_local! {
     /// Whether it spends the session's ID even if it changes nothing.
     static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
     static HAS_OTHER_EFFECT: Cell<bool> = const { Cell::new(false) };
+    static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
+    static BOUND: Cell<u32> = const { Cell::new(0) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
     /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
@@ -43,6 +48,7 @@ pub fn note(deed: Deed) {
         }
         Deed::Ends => {
             id::let_go();
+            BOUND.set(0);
             &SPENDS_ID
         }
         Deed::OtherEffect => &HAS_OTHER_EFFECT,
@@ -51,6 +57,11 @@ pub fn note(deed: Deed) {
     };
     // A block that has failed has had its end already, so nothing would clear this before the next transaction.
     flag.set(server::is_in_transaction());
+}
+
+/// A statement of the extended protocol has been bound.
+pub fn note_bound() {
+    BOUND.set(BOUND.get().saturating_add(1));
 }
 
 /// A statement will call a function that is not built in. Unless that `is_synods`, it may be the retry of a payment.
@@ -69,12 +80,15 @@ pub fn discard(run: impl FnOnce()) {
     }
 }
 
-/// The statement that is about to run takes effect before its transaction commits, so any ID is made `unclear` first.
-pub fn before_early_effect() {
-    if id::is_held() {
-        note(Deed::OtherEffect);
-        effects::commit_step();
-    }
+/// The transaction will take effect before its commit record is written, so any ID is made `unclear` first.
+pub fn before_early_effect() -> Result<(), Refusal> {
+    HAS_EARLY_EFFECT.set(true);
+    id::make_unclear()
+}
+
+/// The same goes for an ID that it is given later.
+pub fn after_asking() -> Result<(), Refusal> {
+    if HAS_EARLY_EFFECT.get() { id::make_unclear() } else { Ok(()) }
 }
 
 /// Whether the transaction, which is about to end well, writes a record of that. It is made to if an ID must tell of its effect.
@@ -98,14 +112,16 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
-    id::name_commit(changed > doubtful && commits && !effects::is_between_steps())
+    let is_whole = commits && !effects::is_between_steps() && BOUND.get() <= MOST_BOUND;
+    id::name_commit(changed > doubtful && is_whole)
 }
 
 /// The transaction has ended. Returns whether that spends the ID.
 pub fn end() -> bool {
-    for flag in [&HAS_OTHER_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
+    for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
         flag.set(false);
     }
     DISCARDED.set(0);
+    BOUND.set(0);
     SPENDS_ID.take()
 }

@@ -104,6 +104,9 @@ impl Cutter {
                 }
             };
             match record.kind {
+                Kind::Note(note) if note.is_sequel() => {
+                    self.cut(record.end, Ending::Record, Some(note.number))
+                }
                 Kind::Note(note) => drop(self.numbers.insert(record.xid, note.number)),
                 Kind::Abort => drop(self.numbers.remove(&record.xid)),
                 Kind::Commit => {
