@@ -49,10 +49,10 @@ test: ## Run every test
 	@$(MAKE) --no-print-directory fixed-bugs
 
 .PHONY: upgrade
-upgrade: build ## Upgrade from the released build under load, member by member, on both engines (needs the git history)
-	@scripts/packages test
-	old=$$(scripts/old-build 0f3f3aec) && \
-	  SYNOD_OLD_BUILD=$$old cargo test --release --workspace --test system -- --ignored --nocapture older_folders::rolling
+upgrade: build ## Upgrade from the released build under load, member by member, on every engine (needs the git history)
+	@scripts/packages test postgres
+	old=$$(scripts/old-build 97bbc832) && \
+	  SYNOD_OLD_BUILD=$$old cargo test --release --workspace --test system -- --ignored --nocapture older_folders::rolling postgres::upgrades
 
 .PHONY: sim
 sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)

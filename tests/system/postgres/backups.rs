@@ -12,7 +12,7 @@ use crate::support::{BINARY, Cluster, Home, PASSWORD, USER, store, synod, wait_u
 const MODEST: &str = "--set store.memory=64MiB --set store.max_connections=30";
 
 /// Has `command` lay out a cluster, and starts that.
-async fn new_cluster(command: &str, members: u8) -> Cluster {
+pub async fn new_cluster(command: &str, members: u8) -> Cluster {
     let new = Cluster::laid_out_in(Home::new(1), "new");
     let layout = format!("--dir {} --port {} --members {members}", new.folder, new.ports.0);
     synod(&format!("{command} {layout} --user {USER} --password {PASSWORD} {MODEST}")).await.ok();

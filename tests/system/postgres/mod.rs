@@ -21,3 +21,4 @@ mod refusals;
 mod snapshots;
 pub mod support;
 mod turns;
+mod upgrades;

@@ -16,7 +16,7 @@ mod log_disk;
 mod lost_outcomes;
 mod old_disks;
 mod old_voters;
-mod older_folders;
+pub mod older_folders;
 mod orderly_reboots;
 mod reads;
 mod rebuild;

@@ -28,7 +28,7 @@ use crate::support::*;
 
 /// Somewhere to back up to, and the commands that use it.
 pub struct Place {
-    name: String,
+    pub name: String,
     environment: Vec<String>,
     dir: TempDir,
 }

@@ -4,8 +4,8 @@
 //! later releases open as they are.
 
 mod accounts;
-mod recorded;
-mod rolling;
+pub mod recorded;
+pub mod rolling;
 
 use std::path::Path;
 

@@ -17,7 +17,7 @@ use crate::support::*;
 /// Unpacks a recording, and moves its cluster to ports of its own. Nothing is started.
 ///
 /// An upgrade finds the very files that the old build wrote, so the notes that would expose these as copies are rewritten.
-async fn unpack(commit: &str, engine: &str) -> (Cluster, Place) {
+pub async fn unpack(commit: &str, engine: &str) -> (Cluster, Place) {
     let (home, file) = (Home::new(1), format!("{FOLDER}/{commit}-{engine}.tar.zst"));
     run(
         "tar",
@@ -168,6 +168,8 @@ recordings! {
     level_2_on_mariadb: "da5c29de" "mariadb",
     level_3_on_the_row_store: "0f3f3aec" "rowstore",
     level_3_on_mariadb: "0f3f3aec" "mariadb",
+    level_4_on_the_row_store: "97bbc832" "rowstore",
+    level_4_on_mariadb: "97bbc832" "mariadb",
 }
 
 /// A limit: neither the log nor the catalog has the old table's clause, so it cannot be told from a table without one.
