@@ -166,6 +166,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [known-issues](known-issues.md): which open bugs CI plays, and what counts as a limit instead
+- [testing-97bbc832](testing-97bbc832.md): what independent tests found in that release, and what came of each lead
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs
