@@ -16,6 +16,7 @@ impl SqlState {
     pub const NOT_SUPPORTED: Self = Self(b"0A000");
     pub const BAD_ARGUMENT: Self = Self(b"22023");
     pub const READ_ONLY: Self = Self(b"25006");
+    pub const OUT_OF_RESOURCES: Self = Self(b"53000");
     pub const DISK_FULL: Self = Self(b"53100");
     pub const NOT_READY: Self = Self(b"55000");
     pub const TIMED_OUT: Self = Self(b"55P03");
@@ -23,6 +24,14 @@ impl SqlState {
     pub const CANNOT_CONNECT_NOW: Self = Self(b"57P03");
     pub const SNAPSHOT_TOO_OLD: Self = Self(b"72000");
     pub const DATA_CORRUPTED: Self = Self(b"XX001");
+
+    /// That of a failed write or sync.
+    pub fn of_disk(error: &std::io::Error) -> Self {
+        match error.raw_os_error() {
+            Some(libc::ENOSPC | libc::EDQUOT) => Self::DISK_FULL,
+            _ => Self(b"58030"),
+        }
+    }
 
     /// As the server stores it.
     pub fn packed(self) -> i32 {

@@ -77,6 +77,10 @@ impl Driver for PostgresDriver {
         bail!("PostgreSQL's log fits only the database that it was founded with, so a restore needs a backup")
     }
 
+    fn sums_before_replay(&self) -> bool {
+        false
+    }
+
     async fn replay(
         &self,
         store: &Store,
@@ -84,6 +88,11 @@ impl Driver for PostgresDriver {
         batches: mpsc::Receiver<Batch>,
     ) -> Result<Tip> {
         Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
+    }
+
+    fn check_origin(&self, store_folder: &Path) -> Result<()> {
+        synod_postgres::refuse_copy(&store_folder.join("engine"))
+            .with_context(|| format!("cannot adopt {}", store_folder.display()))
     }
 
     fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {

@@ -45,7 +45,11 @@ unsafe fn next_pwrite(file: c_int, from: *const c_void, length: usize, offset: i
     type Pwrite = unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize;
     static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: that is its signature, and the caller vouches for the arguments.
-    unsafe { transmute::<usize, Pwrite>(next(c"pwrite", &FOUND))(file, from, length, offset) }
+    unsafe {
+        let write = transmute::<usize, Pwrite>(next(c"pwrite", &FOUND));
+        let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(from.cast(), length) };
+        super::files::write_noted(file, bytes, offset, |it, at| write(file, it.as_ptr().cast(), it.len(), at))
+    }
 }
 
 /// The server would resume a short write in the middle of a page, where there is no header to tell the LSN.
@@ -60,8 +64,29 @@ fn write_all(file: c_int, mut bytes: &[u8], mut offset: i64) -> bool {
     true
 }
 
+/// Whether `address` lies in a primary's shared memory, and neither in a buffer of the WAL nor in one of a table.
+fn is_shared_state(address: *const c_void) -> bool {
+    // SAFETY: these only read variables, which are set by the time that the WAL has buffers.
+    wal::has_buffers()
+        && unsafe {
+            pg::ShmemAddrIsValid(address)
+                && (address as usize).wrapping_sub(pg::BufferBlocks as usize)
+                    >= pg::NBuffers as usize * pg::BLCKSZ as usize
+        }
+        && !wal::is_buffer(address)
+        && !super::server::is_in_recovery()
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
+    if is_shared_state(from) {
+        // SAFETY: the arguments are the caller's. Other processes may change the page during the wait, so a copy is written.
+        unsafe {
+            let copy = std::slice::from_raw_parts(from.cast::<u8>(), length).to_vec();
+            barrier::before_state_write();
+            return next_pwrite(file, copy.as_ptr().cast(), length, offset);
+        }
+    }
     let Some(start) = wal::lsn_of_buffer(from) else {
         // SAFETY: the arguments are the caller's.
         return unsafe { next_pwrite(file, from, length, offset) };
@@ -97,7 +122,8 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t)
         if flags & libc::O_EXCL != 0 && wal::has_buffers() {
             barrier::before_creation(CStr::from_ptr(path).to_bytes());
         }
-        transmute::<usize, Open>(next(c"open", &FOUND))(path, flags, mode)
+        let file = transmute::<usize, Open>(next(c"open", &FOUND))(path, flags, mode);
+        super::files::after_open(CStr::from_ptr(path), file)
     }
 }
 

@@ -9,20 +9,23 @@
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
 
 pub mod effects;
+mod files;
 mod hooks;
 mod interposed;
 pub mod memory;
 mod own_session;
+mod page_hooks;
 pub mod process;
 mod reading;
+mod redo;
 pub mod roles;
 pub mod server;
-mod shrinking;
 mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
 mod sums;
+mod utility;
 pub mod wal;
 mod yielding;
 
