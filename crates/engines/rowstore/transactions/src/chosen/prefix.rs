@@ -11,7 +11,7 @@ use super::assembly::{Assembly, StoredPart};
 use super::snapshot::{Sources, View};
 use super::{Layer, Snapshot};
 use crate::engine::ReadView;
-use crate::record::{ChangeRecord, malformed};
+use crate::record::{ChangeRecord, Changes, malformed};
 use crate::{Catalog, Fault, TableId};
 
 pub(super) struct Prefix {
@@ -139,13 +139,18 @@ impl Prefix {
                 continue;
             }
             match record.map_err(unfit)? {
-                ChangeRecord::Rows(changes) if changes.is_whole() => {}
+                ChangeRecord::Rows(changes) if changes.is_whole() => {
+                    require_tables(&catalog, changes, txn.position)?
+                }
                 ChangeRecord::Rows(_) => return Err(unfit(malformed())),
                 ChangeRecord::Part(part) => {
                     let payload = layer.batch().body().slice_ref(txn.payload);
                     let record =
                         self.assembly.accept(txn.position, part, payload, &mut parts).map_err(unfit)?;
-                    assembled.extend(record.map(|record| (txn.position, record)));
+                    if let Some(record) = record {
+                        require_tables(&catalog, Changes::of(&record), txn.position)?;
+                        assembled.push((txn.position, record));
+                    }
                 }
                 ChangeRecord::Schema(change) => {
                     let fails =
@@ -174,4 +179,14 @@ impl Prefix {
             _ = sender.send(self.snapshot());
         }
     }
+}
+
+/// A table's ID is the position that created it. If that is void, its rows would be stored where nobody finds them.
+fn require_tables(catalog: &Catalog, mut changes: Changes<'_>, position: Position) -> Result<(), Fault> {
+    let Some(change) = changes.find(|change| !catalog.has_table(change.table)) else { return Ok(()) };
+    let why = format!(
+        "the table that position {} created is missing here, and was there on the primary",
+        change.table.0
+    );
+    Err(Fault::Mismatch(position, why))
 }

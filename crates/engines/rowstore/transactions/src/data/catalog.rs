@@ -95,6 +95,10 @@ impl Catalog {
         xxh3_64(&self.encode())
     }
 
+    pub(crate) fn has_table(&self, id: TableId) -> bool {
+        self.ids.contains(&id)
+    }
+
     /// Checks a table that was looked up in another catalog, older or newer.
     pub(crate) fn require(&self, table: &Table) -> Result<()> {
         if self.ids.contains(&table.id()) {

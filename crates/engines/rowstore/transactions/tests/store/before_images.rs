@@ -66,6 +66,26 @@ async fn a_mismatch_names_the_row_and_its_batch_changes_nothing() {
     }
 }
 
+#[tokio::test]
+async fn a_row_for_a_table_whose_creation_is_void_is_a_mismatch() {
+    let bank = Bank::open().await;
+    let (replica, _dir) = replica_with(&[], Options::default()).await;
+    let (whole, _whole_dir) = replica_with(&bank.log, Options::default()).await;
+    let created = whole.catalog().table("bank", "accounts").unwrap().id().0;
+    let error = loop {
+        let rest = bank.log.iter().find_map(|batch| batch.split(replica.position()).1);
+        let next = rest.expect("the rows were applied").split(replica.position().next()).0.unwrap();
+        if next.through().position.0 == created {
+            replica.skip(next).await.unwrap();
+        } else if let Err(error) = replica.apply(next).await {
+            break error;
+        }
+    };
+    let why =
+        format!("the table that position {created} created is missing here, and was there on the primary");
+    assert_eq!(error, Fault::Mismatch(replica.position().next(), why).into());
+}
+
 /// The replica has so little memory that keys share slots. The rows lie in the same batch, in layers and in the engine,
 /// and are read in place or on other threads. A wrong change often expects a balance that its row has had earlier.
 #[tokio::test]
