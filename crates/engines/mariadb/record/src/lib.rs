@@ -19,5 +19,6 @@ pub use binlog::{
     with_clock, with_text, without_foreign_key_checks,
 };
 pub use binlog::{Footprint, KeyColumns, KeyEnd, Regrouped, TableKeys};
+pub use binlog::{LoggedColumn, TableMap};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

@@ -7,6 +7,7 @@ pub mod read_ahead;
 mod regrouping;
 pub mod replay;
 pub mod table_keys;
+mod table_maps;
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
@@ -215,6 +216,10 @@ fn apply_as_one(
     form: Form,
 ) -> bool {
     let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
+    if let Some(why) = table_maps::difference(parts.catalog, entries.iter().map(|entry| write_set(entry).1)) {
+        parts.order.wait_for_turn(previous);
+        parts.process.fail(Fault::Mismatch { position: previous.next(), why, is_of_void_change: false });
+    }
     children::prepare_to_apply(parts.catalog, events);
     loop {
         TURN.set(Some(Turn::WriteSets {

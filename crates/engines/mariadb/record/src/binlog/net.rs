@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::cursor::{Cursor, bit};
 use super::table::{Kind, Table};
+use super::table_map::content_of;
 use super::{
     DELETE_ROWS, ENDS_STATEMENT, Event, REMARKS, TABLE_ID_BYTES, TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, encode,
     events, value, whole_rows,
@@ -121,10 +122,13 @@ impl<'a> NetChanges<'a> {
             // With a dot in either name, two tables could pass for one.
             let names = table.name.split_once('.').filter(|(_, name)| !name.contains('.'))?;
             self.independent.iter().find(|[database, name]| names == (database, name))?;
-            self.tables.iter().position(|known| known.table.name == table.name).or_else(|| {
-                self.tables.push(NetTable { map, table, rows: BTreeMap::new() });
-                Some(self.tables.len() - 1)
-            })
+            let index =
+                self.tables.iter().position(|known| known.table.name == table.name).unwrap_or_else(|| {
+                    self.tables.push(NetTable { map, table, rows: BTreeMap::new() });
+                    self.tables.len() - 1
+                });
+            // A sum has one map, and would hide from the applier that these rows were written for another.
+            (content_of(self.tables[index].map.body) == content_of(map.body)).then_some(index)
         })
     }
 }

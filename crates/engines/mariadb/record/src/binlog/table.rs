@@ -25,6 +25,7 @@ pub(crate) struct Table<'a> {
     database_bytes: usize,
     pub(super) columns: Vec<Column<'a>>,
     pub(super) key: Vec<usize>,
+    pub(super) has_names: bool,
 }
 
 pub(super) struct Column<'a> {
@@ -109,7 +110,7 @@ impl Kind {
         matches!(self, Self::Integer(_) | Self::Float | Self::Double | Self::Decimal { .. } | Self::Year)
     }
 
-    fn is_string(self) -> bool {
+    pub(super) fn is_string(self) -> bool {
         matches!(self, Self::Fixed(_) | Self::Varying { .. })
     }
 
@@ -130,8 +131,14 @@ impl<'a> Table<'a> {
             let (name, kind) = (format!("@{number}"), Kind::decode(code, &mut parameters)?);
             Some(Column { name, kind, is_unsigned: false, collation: BINARY, labels: Vec::new() })
         });
-        let mut table =
-            Self { id, name, database_bytes, columns: columns.collect::<Option<_>>()?, key: Vec::new() };
+        let mut table = Self {
+            id,
+            name,
+            database_bytes,
+            columns: columns.collect::<Option<_>>()?,
+            key: Vec::new(),
+            has_names: false,
+        };
         while !body.is_empty() {
             table.add_field(body.byte()?, Cursor(body.string()?))?;
         }
@@ -179,6 +186,7 @@ impl<'a> Table<'a> {
                 }
             }
             NAMES => {
+                self.has_names = true;
                 for column in columns {
                     column.name = String::from_utf8_lossy(value.string()?).into_owned();
                 }
