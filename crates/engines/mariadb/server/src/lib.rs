@@ -42,6 +42,7 @@ mod texts;
 mod time_zone;
 mod tokens;
 mod triggers;
+mod unflushed;
 mod users;
 mod void_changes;
 
@@ -68,5 +69,6 @@ pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
 pub use texts::Texts;
 pub use tokens::{are_comments_run_everywhere, are_comments_set_apart, in_lower_case, tokens};
+pub use unflushed::Unflushed;
 pub use users::{CHANGE_OF_USERS, DOUBTFUL_USERS, LOGGED_USERS, reapply_entry, recorded_entries};
 pub use void_changes::VoidChanges;

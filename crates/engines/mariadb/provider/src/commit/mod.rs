@@ -20,6 +20,7 @@ pub mod order;
 pub mod sequencer;
 pub mod sequences;
 pub mod turn;
+pub mod unflushed;
 pub mod victims;
 pub mod watermark;
 pub mod way_back;

@@ -141,6 +141,7 @@ impl Rounds {
         self.reload_certificate(sql);
         self.provider.schema.roster.update(self.provider);
         self.measure_flushed(sql)?;
+        crate::commit::unflushed::forget_through(self.provider.sql_thread.flushed());
         self.blockers.look(self.provider, sql)?;
         self.blockers.look_at_readers(self.provider, sql)?;
         // This goes through InnoDB, and so stands still if that does.

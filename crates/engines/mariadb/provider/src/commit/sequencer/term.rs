@@ -11,6 +11,7 @@ use synod_types::{Batch, CommitClock, Position, TxnId};
 
 use crate::commit::sequencer::{MAX_QUEUED_BYTES, Pending, Sequencer, Verdict};
 use crate::commit::turn::HAS_BATCH;
+use crate::commit::unflushed;
 use crate::commit::way_back::TIME_TO_ANSWER;
 use crate::park::WAIT;
 use crate::session::shared::Session;
@@ -25,6 +26,7 @@ impl Term for MariaDbTerm {
 
     fn take_batch(&self) -> Option<Batch> {
         let batch = self.0.state.lock().batches.take()?;
+        unflushed::keep(&batch, false);
         if batch.body().len() > MAX_QUEUED_BYTES {
             self.0.gate.notify_all();
         }
@@ -89,6 +91,8 @@ impl Term for MariaDbTerm {
             tokio::time::sleep(WAIT).await;
             let Some(sequencer) = sequencer.upgrade() else { return };
             sequencer.dismiss(&sequencer.telling.lock(), Verdict::Unknown);
+            let order = sequencer.parts.order;
+            sequencer.parts.tasks.spawn_blocking(move || unflushed::save(order));
             // Any statement can be stuck inside InnoDB, behind a write that waits for the fence, and so can the thread that closes
             // sessions. Only a restart frees those clients.
             tokio::time::sleep(TIME_TO_ANSWER).await;
