@@ -90,7 +90,7 @@ async fn a_backup_is_no_longer_confirmed_once_the_change_that_removed_its_wrong_
     for member in cluster.members() {
         assert!(cluster.stop(store(member)).await.success());
     }
-    let void = format!("dispute void {change} --without-dispute --yes");
+    let void = format!("dispute void {change} --without-dispute --with-dependents --yes");
     wait_until("a ruling", async || cluster.synod(&void).await.code == Some(0)).await;
     place.try_restore(1, "").await.1.fails(1, "--backup");
     assert_eq!(place.list().await["backups"][0]["standing"], "unconfirmed");

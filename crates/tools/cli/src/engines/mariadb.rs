@@ -1,5 +1,7 @@
 //! MariaDB, whose server replaces the `synod` process and loads Synod as a library.
 
+mod effects;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -11,7 +13,7 @@ use synod_config::{Config, PasswordHash, Ports};
 use synod_mariadb_audit::{Client, check_tables};
 use synod_mariadb_follower::{self as follower, Ends};
 use synod_mariadb_record::Record;
-use synod_mariadb_server::{self as server, Adopted, Founding, Launcher, Programs, following};
+use synod_mariadb_server::{self as server, Adopted, Founding, Launcher, Programs, Unflushed, following};
 use synod_mysql_protocol::client::{self, Tls};
 use synod_telemetry::logging;
 use synod_types::{Batch, ClusterId, Epoch, MemberId, Position, Tip, Txn};
@@ -19,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::mysql::MySqlClient;
-use super::{Describer, Description, Driver, Options, OutsideServer, RecordKind, SqlClient, Store};
+use super::{Describer, Description, Driver, Effect, Options, OutsideServer, RecordKind, SqlClient, Store};
 use crate::layout::{Folder, PidFile};
 use crate::system;
 
@@ -86,7 +88,13 @@ impl Driver for MariaDbDriver {
     }
 
     fn salvage(&self, store: &Store, found_at: &mut dyn FnMut(Tip) -> Result<Tip>) -> Result<()> {
-        let reached = launch(store, |launcher| launcher.replay(&BTreeSet::new(), std::iter::empty()))?;
+        let unflushed = Unflushed::read(&store.rows())?;
+        Unflushed::remove_through(&store.rows(), Position(u64::MAX))?;
+        let mut reached = launch(store, |launcher| launcher.replay(&BTreeSet::new(), std::iter::empty()))?;
+        let (voids, batches) = unflushed.after(reached);
+        if !batches.is_empty() {
+            reached = launch(store, |launcher| launcher.replay(&voids, batches.into_iter()))?;
+        }
         Ok(Founding::begin(&store.rows(), found_at(reached)?)?)
     }
 
@@ -166,6 +174,10 @@ impl Driver for MariaDbDriver {
             Ok(Record::SchemaResult { is_void: true, .. }) => RecordKind::VoidResult,
             _ => RecordKind::Other,
         }
+    }
+
+    fn effects(&self, schema: &serde_json::Value, next: Option<&[u8]>) -> Vec<Effect> {
+        effects::of(schema, next)
     }
 
     fn describer(&self) -> Box<dyn Describer> {

@@ -181,6 +181,16 @@ pub trait Driver: Sync {
         RecordKind::Other
     }
 
+    /// Whether its stores can pass over a record and apply those after it.
+    fn can_void(&self) -> bool {
+        true
+    }
+
+    /// What a `schema` change, as `synod tail` prints it, does to tables. The `next` record may say that it did nothing.
+    fn effects(&self, _schema: &Json, _next: Option<&[u8]>) -> Vec<Effect> {
+        Vec::new()
+    }
+
     /// Something that turns its records into what `synod tail` prints.
     fn describer(&self) -> Box<dyn Describer>;
 }
@@ -198,6 +208,21 @@ pub enum RecordKind {
     VoidResult,
     /// Any other record, or one that cannot be read.
     Other,
+}
+
+/// What a schema change does to the table `database.name`. With an empty name, that stands for the database and all in it.
+#[derive(Debug)]
+pub enum Effect {
+    /// It needs the table as it is defined, and rows that are written later would fit without the change.
+    Uses(String),
+    /// It changes the table's columns or partitions.
+    Alters(String),
+    /// It creates the table, or empties it.
+    Replaces(String),
+    /// It removes the table.
+    Drops(String),
+    /// It gives the first table the second name.
+    Renames(String, String),
 }
 
 /// Turns consecutive transactions of one engine into JSON.

@@ -121,6 +121,11 @@ impl Driver for PostgresDriver {
         Entry::is_tagged(payload)
     }
 
+    /// A record is a piece of WAL, and all later WAL rests on it.
+    fn can_void(&self) -> bool {
+        false
+    }
+
     fn describer(&self) -> Box<dyn Describer> {
         Box::new(WalDescriber)
     }

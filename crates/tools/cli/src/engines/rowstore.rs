@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use serde_json::Value as Json;
 use synod_config::Config;
 use synod_rowstore::{RowRuntime, RowStore};
 use synod_runtime::{Engine, Moment};
@@ -15,7 +16,7 @@ use synod_types::{Batch, Position, Tip, Txn};
 use tokio::sync::mpsc;
 
 use super::mysql::MySqlClient;
-use super::{Describer, Description, Driver, SqlClient, Store};
+use super::{Describer, Description, Driver, Effect, SqlClient, Store};
 use crate::layout::PidFile;
 use crate::system;
 
@@ -78,6 +79,16 @@ impl Driver for RowStoreDriver {
         let rows = open_scrubbed(store)?;
         let founding = found_at(rows.applied())?;
         Ok(rows.close_for_founding(founding)?)
+    }
+
+    fn effects(&self, schema: &Json, _: Option<&[u8]>) -> Vec<Effect> {
+        let name = |name: &Json| name.as_str().unwrap_or_default().to_owned();
+        match schema["op"].as_str() {
+            Some("create database") => vec![Effect::Replaces(name(&schema["database"]) + ".")],
+            Some("drop database") => vec![Effect::Drops(name(&schema["database"]) + ".")],
+            Some("create table") => vec![Effect::Replaces(name(&schema["table"]))],
+            _ => schema["tables"].as_array().into_iter().flatten().map(name).map(Effect::Drops).collect(),
+        }
     }
 
     fn describer(&self) -> Box<dyn Describer> {

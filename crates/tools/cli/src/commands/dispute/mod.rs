@@ -2,6 +2,7 @@
 
 mod archives;
 mod stakes;
+mod undone;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use self::stakes::Stakes;
 use super::Target;
 use super::force::is_confirmed;
+use crate::engines::driver;
 use crate::remote::{ClusterPoll, PolledMember, Remote, list};
 
 /// Longer than usual: a store that is merely slow may hold the rows that matter.
@@ -44,7 +46,7 @@ pub enum Command {
     Void {
         #[command(flatten)]
         record: Record,
-        /// Also void the later transactions that change the same rows, and those that depend on them in turn
+        /// Also void the later transactions that change the same rows or rest on its schema change, and those that depend on them in turn
         // One ruling then does for a hot row, whose later payments would each stop the members again. It is off because
         // it voids more acknowledged commits than the one that was named. Use it when such later ones are listed. The
         // gain was not measured. See journal/disputes.md.
@@ -109,7 +111,7 @@ fn show(poll: &ClusterPoll, stakes: &Stakes) -> Result<()> {
         say!("If the record is right:  synod dispute trust {position} --member {member}");
         explain_trust(&dispute, *member);
     }
-    match check_void(poll, position, false) {
+    match check_void(poll, stakes, false) {
         Ok(()) => {
             let option = if stakes.dependents.is_empty() { "" } else { " --with-dependents" };
             say!("If the record is wrong:  synod dispute void {position}{option}");
@@ -171,8 +173,13 @@ async fn void(
         !(stakes.is_void_result && without_dispute),
         "the record only says that a schema change is void, so no store crashes on it; leave out --without-dispute"
     );
-    check_void(poll, stakes.position, without_dispute)?;
+    check_void(poll, stakes, without_dispute)?;
     explain_void(poll, stakes, with_dependents);
+    ensure!(
+        with_dependents || !stakes.needs_dependents(),
+        "nothing was changed: later transactions were written for tables as this schema change left them. To void those \
+         too, repeat with --with-dependents"
+    );
     let mut records = vec![(stakes.position, stakes.id)];
     if with_dependents {
         ensure!(
@@ -183,17 +190,62 @@ async fn void(
         records.extend(&stakes.dependents);
     }
     ensure!(yes || is_confirmed("void")?, "nothing was changed; to accept the loss, repeat with --yes");
-    check_void(&remote.poll(ANSWER_WITHIN).await, stakes.position, without_dispute)?;
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    check_void(&poll, stakes, without_dispute)?;
+    ensure!(
+        !stakes.undone.has_tables() || stakes.latecomers(&poll).await?.is_empty(),
+        "nothing was changed: transactions that depend on this schema change are still being committed. Stop the \
+         primary's store, and run this again"
+    );
     order(remote, Ruling::Void(records.clone())).await?;
     for (position, id) in records {
         say!("Transaction {id} at position {position} is void.");
     }
-    archives::tell(remote).await
+    let (is_whole, told) = tokio::join!(check_none_came_late(remote, stakes), archives::tell(remote));
+    if let (Err(_), Err(error)) = (&is_whole, &told) {
+        eprintln!("error: {error:#}");
+    }
+    is_whole.and(told)
+}
+
+/// A primary that has the schema change commits until it hears of the ruling.
+async fn check_none_came_late(remote: &Remote, stakes: &Stakes) -> Result<()> {
+    if !stakes.undone.has_tables() {
+        return Ok(());
+    }
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    let poll = loop {
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        let view = &poll.best_log_node()?.1.view;
+        if view.epoch != stakes.epoch || view.primary.is_none() || Instant::now() > deadline {
+            break poll;
+        }
+        sleep(POLL_EVERY).await;
+    };
+    let late =
+        stakes.latecomers(&poll).await.context("the ruling stands, but the log after it cannot be read")?;
+    let late =
+        Vec::from_iter(late.iter().filter(|(_, id)| id.epoch == stakes.epoch).map(|(at, _)| at.to_string()));
+    ensure!(
+        late.is_empty(),
+        "the ruling stands, but transactions that depend on it were committed just then. Before you start any store, \
+         void these positions too: {}",
+        late.join(" ")
+    );
+    Ok(())
 }
 
 /// Rows that have applied a void record are replaced, so some rows that have not must be left to replace them with.
 /// Only a store that has stopped at the record proves that: one that is silent or merely behind may have applied it by now.
-fn check_void(poll: &ClusterPoll, position: Position, without_dispute: bool) -> Result<()> {
+fn check_void(poll: &ClusterPoll, stakes: &Stakes, without_dispute: bool) -> Result<()> {
+    let (position, engine) = (stakes.position, driver(stakes.engine));
+    ensure!(
+        engine.can_void(),
+        "{} cannot pass over a record. Rebuild the members that cannot apply it from one that has, or else restore with \
+         `--before {}`",
+        engine.title(),
+        stakes.id
+    );
     if dispute_at(poll, position).is_some_and(|dispute| dispute.verdict != Verdict::Outvoted) {
         return Ok(());
     }

@@ -1,14 +1,15 @@
 //! What voiding a record would lose: the record, and the later transactions that rest on it.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
-use synod_types::{Position, Rulings, Timestamp, TxnId};
+use synod_config::EngineKind;
+use synod_types::{Epoch, Position, Rulings, Timestamp, TxnId, Voids};
 
+use super::undone::Undone;
 use crate::commands::tail::Describer;
-use crate::engines::{self, RecordKind};
+use crate::engines::{self, RecordKind, driver};
 use crate::remote::ClusterPoll;
 
 const SILENCE: Duration = Duration::from_secs(10);
@@ -21,53 +22,126 @@ pub struct Stakes {
     pub id: TxnId,
     /// Whether it is the result of a schema change that is void.
     pub is_void_result: bool,
+    pub engine: EngineKind,
     time: Timestamp,
-    /// As `synod tail` prints it, if it can be read.
-    record: Option<Json>,
+    /// As `synod tail` prints it, or null if it cannot be read.
+    record: Json,
+    /// The schema change whose result it is, or null.
+    change: Json,
     /// How many transactions were chosen after it.
     later: u64,
-    /// Those of them that change a row which it, or an earlier one of these, has changed. The search ends once they
-    /// are too many to be voided.
+    /// Those of them that rest on a row or a table which it, or an earlier one of these, has changed. The search ends once
+    /// they are too many to be voided.
     pub dependents: Vec<(Position, TxnId)>,
+    pub undone: Undone,
+    /// The epoch of the last record that was read.
+    pub epoch: Epoch,
+    /// The records that were void before.
+    voids: Voids,
 }
 
 impl Stakes {
     /// Reads the log from `position` to its end.
     pub async fn read(poll: &ClusterPoll, position: Position) -> Result<Self> {
+        let voids = poll.best_log_node()?.1.view.membership.rulings().voids.clone();
+        Self::read_without(poll, position, voids).await
+    }
+
+    /// The dependents that have been chosen since it was read.
+    pub async fn latecomers(&self, poll: &ClusterPoll) -> Result<Vec<(Position, TxnId)>> {
+        let mut dependents = Self::read_without(poll, self.position, self.voids.clone()).await?.dependents;
+        dependents.retain(|(position, _)| position.since(self.position) > self.later);
+        Ok(dependents)
+    }
+
+    async fn read_without(poll: &ClusterPoll, position: Position, voids: Voids) -> Result<Self> {
         let (log, status) = poll.best_log_node()?;
         let head = status.chosen;
         ensure!(position <= head, "the log ends at position {head}");
-        let mut subscription = log.subscribe(position.previous()).await?;
-        let (mut describer, mut rows) = (Describer::default(), HashSet::new());
-        let (mut first, mut dependents) = (None, Vec::new());
-        while subscription.position() < head && dependents.len() < Rulings::MAX_RECORDS {
+        // It may be the result of the record before it.
+        let start = position.previous().previous().max(status.history.trimmed).min(position.previous());
+        let mut subscription = log.subscribe(start).await?;
+        let (mut describer, mut before) = (Describer::default(), Json::Null);
+        // A record is judged once the next has been read, which may say how it has ended.
+        let (mut stakes, mut unjudged) = (None::<Self>, None);
+        while subscription.position() < head
+            && stakes.as_ref().is_none_or(|it| it.dependents.len() < Rulings::MAX_RECORDS)
+        {
             let batch =
                 subscription.next_unless_silent(SILENCE).await.context("the log node is silent")??;
             let Some(batch) = batch else { continue };
-            for txn in batch.txns().filter(|txn| !subscription.voids().contains_key(&txn.position)) {
-                // A record that no store can apply may well be one that nobody can read.
-                let record = describer.describe(log, txn, head).await.ok().flatten();
-                let changed = record.as_ref().map(rows_of).unwrap_or_default();
-                if txn.position == position {
-                    let is_void_result = engines::kind_of(txn.payload) == RecordKind::VoidResult;
-                    first = Some((txn.id, is_void_result, txn.time, record));
-                } else if changed.iter().any(|row| rows.contains(row)) {
-                    dependents.push((txn.position, txn.id));
-                } else {
+            for txn in batch.txns() {
+                let is_void = voids.contains_key(&txn.position);
+                if let Some((stakes, last)) = stakes.as_mut().zip(unjudged.take()) {
+                    stakes.judge(last, Some(txn.payload).filter(|_| !is_void));
+                }
+                if is_void {
                     continue;
                 }
-                rows.extend(changed);
+                // A record that no store can apply may well be one that nobody can read.
+                let record = describer.describe(log, txn, head).await.ok().flatten().unwrap_or_default();
+                if txn.position < position {
+                    before = record;
+                    continue;
+                }
+                stakes.get_or_insert_with(|| Self {
+                    position,
+                    id: txn.id,
+                    is_void_result: engines::kind_of(txn.payload) == RecordKind::VoidResult,
+                    engine: engines::of_record(txn.payload),
+                    time: txn.time,
+                    record: record.clone(),
+                    change: if record["schema"]["of"] == position.previous().0 {
+                        before["schema"].clone()
+                    } else {
+                        Json::Null
+                    },
+                    later: 0,
+                    dependents: Vec::new(),
+                    undone: Undone::default(),
+                    epoch: txn.id.epoch,
+                    voids: voids.clone(),
+                });
+                unjudged = Some((txn.position, txn.id, record));
             }
         }
-        let (id, is_void_result, time, record) = first.context("the record has been voided meanwhile")?;
-        Ok(Self { position, id, is_void_result, time, record, later: head.since(position), dependents })
+        let mut stakes = stakes.context("the log node has not sent the record")?;
+        unjudged.into_iter().for_each(|last| stakes.judge(last, None));
+        Ok(Self { later: subscription.position().since(position), ..stakes })
+    }
+
+    fn judge(&mut self, (position, id, record): (Position, TxnId, Json), next: Option<&[u8]>) {
+        let (changes, engine) = (changes_of(&record), driver(self.engine));
+        let effects = engine.effects(&record["schema"], next);
+        self.epoch = id.epoch;
+        if position == self.position {
+            self.undone.add(changes, effects);
+            // Whatever a disputed result says, the change has ended otherwise on the members that go on.
+            self.undone.add(&[], engine.effects(&self.change, None));
+        } else if self.undone.is_under(changes, &effects) {
+            self.dependents.push((position, id));
+            self.undone.add(changes, effects);
+        } else {
+            self.undone.follow(effects);
+        }
+    }
+
+    /// Whether its dependents could be applied to the wrong table or columns. A member stops at a row for other columns, but
+    /// cannot tell two like tables apart. A binlog reader checks neither, though it stops at a void result.
+    pub fn needs_dependents(&self) -> bool {
+        let is_unchecked =
+            self.undone.has_replaced_tables() || (self.undone.has_tables() && self.change.is_null());
+        is_unchecked && !self.dependents.is_empty()
     }
 
     pub fn explain_record(&self) {
         say!("Position {} is transaction {}, committed at {}:", self.position, self.id, self.time);
-        let Some(record) = &self.record else { return say!("    its changes cannot be read\n") };
-        let changes = changes_of(record);
-        for change in record.get("schema").into_iter().chain(changes.iter().take(MAX_SHOWN)) {
+        if self.record.is_null() {
+            return say!("    its changes cannot be read\n");
+        }
+        let changes = changes_of(&self.record);
+        let schema = [&self.change, &self.record["schema"]].into_iter().filter(|it| !it.is_null());
+        for change in schema.chain(changes.iter().take(MAX_SHOWN)) {
             say!("    {change}");
         }
         if changes.len() > MAX_SHOWN {
@@ -87,7 +161,11 @@ impl Stakes {
             let (count, more) =
                 (self.dependents.len(), if self.dependents.len() > MAX_SHOWN { " ..." } else { "" });
             let label = if with_dependents { "Lost too: " } else { "At risk:  " };
-            say!("{label} {count} acknowledged after it that change the same rows: {}{more}", ids.join(" "));
+            let what = if self.undone.has_tables() { "tables or rows" } else { "rows" };
+            say!(
+                "{label} {count} acknowledged after it that change the same {what}: {}{more}",
+                ids.join(" ")
+            );
             if !with_dependents {
                 say!("           Each may stop the members again. `--with-dependents` voids them too.");
             }
@@ -100,17 +178,4 @@ impl Stakes {
 
 fn changes_of(record: &Json) -> &[Json] {
     record["changes"].as_array().map_or(&[], Vec::as_slice)
-}
-
-/// Names each row that a record changes. An update of a key changes two.
-fn rows_of(record: &Json) -> Vec<String> {
-    let mut rows = Vec::new();
-    for change in changes_of(record) {
-        let Some(key) = change["key"].as_object() else { continue };
-        for image in [&change["before"], &change["after"]].into_iter().filter(|image| image.is_object()) {
-            let values = Json::from_iter(key.keys().map(|column| image[column].clone()));
-            rows.push(format!("{} {values}", change["table"]));
-        }
-    }
-    rows
 }

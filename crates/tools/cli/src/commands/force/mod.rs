@@ -231,7 +231,8 @@ fn check_stores(args: &Args, poll: &ClusterPoll, recovery: &Recovery) -> Result<
     if let Some((member, reaches)) = recovery.stores_ahead.iter().max_by_key(|(_, reaches)| reaches) {
         bail!(
             "nothing was changed: member {member}'s store holds commits up to position {reaches} that would be lost. To keep \
-             them, stop that store, and give its folder to `synod init --adopt`. To lose them, repeat with --give-up-rows"
+             them, stop that store with SIGTERM, and give its folder to `synod init --adopt`. To lose them, \
+             repeat with --give-up-rows"
         );
     }
     let silent = Vec::from_iter(
