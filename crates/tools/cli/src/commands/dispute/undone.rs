@@ -15,11 +15,13 @@ pub struct Undone {
     altered: HashSet<String>,
     /// The names that stand for other tables, or for none.
     replaced: HashSet<String>,
+    has_tables: bool,
 }
 
 impl Undone {
+    /// Whether any table has differed, even one that has been dropped since.
     pub fn has_tables(&self) -> bool {
-        !self.altered.is_empty() || self.has_replaced_tables()
+        self.has_tables
     }
 
     pub fn has_replaced_tables(&self) -> bool {
@@ -49,6 +51,7 @@ impl Undone {
             self.rows.entry(table_of(change).into()).or_default().extend(rows_of(change, "after"));
         }
         for effect in effects {
+            self.has_tables |= !matches!(effect, Uses(_));
             match effect {
                 Uses(_) => {}
                 Alters(name) => self.altered.extend([name]),
