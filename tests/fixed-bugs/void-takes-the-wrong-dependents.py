@@ -37,8 +37,10 @@ if ENGINE == "mariadb":
         f"!ALTER TABLE t ADD UNIQUE (u, v); {T}",
         f"!CREATE TABLE IF NOT EXISTS t {COLUMNS}; {T}",
         f"!{T}; RENAME TABLE t TO w, u TO t; {T}; +UPDATE w SET v = 9 WHERE id = 2",
-        "CREATE TABLE w (v INT); !INSERT INTO w VALUES (1), (2); INSERT INTO w VALUES (1), (3); "
-        "DELETE FROM w WHERE v = 3; +UPDATE w SET v = 4 WHERE v = 2; +DELETE FROM w WHERE v = 4",
+        (
+            "CREATE TABLE w (v INT); !INSERT INTO w VALUES (1), (2); INSERT INTO w VALUES (1), (3); "
+            "DELETE FROM w WHERE v = 3; +UPDATE w SET v = 4 WHERE v = 2; +DELETE FROM w WHERE v = 4"
+        ),
     ]
 
 place = f"{WORK}/place"
