@@ -35,6 +35,11 @@ pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result
     result.map_err(io::Error::other)
 }
 
+/// Holds every page of a server that does not run against its note. Blocks.
+pub fn check_at_rest(data: &OpenFolder) -> Result<(), Error> {
+    Pass { data, checksums: None, pace: &mut |_| true }.read_folder("")
+}
+
 /// Runs a base backup, and has the member rebuilt if that meets a damaged page.
 pub fn judged<T>(instance: &Instance, base_backup: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     let has_whole_pages = instance.has_whole_pages();

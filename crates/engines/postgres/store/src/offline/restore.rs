@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::standby::{LOOK_EVERY, Standby};
-use crate::damage::census;
+use crate::damage::{census, scrub};
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
 use crate::folder::saved::Saved;
@@ -96,5 +96,7 @@ fn read_out(dir: &Path, config: &Config) -> Result<(Programs, synod_postgres_sha
     let standby = Standby::start(&programs, dir, config, &|_| {})?;
     standby.wait_for_replay(end)?;
     standby.shut_down();
+    // The notes go no further, and a blank or old page passes its checksum.
+    scrub::check_at_rest(&data)?;
     Ok((programs, end))
 }
