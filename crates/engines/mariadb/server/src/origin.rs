@@ -13,6 +13,7 @@ const ROWS: &str = "engine";
 
 pub(crate) const SIGNS: Signs = Signs {
     note: "synod-origin",
+    pattern: "synod-origin*",
     // The operator's options may give the first another name.
     anchors: &["ibdata1", "aria_log_control"],
     scratch: "ibtmp1",

@@ -29,8 +29,10 @@ use crate::folder::replace;
 
 /// Which of an engine's files give those signs. All paths are within its folder, `dir`.
 pub struct Signs {
-    /// The file with the origin. The names of all notes begin with `synod-origin`, so that one pattern removes them.
+    /// The file with the origin.
     pub note: &'static str,
+    /// Matches that, the pulse and [`DOUBTED`], which an operator removes from a copy that is known to be whole.
+    pub pattern: &'static str,
     /// The first of these that exists is never replaced.
     pub anchors: &'static [&'static str],
     /// The server makes this file at each start, and removes it when it stops in good order.
@@ -90,7 +92,7 @@ impl Signs {
             format!(
                 "it may be a copy of a running store's files, which can lack commits; adopt the original. If its store did not run \
                  during the copy, or nothing better is left, remove {} and any {} beside them",
-                dir.join("synod-origin*").display(),
+                dir.join(self.pattern).display(),
                 self.scratch
             )
         }))

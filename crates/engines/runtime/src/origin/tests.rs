@@ -9,6 +9,7 @@ use super::*;
 
 const SIGNS: Signs = Signs {
     note: "synod-origin",
+    pattern: "synod-origin*",
     anchors: &["ibdata1"],
     scratch: "ibtmp1",
     is_timed: |name| !name.starts_with("synod-"),

@@ -10,6 +10,7 @@ use crate::Error;
 pub const SIGNS: Signs = Signs {
     // An adoption has the plain name for the server that it follows.
     note: "synod-origin-files",
+    pattern: "synod-origin-*",
     anchors: &["data/PG_VERSION"],
     scratch: "data/postmaster.pid",
     // The notes of pages expose any other file that is put back without them.
