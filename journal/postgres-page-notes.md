@@ -22,7 +22,7 @@ Even a read does so, since it sets a hint bit. So one lost write on one disk too
 | tables, indexes, sequences | the page's LSN | the server stops, and the member is rebuilt |
 | `pg_xact`, `pg_multixact` | a hash, and whether the page is synced | the same |
 | visibility maps | a hash, since bits are cleared under the same LSN | the server gets a blank page, which is always right |
-| `PG_VERSION`, `pg_filenode.map`, `pg_twophase` | only that the file exists | the member is rebuilt |
+| `PG_VERSION`, `pg_filenode.map`, `pg_twophase`, an unlogged table's `_init` | only that the file exists | the member is rebuilt |
 
 The library checks each read, each question for a file's length, and each file that is not found. A base backup passes the same checks, and leaves the notes out. The recipient makes its own as it unpacks.
 The store looks for short and missing files at each start and every 1 to 10 s, and the scrub holds every page against its note.

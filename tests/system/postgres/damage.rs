@@ -151,6 +151,19 @@ async fn the_census_of_a_running_server_neither_opens_nor_syncs_its_files() {
     admin.run("CHECKPOINT").await;
 }
 
+#[tokio::test]
+async fn the_empty_file_that_marks_an_unlogged_table_is_missed_too() {
+    let cluster = start().await;
+    let member = cluster.others(cluster.primary().await)[0];
+    // Only older and adopted rows have such tables.
+    let mark = data_directory(&cluster, member).join("base/4/99999_init");
+    File::create(&mark).unwrap();
+    checkpoint_everywhere(&cluster).await;
+    wait_until_counted(&cluster, member, "base/4/99999_init").await;
+    std::fs::remove_file(mark).unwrap();
+    cluster.wait_for_output(store(member), "99999_init` is missing").await;
+}
+
 /// Such a release shrinks files and leaves their notes. It is known by a file that it makes at each start.
 #[tokio::test]
 async fn notes_are_made_anew_after_a_release_that_does_not_keep_them() {

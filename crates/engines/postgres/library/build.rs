@@ -6,7 +6,7 @@ use std::process::Command;
 
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
-    postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h \
+    postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
     access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
     commands/dbcommands_xlog.h commands/defrem.h \
@@ -23,7 +23,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     AlterSystemStmt AlterTableStmt AlterTableCmd CreateStmt CreateSeqStmt CreateTableAsStmt ExplainStmt Query RELPERSISTENCE_.* \
     copyObjectImpl defGetString makeString NOTICE ObjectAccessPostCreate RelationRelationId RelationIdGetRelation RelationClose \
     RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY ShmemAddrIsValid \
-    BLCKSZ BM_PERMANENT XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
+    BLCKSZ BM_PERMANENT RELSEG_SIZE DataChecksumsEnabled pg_checksum_page PageHeaderData XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \
     XLogSetAsyncXactLSN XLogBeginInsert XLogRegisterData XLogInsert RmgrIds XLOG_NOOP \

@@ -14,7 +14,7 @@ mod hooks;
 mod interposed;
 pub mod memory;
 mod own_session;
-mod page_hooks;
+pub mod page_hooks;
 pub mod process;
 mod reading;
 mod redo;
@@ -56,3 +56,4 @@ const _: () = assert!(
 );
 const _: () =
     assert!(pg::XLOG_BLCKSZ as u64 == synod_postgres_shared::PAGE_BYTES, "WAL pages must have 8 KiB");
+const _: () = assert!(pg::BLCKSZ == pg::XLOG_BLCKSZ, "the pages of tables must have 8 KiB");

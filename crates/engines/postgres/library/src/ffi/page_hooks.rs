@@ -37,6 +37,18 @@ pub(super) fn source() -> Source {
     }
 }
 
+/// Whether `page` has just been read into a buffer, and fails its checksum. Its `number` counts within that `segment` of its relation.
+pub fn is_buffer_with_wrong_checksum(page: &mut [u8], segment: u32, number: u32) -> bool {
+    let start = page.as_mut_ptr();
+    // SAFETY: a buffer is one aligned page, which no other process uses until the read is over.
+    unsafe {
+        (start as usize).wrapping_sub(pg::BufferBlocks as usize) < pg::NBuffers as usize * pg::BLCKSZ as usize
+            && pg::DataChecksumsEnabled()
+            && pg::pg_checksum_page(start.cast(), segment * pg::RELSEG_SIZE + number)
+                != (*start.cast::<pg::PageHeaderData>()).pd_checksum
+    }
+}
+
 extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
     match event {
         pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_PRE_PREPARE => or_raise(noting::before_commit()),

@@ -3,13 +3,37 @@
 use std::io;
 
 use synod_postgres_shared::PAGE_BYTES;
-use synod_postgres_shared::page_notes::{Kind, Notes, judge_length, judge_page};
+use synod_postgres_shared::page_notes::{Kind, Notes, is_blank, judge_length, judge_page};
 
 use super::{OpenFile, data};
+use crate::ffi::page_hooks::is_buffer_with_wrong_checksum;
 use crate::store;
 
 /// The server has read `pages`, from the one with the number `first` on. With `is_at_end`, it had asked for more.
-pub fn after_read(file: OpenFile<'_>, first: u64, pages: Vec<&mut [u8]>, is_at_end: bool) -> io::Result<()> {
+pub fn after_read(
+    file: OpenFile<'_>,
+    first: u64,
+    mut pages: Vec<&mut [u8]>,
+    is_at_end: bool,
+) -> io::Result<()> {
+    let (path, kind) = (file.path, file.kind);
+    hold_against_notes(file, first, &mut pages, is_at_end)?;
+    // The server checks this too, but any session's settings can have it use the page, blank it, or tell nobody.
+    let segment = path.split_once('.').and_then(|(_, digits)| digits.parse().ok()).unwrap_or(0);
+    for (number, page) in (first as u32..).zip(pages).filter(|_| kind == Kind::Relation) {
+        if !is_blank(page) && is_buffer_with_wrong_checksum(page, segment, number) {
+            store::stop_for_damage(&format!("checksum verification failed for page {number} of `{path}`"));
+        }
+    }
+    Ok(())
+}
+
+fn hold_against_notes(
+    file: OpenFile<'_>,
+    first: u64,
+    pages: &mut [&mut [u8]],
+    is_at_end: bool,
+) -> io::Result<()> {
     let (path, kind, end) = (file.path, file.kind, first + pages.len() as u64);
     let Some(notes) = file.notes()? else { return Ok(()) };
     for ((number, page), note) in (first..).zip(pages).zip(notes.read(first..end)?) {

@@ -35,18 +35,21 @@ pub fn judge_page(data: &Path, path: &str, number: u64, page: &mut [u8]) -> io::
 pub fn judge_length(data: &Path, path: &str) -> io::Result<Option<String>> {
     with_notes(data, path, |_, notes| {
         let (is_counted, last) = (notes.is_counted()?, notes.read_from(0)?.iter().rposition(|&it| it != 0));
-        let least = match last {
-            Some(page) => (page as u64 + 1) * PAGE_BYTES,
-            None if !is_counted => return Ok(None),
-            None if path.ends_with(".map") => LEAST_BYTES_OF_FILE_MAP,
-            None => 0,
-        };
+        if last.is_none() && !is_counted {
+            return Ok(None);
+        }
+        let least = least_length(path, last.map_or(0, |page| page as u64 + 1));
         match fs::symlink_metadata(data.join(path)).map(|file| file.len()) {
             Ok(length) => Ok((length < least).then(|| format!("`{path}` has {length} of its {least} bytes"))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(format!("`{path}` is missing"))),
             Err(error) => Err(error),
         }
     })
+}
+
+/// How long the file at `path` must be, if so many `pages` of it are known.
+pub fn least_length(path: &str, pages: u64) -> u64 {
+    if path.ends_with(".map") { LEAST_BYTES_OF_FILE_MAP } else { pages * PAGE_BYTES }
 }
 
 fn with_notes(

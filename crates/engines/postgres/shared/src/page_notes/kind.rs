@@ -16,7 +16,7 @@ pub enum Kind {
     Map,
     /// A file of `pg_xact` or `pg_multixact`. Its pages have no header, so the note is a hash.
     Outcomes,
-    /// A small file without pages, which only has to be there.
+    /// A small file that is never written in parts, and only has to be there.
     Plain,
 }
 
@@ -32,6 +32,7 @@ impl Kind {
             "base" if parent == folder => None,
             "pg_twophase" => is_number(name, 16).then_some(Self::Plain),
             "base" | "global" if ["PG_VERSION", "pg_filenode.map"].contains(&name) => Some(Self::Plain),
+            "base" if name.ends_with("_init") => Some(Self::Plain),
             "base" | "global" if is_number(segment, 10) => match fork.strip_suffix("_vm") {
                 Some(relation) => is_number(relation, 10).then_some(Self::Map),
                 None => is_number(fork, 10).then_some(Self::Relation),
@@ -82,8 +83,11 @@ mod tests {
             (Some(Kind::Relation), "base/5/16384 base/5/16384.12 global/1262"),
             (Some(Kind::Map), "base/5/16384_vm base/5/16384_vm.1"),
             (Some(Kind::Outcomes), "pg_xact/00AF pg_multixact/members/0000"),
-            (Some(Kind::Plain), "base/5/PG_VERSION global/pg_filenode.map pg_twophase/000002E1"),
-            (None, "base/5/t3_16384 base/5/16384_fsm base/5/16384_init base/pgsql_tmp/pgsql_tmp7.0 base/5"),
+            (
+                Some(Kind::Plain),
+                "base/5/PG_VERSION base/5/7_init global/pg_filenode.map pg_twophase/000002E1",
+            ),
+            (None, "base/5/t3_16384 base/5/16384_fsm base/pgsql_tmp/pgsql_tmp7.0 base/5"),
             (None, "global/pg_control pg_wal/000000010000000000000001 pg_subtrans/0000 PG_VERSION"),
         ] {
             paths.split(' ').for_each(|path| assert_eq!(Kind::of(path), kind, "{path}"));

@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, FlockOperation, OFlags, fallocate, flock};
 use rustix::io::{Errno, retry_on_intr};
 
-pub use self::judge::{judge_length, judge_page};
+pub use self::judge::{judge_length, judge_page, least_length};
 pub use self::kind::{Kind, SYNCED, is_blank, is_unlogged};
 
 /// Their folder in the data directory. A base backup leaves out every name that begins with `pgsql_tmp`.

@@ -9,7 +9,7 @@ use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::path::Path;
 
 use synod_postgres_shared::page_notes::{
-    FOLDER, Kind, Notes, SYNCED, holding_lengths, is_unlogged, judge_length, mark_of_drop,
+    FOLDER, Kind, Notes, SYNCED, holding_lengths, is_unlogged, judge_length, least_length, mark_of_drop,
 };
 use synod_postgres_shared::{Lsn, PAGE_BYTES};
 use synod_runtime::side_by_side;
@@ -66,9 +66,9 @@ pub fn prepare(data: &OpenFolder, account: Account, redo: Lsn) -> Result<(), Err
 pub fn check_lengths(data: &OpenFolder) -> Result<(), Error> {
     let length_of =
         |path: &Path| Ok::<_, io::Error>(unless_missing(path.symlink_metadata())?.map(|it| it.len()));
-    for (path, kind) in noted_files(data)? {
+    for (path, _) in noted_files(data)? {
         let noted = Notes::pages_in(length_of(&Notes::place(&data.path(), &path))?.unwrap_or(0));
-        if (kind == Kind::Plain || length_of(&data.join(&path))? < Some(noted * PAGE_BYTES))
+        if length_of(&data.join(&path))? < Some(least_length(&path, noted))
             && let Some(why) = judge_length(&data.path(), &path)?
         {
             return Err(Error::Damaged(why));
@@ -145,11 +145,11 @@ fn count(data: &OpenFolder, account: Account, files: &[(String, Kind)]) -> io::R
     for folder in BTreeSet::from_iter(folders) {
         unless_missing(OpenFolder::open(&data.path().join(folder)))?.map(|it| it.sync()).transpose()?;
     }
-    files.iter().try_for_each(|(path, kind)| {
+    files.iter().try_for_each(|(path, _)| {
         holding_lengths(&data.path(), || match unless_missing(data.join(path).symlink_metadata())? {
             // The server has removed it, or has yet to fill it.
             None => Ok(()),
-            Some(file) if *kind == Kind::Plain && file.len() == 0 => Ok(()),
+            Some(file) if file.len() < least_length(path, 0) => Ok(()),
             Some(_) => notes_for(data, account, path)?.map_or(Ok(()), |notes| notes.count()),
         })
     })

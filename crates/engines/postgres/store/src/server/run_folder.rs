@@ -22,6 +22,7 @@ const SENDER_PORT: u16 = 1;
 
 /// What the promises rest on. These go on the command line, where neither a file nor `ALTER SYSTEM` can change them.
 const PINNED: &str = "fsync=on full_page_writes=on wal_sync_method=fdatasync restart_after_crash=off data_sync_retry=off \
+    zero_damaged_pages=off ignore_checksum_failure=off ignore_invalid_pages=off \
     synchronous_standby_names= hot_standby=on primary_slot_name= restore_command= recovery_min_apply_delay=0 \
     recovery_target_timeline=latest recovery_target= recovery_target_lsn= recovery_target_name= recovery_target_time= \
     recovery_target_xid= wal_retrieve_retry_interval=20ms wal_receiver_status_interval=1 wal_receiver_timeout=0 \
