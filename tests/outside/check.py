@@ -466,7 +466,7 @@ class Check(ServiceCheck):
         for change in self.h["schema"]:
             if change["status"] is None:
                 return  # the cluster never said
-            truths = ["committed" if change["took"] or change["txn"] in failed else "aborted"]
+            truths = ["committed" if change["took"] else "void" if change["txn"] in failed else "aborted"]
             if self.engine == "postgres" and change["sql"].startswith("DROP DATABASE"):
                 # It takes effect before its commit, so its ID is unclear from the moment that it begins.
                 truths = ["unclear"] if change["took"] else ["unclear", "aborted"]

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
+use crate::session::cleared;
 use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATUS, TRANSPORT_WORDS};
@@ -162,6 +163,7 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     if is_last && (thread.error() != 0 || thread.is_interrupted()) {
         let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
         tell(&thread, Event::StatementEnded { failed: thread.error() != 0, ends_request: true });
+        cleared::end_statement(true);
         set_errno(errno);
     }
     written
@@ -284,7 +286,18 @@ impl Thread {
 
     /// The same with an error of the connection, for an answer of which nothing has been sent.
     pub fn answer_with_error(&self, code: u32, message: &str) -> bool {
-        self.replace_answer(&[&[0xff], &code.to_le_bytes()[..2], b"#08004", message.as_bytes()].concat())
+        self.replace_by_error(code, b"08004", message)
+    }
+
+    /// The same with an error that has been [raised](Self::raise) since the server wrote its answer.
+    pub fn answer_with_raised_error(&self) -> bool {
+        // SAFETY: the server has a static C string for any number.
+        let state = unsafe { std::ffi::CStr::from_ptr((symbols().mysql_errno_to_sqlstate)(self.error())) };
+        self.replace_by_error(self.error(), state.to_bytes(), &self.message())
+    }
+
+    fn replace_by_error(&self, code: u32, state: &[u8], message: &str) -> bool {
+        self.replace_answer(&[&[0xff], &code.to_le_bytes()[..2], b"#", state, message.as_bytes()].concat())
     }
 
     fn replace_answer(&self, body: &[u8]) -> bool {
