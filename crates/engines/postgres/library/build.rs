@@ -22,7 +22,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit \
     AlterSystemStmt AlterTableStmt AlterTableCmd CreateStmt CreateSeqStmt CreateTableAsStmt ExplainStmt Query RELPERSISTENCE_.* \
     copyObjectImpl defGetString makeString NOTICE ObjectAccessPostCreate RelationRelationId RelationIdGetRelation RelationClose \
-    RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY ShmemAddrIsValid \
+    RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY InterruptHoldoffCount ShmemAddrIsValid \
     BLCKSZ BM_PERMANENT XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \

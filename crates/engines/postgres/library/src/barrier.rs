@@ -39,6 +39,15 @@ pub fn before_state_write() {
     store::wait_chosen(wal::reserved());
 }
 
+/// A primary's checkpointer, which holds no lock, is about to sync a file.
+///
+/// A page that was dirty before the checkpoint can have a hint about an unchosen commit, which only replay from the checkpoint
+/// before would undo. A restart point that ends after the promotion writes no record, and so would wait for nothing.
+/// It cannot wait at the control file, without whose lock a long record would get no new segment.
+pub fn before_checkpoint_sync() {
+    store::wait_chosen(wal::reserved());
+}
+
 /// The server is about to create the file `path`, which is relative to its data directory.
 ///
 /// Some of a new relation's pages are written before their WAL. If the next primary gave the same number to another

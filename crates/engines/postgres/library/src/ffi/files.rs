@@ -73,6 +73,7 @@ interpose!(posix_fallocate, posix_fallocate64 = c"posix_fallocate" (file: c_int,
 });
 
 interpose!(fsync = c"fsync" (file: c_int) -> c_int, |sync| {
+    super::interposed::before_sync();
     let with_notes = || pages::with_file(file, |file| noting::sync(file, || result_of(sync())));
     (pg::MyBackendType == pg::B_CHECKPOINTER).then(with_notes).flatten().map_or_else(sync, status_of)
 });

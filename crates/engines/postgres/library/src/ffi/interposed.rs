@@ -1,5 +1,5 @@
-//! Functions of the C library, replaced through `LD_PRELOAD`. The barrier needs `pwrite` and `open`, which have two names
-//! each. Sessions need `recv`, since the server has no hook between reading a request and taking its snapshot.
+//! Functions of the C library, replaced through `LD_PRELOAD`. The barrier needs `fsync`, and `pwrite` and `open` by both their
+//! names. Sessions need `recv`, since the server has no hook between reading a request and taking its snapshot.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::{transmute, zeroed};
@@ -28,8 +28,9 @@ pub(super) fn prove() -> Result<(), Refusal> {
         // SAFETY: the name is a C string.
         library_of(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }) == library_of(prove as _)
     };
-    let are_ours =
-        [c"pwrite", c"pwrite64", c"open", c"open64", c"recv", c"pread", c"preadv"].into_iter().all(is_ours);
+    let are_ours = [c"pwrite", c"pwrite64", c"open", c"open64", c"fsync", c"recv", c"pread", c"preadv"]
+        .into_iter()
+        .all(is_ours);
     are_ours.then_some(()).ok_or_else(|| Refusal::unfit("its library is not the first in LD_PRELOAD"))
 }
 
@@ -110,6 +111,17 @@ unsafe extern "C" fn pwrite(file: c_int, from: *const c_void, length: usize, off
 unsafe extern "C" fn pwrite64(file: c_int, from: *const c_void, length: usize, offset: i64) -> isize {
     // SAFETY: the arguments are the caller's.
     unsafe { pwrite(file, from, length, offset) }
+}
+
+/// The barrier's part of `fsync`.
+pub(super) fn before_sync() {
+    // SAFETY: these are plain variables. Each lock that is held holds off interrupts.
+    let is_free_checkpointer = unsafe {
+        pg::MyBackendType == pg::B_CHECKPOINTER && (&raw const pg::InterruptHoldoffCount).read_volatile() == 0
+    };
+    if is_free_checkpointer && !super::server::is_in_recovery() {
+        barrier::before_checkpoint_sync();
+    }
 }
 
 /// The real one is variadic. On x86-64 and AArch64 Linux, such an argument is passed like any other.
