@@ -110,6 +110,7 @@ extern "C" fn on_startup() {
     // SAFETY: the next hook is called as the server would call it.
     unsafe { { NEXT_STARTUP }.inspect(|next| next()) };
     or_raise(wal::find_buffers());
+    super::redo::forget_promotion();
     spinning::allow();
 }
 

@@ -22,6 +22,28 @@ pub(super) fn install() {
     }
 }
 
+/// The server's copy of the control file, in shared memory.
+fn control_file() -> *mut pg::ControlFileData {
+    // SAFETY: the piece is only looked up, by the name and size that the server gave it.
+    unsafe {
+        pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false).cast()
+    }
+}
+
+/// Has a former primary replay all its own WAL before it calls itself consistent. Called before recovery begins.
+///
+/// Until its first checkpoint it has the recovery point of its promotion, which its files have long passed. A standby would
+/// believe that, and stop at the first record for a page that was removed later.
+pub(super) fn forget_promotion() {
+    let control = control_file();
+    // SAFETY: the server has no other process yet.
+    unsafe {
+        if (*control).state == pg::DB_IN_PRODUCTION {
+            (*control).minRecoveryPoint = 0;
+        }
+    }
+}
+
 /// Where the record that is being replayed ends, and what it does.
 unsafe fn record_of(reader: *mut pg::XLogReaderState) -> (Lsn, u32) {
     // SAFETY: the caller's reader holds a decoded record.
@@ -42,22 +64,21 @@ unsafe extern "C" fn on_control_redo(reader: *mut pg::XLogReaderState) {
 /// The record of `STRATEGY file_copy` says only "copy this folder", which is right only while that is no newer than the record.
 /// A member writes none, but an adopted server may, and an archive may hold one.
 unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
-    // SAFETY: the reader holds a decoded record. The control file's piece of shared memory is only looked up, by the name and
-    // size that the server gave it. Other processes raise its recovery point no further than to the end of this record.
+    // SAFETY: the reader holds a decoded record. Other processes raise the recovery point no further than to the end of this record.
     unsafe {
         let (end, operation) = record_of(reader);
         if operation == pg::XLOG_DBASE_CREATE_FILE_COPY {
-            let control =
-                pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false)
-                    .cast::<pg::ControlFileData>();
+            let control = control_file();
             if (*control).backupStartPoint != 0 {
                 store::stop_for_damage(
                     "this base backup was taken while a database was made with STRATEGY file_copy, and may lack its rows; \
                      use another backup",
                 );
             }
-            if (&raw const (*control).minRecoveryPoint).read_volatile() > end.0 {
-                // A later record has been replayed before, so the copy was made and synced then.
+            if (*control).state == pg::DB_IN_CRASH_RECOVERY
+                || (&raw const (*control).minRecoveryPoint).read_volatile() > end.0
+            {
+                // This server has been beyond the record before, so the copy was made and synced then.
                 return;
             }
         } else if operation == pg::XLOG_DBASE_DROP {
