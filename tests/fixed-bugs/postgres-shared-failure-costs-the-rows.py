@@ -48,7 +48,7 @@ def errors():
 
 def setting():
     for member in cluster.members:
-        cluster.admin(*[f"SELECT pg_create_physical_replication_slot('{it}')" for it in "ab"], member=member)
+        cluster.admin(*[f"SELECT pg_create_physical_replication_slot('{it}')" for it in "abcdef"], member=member)
     cluster.must("down")
     cluster.settings("max_replication_slots = 1")
     cluster.start(*cluster.members)

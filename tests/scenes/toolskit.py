@@ -7,9 +7,7 @@ import lib
 
 sys.path[1:1] = [os.path.join(os.path.dirname(lib.__file__), it) for it in ("moving-in", "runbooks")]
 
-from lib import *  # noqa: E402
-from moving import OLD_PORT, OldMariaDB, OldPostgres, as_app  # noqa: E402
-from postgres import Postgres  # noqa: E402
+from lib import *
 
 PLACE = f"{WORK}/place"
 

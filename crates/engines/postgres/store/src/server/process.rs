@@ -21,6 +21,9 @@ use crate::folder::open_folder::OpenFolder;
 /// The server's last words can still be in the pipe when it has exited.
 const WAIT_FOR_LAST_WORDS: Duration = Duration::from_millis(200);
 
+/// The replication slots and WAL senders that rebuilds and backups may need at once.
+const FOR_BASE_BACKUPS: u32 = 4;
+
 /// One run of a server, from its start as a standby until it is gone.
 pub struct Server {
     pub run: RunFolder,
@@ -66,12 +69,21 @@ impl Server {
         data.write("standby.signal", "", programs.account)?;
 
         let mut command = server(&[]);
+        let configured =
+            |name| tools::run(server(&["-C", name]), "").map(|it| it.trim().parse().unwrap_or(0));
+        command.arg(format!(
+            "--max_replication_slots={}",
+            configured("max_replication_slots")? + FOR_BASE_BACKUPS
+        ));
         let mut limits = tools::control_data(programs, &data)?.limits;
         for ((name, _), limit) in tools::LIMITS.iter().zip(&mut limits) {
-            let configured = tools::run(server(&["-C", name]), "")?.trim().parse().unwrap_or(0);
+            let configured: u32 = configured(name)?;
+            if *name == "max_wal_senders" {
+                *limit = FOR_BASE_BACKUPS.max(*limit);
+            }
             if configured < *limit {
                 tracing::warn!(
-                    "`{name}` cannot be lowered to {configured}, and is {limit}: a server needs at least the value with which its WAL was written"
+                    "`{name}` cannot be lowered to {configured}, and is {limit}: a server needs at least the value with which its WAL was written, and what a rebuild takes"
                 );
                 command.arg(format!("--{name}={limit}"));
             }
