@@ -83,7 +83,7 @@ impl Server {
             }
             if configured < *limit {
                 tracing::warn!(
-                    "`{name}` cannot be lowered to {configured}, and is {limit}: a server needs at least the value with which its WAL was written, and what a rebuild takes"
+                    "`{name}` cannot be lowered to {configured}, and is {limit}: a server needs at least the value with which its WAL was written, and what base backups take"
                 );
                 command.arg(format!("--{name}={limit}"));
             }
