@@ -1,15 +1,10 @@
-"""What the scripts in this folder share. Run them with finds/isolated, which puts lib.py on the path."""
+"""What the scripts about the operator's tools share."""
 
-import os
 import sys
 
-import lib
-
-sys.path[1:1] = [os.path.join(os.path.dirname(lib.__file__), it) for it in ("moving-in", "runbooks")]
-
-from lib import *  # noqa: E402
-from moving import OLD_PORT, OldMariaDB, OldPostgres, as_app  # noqa: E402
-from postgres import Postgres  # noqa: E402
+from lib import *
+from moving import OLD_PORT, OldMariaDB, OldPostgres, as_app  # noqa: F401
+from postgres import Postgres  # noqa: F401
 
 PLACE = f"{WORK}/place"
 
