@@ -8,4 +8,4 @@
 
 **Fix.** They are counted with the [notes of pages](../postgres-page-notes.md), at the cost of one small file each.
 
-**Test.** `tests/fixed-bugs/postgres-missing-init-file-is-never-noticed.py`. New tables are now logged, so that script finds no such file. `the_empty_file_that_marks_an_unlogged_table_is_missed_too` makes one.
+**Test.** `the_empty_file_that_marks_an_unlogged_table_is_missed_too`. New tables are now logged, so it makes such a file as an earlier release would have.
