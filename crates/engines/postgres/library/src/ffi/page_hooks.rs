@@ -37,12 +37,19 @@ pub(super) fn source() -> Source {
     }
 }
 
+/// Whether `page` is one of the server's shared buffers.
+pub fn is_buffer(page: &[u8]) -> bool {
+    // SAFETY: these are plain variables.
+    let (first, count) = unsafe { (pg::BufferBlocks as usize, pg::NBuffers as usize) };
+    (page.as_ptr() as usize).wrapping_sub(first) < count * pg::BLCKSZ as usize
+}
+
 /// Whether `page` has just been read into a buffer, and fails its checksum. Its `number` counts within that `segment` of its relation.
 pub fn is_buffer_with_wrong_checksum(page: &mut [u8], segment: u32, number: u32) -> bool {
-    let start = page.as_mut_ptr();
+    let (is_buffer, start) = (is_buffer(page), page.as_mut_ptr());
     // SAFETY: a buffer is one aligned page, which no other process uses until the read is over.
     unsafe {
-        (start as usize).wrapping_sub(pg::BufferBlocks as usize) < pg::NBuffers as usize * pg::BLCKSZ as usize
+        is_buffer
             && pg::DataChecksumsEnabled()
             && pg::pg_checksum_page(start.cast(), segment * pg::RELSEG_SIZE + number)
                 != (*start.cast::<pg::PageHeaderData>()).pd_checksum

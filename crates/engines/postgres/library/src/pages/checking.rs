@@ -5,8 +5,8 @@ use std::io;
 use synod_postgres_shared::PAGE_BYTES;
 use synod_postgres_shared::page_notes::{Kind, Notes, is_blank, judge_length, judge_page};
 
-use super::{OpenFile, data};
-use crate::ffi::page_hooks::is_buffer_with_wrong_checksum;
+use super::{OpenFile, data, noting};
+use crate::ffi::page_hooks::{is_buffer, is_buffer_with_wrong_checksum};
 use crate::store;
 
 /// The server has read `pages`, from the one with the number `first` on. With `is_at_end`, it had asked for more.
@@ -40,7 +40,13 @@ fn hold_against_notes(
         match kind {
             _ if kind.fits(page, note) => {}
             // The server then looks at the rows themselves, until a vacuum has set the bits again.
-            Kind::Map => page.fill(0),
+            Kind::Map => {
+                // Any other reader only makes a copy, and may have met a write whose note is still to come.
+                if is_buffer(page) {
+                    noting::blank_map(path, notes, number)?;
+                }
+                page.fill(0);
+            }
             _ => stop_for(judge_page(data(), path, number, page)?),
         }
     }

@@ -68,6 +68,11 @@ pub struct OpenFile<'a> {
 }
 
 impl<'a> OpenFile<'a> {
+    /// The same file, for one more use.
+    pub fn reborrow(&mut self) -> OpenFile<'_> {
+        OpenFile { notes: self.notes, ..*self }
+    }
+
     /// Its notes, if it has any.
     pub fn notes(self) -> io::Result<Option<&'a Notes>> {
         self.cached(|path| Notes::open(data(), path))

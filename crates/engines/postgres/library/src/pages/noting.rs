@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::mem::ManuallyDrop;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use synod_postgres_shared::PAGE_BYTES;
 use synod_postgres_shared::page_notes::{
@@ -34,7 +35,7 @@ thread_local! {
 
 /// Has `write` put `page` in the place with this `number`, and notes that.
 pub fn write(
-    file: OpenFile<'_>,
+    mut file: OpenFile<'_>,
     (number, page): (u64, &[u8]),
     source: Source,
     write: impl FnOnce(&[u8]) -> io::Result<()>,
@@ -45,6 +46,9 @@ pub fn write(
     }
     if source == Source::Process {
         before_growth(path, number..number + 1)?;
+    }
+    if kind == Kind::Relation && source != Source::Unlogged {
+        file.reborrow().notes()?.map(|notes| forget_unless_fit(notes, number, page)).transpose()?;
     }
     write(page)?;
     let note = kind.note(page);
@@ -62,6 +66,27 @@ pub fn write(
         _ => {}
     }
     Ok(())
+}
+
+/// The server may take a page's LSN back, as when an index initializes a free page and then does not use it. The note of the earlier
+/// version is durably gone before such a `page` is written.
+fn forget_unless_fit(notes: &Notes, number: u64, page: &[u8]) -> io::Result<()> {
+    if !Kind::Relation.fits(page, notes.read(number..number + 1)?[0]) {
+        // Whoever is judging the page by that note finishes first.
+        notes.alone(|| notes.write(number, [0]))?;
+        notes.0.sync_data().unwrap_or_else(stop_unsynced);
+    }
+    Ok(())
+}
+
+/// Durably blanks a page of the visibility map at `path`, which no other process can be writing.
+///
+/// A server that takes it for blank clears none of its bits. If they stayed on the disk, they would count again without the notes.
+pub(super) fn blank_map(path: &str, notes: &Notes, number: u64) -> io::Result<()> {
+    let (map, blank) = (File::options().write(true).open(path)?, [0; PAGE]);
+    map.write_all_at(&blank, number * PAGE_BYTES)?;
+    map.sync_data().unwrap_or_else(stop_unsynced);
+    notes.write(number, [Kind::Map.note(&blank)])
 }
 
 /// A hash fits only one version. So one that a start would believe is durably gone before its page changes.

@@ -10,7 +10,7 @@ pub const SYNCED: u64 = 1;
 /// The server can do without all other files, such as temporary tables and the maps of free space, or checks them itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// A table, an index or a sequence. The note is the page's LSN, which never falls, or 1 if it has none but is not blank.
+    /// A table, an index or a sequence. The note is the page's LSN, or 1 if it has none but is not blank.
     Relation,
     /// A visibility map. Its bits are cleared under the same LSN, so the note is a hash. A blank page is always right.
     Map,

@@ -7,9 +7,9 @@
 //! notes = is_counted:u64 note:u64...        one note for each page, and 0 if nothing is known
 //! ```
 //!
-//! A note is written after its page, and is durably gone before its file shrinks. A checkpoint syncs it with its page. A power cut
-//! can still keep a later note and lose the page, so each start forgets those that the last checkpoint does not cover. Replay
-//! writes such pages again. See `journal/postgres-page-notes.md`.
+//! A note is written after its page, and is durably gone before its file shrinks or its page's LSN falls. A checkpoint syncs it
+//! with its page. A power cut can still keep a later note and lose the page, so each start forgets those that the last checkpoint
+//! does not cover. Replay writes such pages again. See `journal/postgres-page-notes.md`.
 
 mod judge;
 mod kind;
