@@ -21,7 +21,7 @@ Even a read does so, since it sets a hint bit. So one lost write on one disk too
 |---|---|---|
 | tables, indexes, sequences | the page's LSN | the server stops, and the member is rebuilt |
 | `pg_xact`, `pg_multixact` | a hash, and whether the page is synced | the same |
-| visibility maps | a hash, since bits are cleared under the same LSN | the server gets a blank page, which is always right |
+| visibility maps | a hash, since bits are cleared under the same LSN | the page is blanked, [on the disk first](bugs/postgres-stale-visibility-map-returns-deleted-rows.md). [Replay allows for maps that differ](bugs/postgres-blanked-visibility-map-breaks-vacuum-elsewhere.md) |
 | `PG_VERSION`, `pg_filenode.map`, `pg_twophase`, an unlogged table's `_init` | only that the file exists | the member is rebuilt |
 
 The library checks each read, each question for a file's length, and each file that is not found. A base backup passes the same checks, and leaves the notes out. The recipient makes its own as it unpacks.
@@ -39,11 +39,13 @@ One power cut could raise a false alarm on all members. These ways to one were f
 - **A hash fits one version only.** So a note that a start would believe is durably cleared before its page of `pg_xact` changes. That page is synced at once, or it would have no note for most of each checkpoint.
 - **A release without notes** shrinks files and leaves their notes. It is known by the files of its census. Discarding the notes whenever the programs change would do too, but would read all rows at every upgrade.
 
+Reasoning missed one, which an independent test of the fix found: [a page's LSN can fall](bugs/postgres-spgist-index-costs-the-rows.md). Now any write that would not fit its page's note durably clears that first.
+
 **Deleted:** the census's file with its lengths, bits and hashes, the list of shrunk files, the thread that read new pages, and all of the store's syncs of a running server's files.
 
 ## The cost
 
-Each read or write of a page, and each question for a length, has one more system call, and three if the notes are not among the four that a process keeps open. A checkpoint syncs twice as many files. Dropping or cutting a file takes one sync.
+Each read of a page, and each question for a length, has one more system call, and each write has two. There are two more if the notes are not among the four that a process keeps open. A checkpoint syncs twice as many files. Dropping or cutting a file takes one sync.
 The notes take a thousandth of the rows' size, and a block for each file. Each start reads them all. The first start after an upgrade from 97bbc832, a restore or an adoption reads all rows once. None of this was timed.
 
 ## What is left

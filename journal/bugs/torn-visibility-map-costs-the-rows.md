@@ -6,7 +6,7 @@
 
 **The cause.** The scrub assumed that a checkpoint mends every torn page. But clearing a bit of that map logs no image, and the server blanks such a page only in its memory. The free space map is the same.
 
-**The fix.** Each start blanks the pages of both maps that fail their checksums, before the server runs. A blank page claims nothing, so that is always safe.
+**The fix.** Each start blanks the pages of both maps that fail their checksums, before the server runs. A blank page claims nothing, so that is safe for the member, and [now for the others](postgres-blanked-visibility-map-breaks-vacuum-elsewhere.md).
 Having the scrub pass over the maps would not have been enough: a base backup checks them too, and would have failed for ever.
 
 **The cost.** A start reads all maps, which are about a 3,500th of large tables, and at least 32 KiB for each small one that has them.

@@ -12,6 +12,8 @@ use crate::store;
 
 static mut NEXT_CONTROL_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_HEAP_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_HEAP2_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 
 pub(super) fn install() {
     // SAFETY: the table has an entry for each of the server's own kinds of record, and nothing is being replayed yet.
@@ -19,6 +21,8 @@ pub(super) fn install() {
         let kinds = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>();
         NEXT_CONTROL_REDO = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_redo.replace(on_control_redo);
         NEXT_DATABASE_REDO = (*kinds.add(pg::RM_DBASE_ID as usize)).rm_redo.replace(on_database_redo);
+        NEXT_HEAP_REDO = (*kinds.add(pg::RM_HEAP_ID as usize)).rm_redo.replace(on_heap_redo);
+        NEXT_HEAP2_REDO = (*kinds.add(pg::RM_HEAP2_ID as usize)).rm_redo.replace(on_heap2_redo);
     }
 }
 
@@ -86,6 +90,38 @@ unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
             wal::flush(end);
         }
         { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// Has every lock of a row clear its page's frozen bit. The record asks for that only if the primary had the bit, which it may have
+/// lost with a page of its visibility map. This member's vacuums would then pass over the lock.
+unsafe extern "C" fn on_heap_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds a decoded record, whose operation says what its data is.
+    unsafe {
+        if let Some(lock) = data_of::<pg::xl_heap_lock>(reader, pg::XLOG_HEAP_LOCK) {
+            (*lock).flags |= pg::XLH_LOCK_ALL_FROZEN_CLEARED as u8;
+        }
+        { NEXT_HEAP_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// The same for the lock of a row's later version.
+unsafe extern "C" fn on_heap2_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: as above.
+    unsafe {
+        if let Some(lock) = data_of::<pg::xl_heap_lock_updated>(reader, pg::XLOG_HEAP2_LOCK_UPDATED) {
+            (*lock).flags |= pg::XLH_LOCK_ALL_FROZEN_CLEARED as u8;
+        }
+        { NEXT_HEAP2_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// The reader's own copy of the data of a table's record, if that is one for this `operation`.
+unsafe fn data_of<T>(reader: *mut pg::XLogReaderState, operation: u32) -> Option<*mut T> {
+    // SAFETY: the caller's reader holds a decoded record.
+    unsafe {
+        (record_of(reader).1 & pg::XLOG_HEAP_OPMASK == operation)
+            .then(|| (*(*reader).record).main_data.cast())
     }
 }
 
