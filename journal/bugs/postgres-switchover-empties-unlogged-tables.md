@@ -12,4 +12,8 @@ Tables that exist already stay unlogged, and each store names them at its start.
 
 **The cost.** Writes to such tables go through the log.
 
+**What is left.** An independent test of the fix found that a publication `FOR ALL TABLES` now takes in such a table, which then needs a replica identity for its updates.
+Giving it `REPLICA IDENTITY FULL` would mend only half of that, since a subscriber would still need the table. It is a known issue.
+So is the slow promotion with a thousand older unlogged tables, whose script now makes them through the catalog.
+
 **Tests.** The script of this name, and `postgres-restart-changes-rows`, which tries each way to make one.

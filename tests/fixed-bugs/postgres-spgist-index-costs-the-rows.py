@@ -47,4 +47,6 @@ if IS_ALL:
     c.synod("backup", "create", "--to", f"{WORK}/archive", timeout=30)
 wait(lambda: len(c.gave_up()) == (3 if IS_ALL else 1), 30)
 takes_writes = wait(lambda: c.ask("CREATE TABLE IF NOT EXISTS probe ()", connect_timeout=3) == [], 40)
-verdict(c.gave_up(), f"writes {'go on' if takes_writes else 'have stopped'}; these have given up their rows: {c.gave_up()}")
+verdict(
+    c.gave_up(), f"writes {'go on' if takes_writes else 'have stopped'}; these have given up their rows: {c.gave_up()}"
+)
