@@ -10,6 +10,6 @@ During a switchover, `DO @x := balance()` also said OK and left NULL, having cle
 **Fix.** The list is gone. `wsrep/src/session/cleared.rs` notes every error, and a `DO` that has a function or a subquery fails with it. Only a program's handler takes one away.
 The exception is 1615, after which the server prepares the statement anew and runs it.
 
-**Cost.** `DO (SELECT ...)` now gets 1242 for too many rows. A `SIGNAL` under a `DO` keeps its number and text, but gets that number's usual SQLSTATE, since the server does not tell a plugin the state.
+**Cost.** `DO (SELECT ...)` now gets 1242 for too many rows. A `SIGNAL` under a `DO` at first [lost its SQLSTATE](handler-misses-a-signal-under-do.md).
 
 **Tests.** `do-confirms-a-lost-payment`, `do-hides-a-change-of-role` and `no-ok-for-lost-work` in `tests/fixed-bugs`.

@@ -39,6 +39,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         generated::install()?;
         matches::install()?;
         uncached::prove()?;
+        crate::session::batches::prove()?;
         unsound_keys::prove()?;
 
         // These change method tables. `ranges`, `temporary` and `lookups` need the engines as the server has made them.

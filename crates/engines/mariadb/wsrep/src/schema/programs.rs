@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crate::schema::parsing;
 use crate::server::search;
+use crate::session::{batches, cleared};
 use crate::sys::abi::Opaque;
 use crate::sys::hook::Wrapped;
 use crate::sys::methods::{self, RunInstruction};
@@ -33,13 +34,14 @@ static RUN: Wrapped<RunInstruction> = Wrapped::new(methods::RUN_INSTRUCTION);
 thread_local! {
     /// Whether the current statement is a stored program's, or has run one.
     pub(crate) static HAS_RUN: Cell<bool> = const { Cell::new(false) };
-    static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+    /// How many programs are running, one inside another.
+    static DEPTH: Cell<u32> = const { Cell::new(0) };
 }
 
 impl Thread {
     /// Whether a stored program has sent the current statement, be that prepared or not.
     pub fn is_run_by_program(&self) -> bool {
-        IS_RUNNING.get()
+        DEPTH.get() > 0
     }
 }
 
@@ -52,7 +54,6 @@ pub(crate) unsafe fn install() -> Result<(), String> {
 }
 
 fn begin_instruction(thread: &Thread) {
-    crate::session::cleared::begin_instruction(thread);
     if thread.is_changing_schema() {
         thread.limit_pass(Pass::Rebuild, &[Allowance::Time(LIMIT)]);
     }
@@ -71,15 +72,17 @@ unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: *mut c_u
     guarded(|| unsafe {
         let own = RUN.own(instruction);
         let lent = Thread::new(thread);
-        if !may_run_programs(&lent) {
+        let depth = DEPTH.get();
+        if !may_run_programs(&lent) || !cleared::may_go_on(&lent, depth) {
             return -1;
         }
         begin_instruction(&lent);
         HAS_RUN.set(true);
-        let was_running = IS_RUNNING.replace(true);
+        DEPTH.set(depth + 1);
+        let run = || batches::hide_during(&lent, || own(instruction, thread, next));
         // The number of the next instruction is a local variable of the program's run.
-        let error = parsing::run_instruction(&lent, next.addr(), || own(instruction, thread, next));
-        IS_RUNNING.set(was_running);
+        let error = parsing::run_instruction(&lent, next.addr(), run);
+        DEPTH.set(depth);
         HAS_RUN.set(true);
         error
     })

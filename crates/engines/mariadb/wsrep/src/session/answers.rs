@@ -4,6 +4,8 @@
 //! one function pointer in its `Vio`, with or without TLS, and this module puts itself there.
 
 use std::cell::{Cell, RefCell};
+use std::ffi::{CString, c_char};
+use std::ptr::null_mut;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -12,7 +14,9 @@ use crate::server::thread::AUTOCOMMIT_OFF;
 use crate::session::cleared;
 use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
-use crate::sys::layout::{OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATUS, TRANSPORT_WORDS};
+use crate::sys::layout::{
+    OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATE, OUTCOME_STATUS, TRANSPORT_WORDS, field,
+};
 use crate::sys::process::guarded;
 use crate::sys::structures::Write;
 use crate::sys::symbols::symbols;
@@ -310,9 +314,34 @@ impl Thread {
     /// That of the current statement.
     pub fn progress(&self) -> Progress {
         // SAFETY: the word lies in the session's `Diagnostics_area`, and the server writes it whole.
-        unsafe {
-            let area = (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE);
-            Progress(AtomicU32::from_ptr(area.byte_add(OUTCOME_STATUS).cast()))
+        unsafe { Progress(AtomicU32::from_ptr(self.outcome().byte_add(OUTCOME_STATUS).cast())) }
+    }
+
+    /// The session's `Diagnostics_area`.
+    fn outcome(&self) -> Opaque {
+        // SAFETY: the message lies in it.
+        unsafe { (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE) }
+    }
+
+    /// Raises the error that the server has cleared last. That has left its SQLSTATE, which a `SIGNAL` chooses freely.
+    pub(super) fn raise_again(&self, code: u32, message: &str) {
+        // SAFETY: a SQLSTATE has five characters and a NUL.
+        let state: [c_char; 6] = unsafe { field(self.outcome(), OUTCOME_STATE) };
+        self.raise(code, message);
+        // The provider may have put another error in its place.
+        if self.error() == code {
+            let message = CString::new(self.message()).expect("it was a C string");
+            // SAFETY: the server copies both strings, and makes a condition from them if a handler needs one.
+            unsafe {
+                (symbols().set_error)(
+                    self.outcome(),
+                    code,
+                    message.as_ptr(),
+                    state.as_ptr(),
+                    &null_mut(),
+                    null_mut(),
+                )
+            }
         }
     }
 
@@ -323,7 +352,7 @@ impl Thread {
         }
         // SAFETY: the message lies in the `Diagnostics_area`, whose start is checked by the error's number.
         unsafe {
-            let area = (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE);
+            let area = self.outcome();
             let number = area.byte_add(OUTCOME_NUMBER).cast::<u32>().read_unaligned();
             assert_eq!(number, self.error(), "a statement's outcome is kept as in MariaDB 10.11");
             (symbols().reset_outcome)(area);

@@ -22,6 +22,8 @@ struct Error {
     code: u32,
     message: String,
     is_binding: bool,
+    /// The depth of a program that the server has entered in spite of it. No handler at that depth or beyond may take it.
+    bystander: Option<u32>,
 }
 
 thread_local! {
@@ -70,13 +72,25 @@ pub(crate) fn note(thread: &Thread, code: u32, message: String) {
     if thread.error() == 0 && (!thread.is_idle() || thread.is_nested()) {
         let is_binding = thread.is_in_batch() || thread.hidden_error().is_some();
         let (connection, statement) = (thread.connection(), thread.statement());
-        OWED.set(Some(Error { connection, statement, code, message, is_binding }));
+        OWED.set(Some(Error { connection, statement, code, message, is_binding, bystander: None }));
     }
 }
 
-/// A program goes on without an error only if a handler has taken that.
-pub(crate) fn begin_instruction(thread: &Thread) {
-    OWED.with_borrow_mut(|owed| owed.take_if(|_| thread.error() == 0));
+/// Whether the program at `depth` may run its next instruction. It goes on after an error only if a handler has taken that.
+///
+/// The server enters the next function of a statement that has failed, whose handler would take an error that is not its own.
+/// An aggregate function is resumed with its handlers in force, so there the error has to be raised again.
+pub(crate) fn may_go_on(thread: &Thread, depth: u32) -> bool {
+    if thread.error() != 0 {
+        OWED.with_borrow_mut(|owed| owed.iter_mut().for_each(|it| it.bystander = Some(depth)));
+        return false;
+    }
+    let is_anothers =
+        |it: &Error| it.bystander.is_some_and(|from| depth >= from) && it.connection == thread.connection();
+    let Some(error) = OWED.take().filter(is_anothers) else { return true };
+    thread.raise_again(error.code, &error.message);
+    OWED.set(Some(error));
+    false
 }
 
 /// The provider has heard of the end of a client's own statement.
@@ -93,7 +107,7 @@ pub(crate) fn restore(thread: &Thread) -> bool {
         it.statement >= thread.statement() && (it.is_binding || thread.is_doing()) && has_said_ok()
     };
     let owed = OWED.with_borrow(|owed| owed.as_ref().filter(is_cleared).cloned());
-    owed.inspect(|it| thread.raise(it.code, &it.message)).is_some()
+    owed.inspect(|it| thread.raise_again(it.code, &it.message)).is_some()
 }
 
 impl Thread {

@@ -1,6 +1,7 @@
 //! Keeps what a client is told true to what has happened.
 
 pub(crate) mod answers;
+pub(crate) mod batches;
 pub(crate) mod cleared;
 pub(crate) mod clock;
 pub(crate) mod interruptions;

@@ -71,12 +71,16 @@ pub(crate) const THREAD_LOCKED_TABLES: usize = 16672;
 pub(crate) const LOCKED_TABLES_FIRST: usize = 64;
 pub(crate) const ENTRY_NEXT: usize = 8;
 pub(crate) const ENTRY_TABLE: usize = 264;
+/// `THD::bulk_param`, which `batches::prove` tries out, and more bytes than its `Prepared_statement` has.
+pub(crate) const THREAD_BATCH_WORD: usize = 1889;
+pub(crate) const PREPARED_BYTES: usize = 4096;
 /// `THD::state_flags`, which `hazards::install` tries out.
 pub(crate) const THREAD_TABLE_FLAGS: usize = 304;
 /// The state of a `Query_arena`. `find_fields` prepares a statement.
 pub(crate) const ARENA_STATE_WORD: usize = 3;
 
 // `Diagnostics_area`. `prove_progress` tries out how far the status is from the message, and the number is checked at each use.
+pub(crate) const OUTCOME_STATE: usize = 0;
 pub(crate) const OUTCOME_NUMBER: usize = 8;
 pub(crate) const OUTCOME_MESSAGE: usize = 26;
 pub(crate) const OUTCOME_STATUS: usize = 564;
