@@ -27,7 +27,12 @@ PLAIN = [form.format(it) for it in list(FUNCTIONS)[:4] for form in CALLERS] + [
     "/* a tag */ EXPLAIN UPDATE account SET n = 1",
     "SET STATEMENT max_statement_time = 99 FOR EXPLAIN DELETE FROM account",
 ]
-UNCERTAIN = [form.format(it) for it in list(FUNCTIONS)[4:] for form in CALLERS] + ["CALL tariff()"]
+UNCERTAIN = [form.format(it) for it in list(FUNCTIONS)[4:] for form in CALLERS] + [
+    "CALL tariff()",
+    "CALL sums()",
+    "CALL checks()",
+    "INSERT scratch VALUES (1)",
+]
 WRITES = [
     "UPDATE account SET n = 1 WHERE id = 9 ORDER BY id DESC",
     "INSERT account VALUES (1, 0)",
@@ -53,6 +58,8 @@ must(
     "CREATE TABLE account (id INT PRIMARY KEY, n INT); INSERT account VALUES (1, 0), (2, 0)",
     "CREATE TABLE payment (id INT PRIMARY KEY, txn TEXT); CREATE TABLE locked (id INT PRIMARY KEY)",
     "CREATE PROCEDURE tariff() SET @cents = 3",
+    "CREATE PROCEDURE sums() INSERT scratch SELECT n FROM account",
+    "CREATE PROCEDURE checks() IF @@autocommit THEN START TRANSACTION; DO looks(); COMMIT; END IF",
     "CREATE PROCEDURE next_id() BEGIN SELECT synod_txn_id(); DELETE FROM account WHERE id = 9; END",
 )
 for name, body in FUNCTIONS.items():
@@ -105,6 +112,28 @@ must(holder, "UNLOCK TABLES")
 client, txn = begin(question="CALL next_id()")
 pay(client, PAYMENTS[1])
 judge(client, txn, "committed unclear", "an ID from a procedure that goes on")
+
+for step, store in itertools.product(
+    ("SELECT declines()", "CALL tariff()", "BEGIN NOT ATOMIC DO 0; END"),
+    ("SET @t = synod_txn_id()", "SELECT synod_txn_id() INTO @t", "SELECT @t := synod_txn_id()"),
+):
+    client, txn = begin()
+    client.query(step)
+    pay(client, store + "; {}", "@t")
+    judge(client, txn, "unclear", "a stored ID", step, store)
+
+    client, txn = begin()
+    for request in (step, "BEGIN", store):
+        client.query(request)
+    pay(client, PAYMENTS[0], "@t")
+    judge(client, txn, "unclear", "an ID stored by a request of its own", step, store)
+
+    client, _ = begin()
+    for request in (step, "BEGIN", store, PAY.replace("?", str(next(keys)))):
+        client.query(request)
+    txn = client.value("SELECT synod_txn_id()")
+    client.query("COMMIT")
+    judge(client, txn, "committed", "a pool's next user asks, and then commits", step, store)
 
 client, txn = begin("SET completion_type = CHAIN; COMMIT")
 pay(client, PAYMENTS[1])

@@ -42,7 +42,7 @@ impl Ids {
     /// nothing more: its delayed statements could otherwise get in under another ID.
     pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
         if let Some((session, owner)) = self.reserved.get(&number) {
-            if user.is_some_and(|user| user != &**owner) {
+            if user.is_some_and(|user| user != &**owner) || session.is_spared(number) {
                 return false;
             }
             session.fence();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use wsrep::Thread;
 
 use crate::session::held_id::Ending;
-use crate::session::statements::{addresses, cannot_be_prepared, has_denial, only_explains, only_reads};
+use crate::session::statements::{cannot_be_prepared, has_denial, only_explains, only_reads};
 use crate::session::{Local, Request, last_call, with};
 use crate::state::ProviderState;
 use crate::{admission, client_error};
@@ -98,6 +98,7 @@ impl Local {
             is_autocommitting: thread.is_autocommitting(),
         });
         if ends_request {
+            self.show_doubt(self.id.is_open());
             self.freshness.end_request(thread);
             self.unconfirmed.iter_mut().for_each(|it| it.end_request(thread));
             self.request = Request::default();
@@ -111,10 +112,8 @@ impl Local {
 /// `dispatch_command` stops at a kill that lands between two statements of a request. Its last answer has then told the
 /// client that more will follow, and the client would wait for ever, with its transaction's locks.
 fn close_if_cut_short(provider: &ProviderState, thread: &Thread) {
-    // The server's text for a statement is a part of that of its request.
-    let statement = thread.with_query(addresses);
     with(thread, |local| {
-        if local.request.text.contains(&statement.end) && thread.has_listener() {
+        if local.has_more_statements(thread) && thread.has_listener() {
             tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
             local.session.evict();
             provider.sql_thread.wake();

@@ -94,6 +94,9 @@ fn connect(provider: &ProviderState, thread: &Thread) {
 fn begin_statement(provider: &ProviderState, thread: &Thread) {
     let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
     with(thread, |local| {
+        if !local.session.is_busy() {
+            local.show_doubt(true);
+        }
         local.id.begin_statement(thread);
         local.program.begin_statement(thread);
         if thread.is_nested() {

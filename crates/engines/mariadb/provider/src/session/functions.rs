@@ -155,7 +155,12 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
         }
         session::with(thread, |local| {
             let (session, owner) = (local.session.clone(), local.user.clone());
-            Ok(local.id.get_or_reserve(thread, || sequencer.reserve(session, owner)).id.to_string())
+            let ends_request = !local.has_more_statements(thread);
+            Ok(local
+                .id
+                .get_or_reserve(thread, ends_request, || sequencer.reserve(session, owner))
+                .id
+                .to_string())
         })
     })
 }

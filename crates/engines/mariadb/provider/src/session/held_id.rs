@@ -17,6 +17,7 @@ use synod_types::TxnId;
 use wsrep::Thread;
 
 use crate::commit::sequencer::Reservation;
+use crate::session::statements::assigns;
 
 #[derive(Default)]
 pub struct HeldId {
@@ -32,6 +33,8 @@ pub struct HeldId {
     is_given_again: bool,
     /// Whether it is unknown which transaction the client takes the ID to speak for.
     is_doubtful: bool,
+    /// Whether an error has told the client to try again since it got the ID.
+    was_denied: bool,
     /// Whether the client itself has sent a write or a call since it got the ID.
     has_client_tried: bool,
     /// Whether the client's current statement, or a program that it names, could write a lasting table.
@@ -97,17 +100,21 @@ pub struct Ending {
 }
 
 impl HeldId {
-    /// The ID for `synod_txn_id()`.
-    pub fn get_or_reserve(&mut self, thread: &Thread, reserve: impl FnOnce() -> Reservation) -> &Reservation {
-        if (self.is_outlived || self.is_doubtful) && !self.has_run_program && !thread.is_writing() {
-            // The client itself asks for the ID of what the program has left open, or of its next transaction. A write that
-            // stores the ID does not tell it to the client.
+    /// The ID for `synod_txn_id()`, in a statement that `ends_request` or not.
+    pub fn get_or_reserve(
+        &mut self,
+        thread: &Thread,
+        ends_request: bool,
+        reserve: impl FnOnce() -> Reservation,
+    ) -> &Reservation {
+        if (self.is_outlived || self.is_doubtful) && self.is_asked_anew(thread, ends_request) {
             (self.reservation, self.is_outlived, self.is_for_clients_transaction) = (None, false, false);
         }
         self.is_given_again |= self.is_outlived
             || (self.has_failed && (self.is_for_clients_transaction || self.is_in_manual_call()));
         if self.reservation.is_none() {
             (self.is_given_again, self.is_doubtful, self.has_client_tried) = (false, false, false);
+            self.was_denied = false;
             // No statement ends when the server answers a request with an abort that came while the session was idle.
             // The end of that transaction must not spend the ID of the next.
             self.had_begun = thread.has_begun();
@@ -115,6 +122,23 @@ impl HeldId {
         }
         (self.has_failed, self.was_asked_for) = (false, true);
         self.reservation.get_or_insert_with(reserve)
+    }
+
+    /// Whether the client itself asks for the ID of what a program has left open, or of its next transaction. A payment that
+    /// only stores the ID must get the old one, since its client knows no other.
+    fn is_asked_anew(&self, thread: &Thread, ends_request: bool) -> bool {
+        if self.has_run_program || thread.is_run_by_program() || thread.is_writing() {
+            return false;
+        }
+        let may_be_for_payment = (self.is_doubtful || self.is_given_again) && !self.was_denied;
+        let is_under_way = thread.has_begun() || thread.has_written();
+        let is_told = || thread.is_selecting() && !thread.with_query(assigns);
+        !may_be_for_payment || (ends_request && !self.could_write && (!is_under_way || is_told()))
+    }
+
+    /// The ID, if the session's next transaction may be its own or somebody else's.
+    pub fn doubtful(&self) -> Option<TxnId> {
+        self.get().filter(|_| self.is_doubtful)
     }
 
     pub fn get(&self) -> Option<TxnId> {
@@ -186,7 +210,7 @@ impl HeldId {
         }
         let is_attempt = thread.is_writing() || thread.is_calling() || thread.is_running_block();
         let is_unseen = (self.is_read_of_function(thread.has_stored_function()) && !is_attempt)
-            || self.is_from_program(thread.error() != 0);
+            || self.may_come_before_payment(thread.error() != 0);
         if !is_unseen {
             self.reservation = None;
         }
@@ -197,9 +221,12 @@ impl HeldId {
         has_function && !self.was_manual && !self.has_client_tried
     }
 
-    /// Whether the client may take the ID for that of its next transaction, since a program that succeeded has fetched it.
-    fn is_from_program(&self, has_failed: bool) -> bool {
-        self.was_asked_for && self.has_run_program && !has_failed
+    /// Whether the client may take the ID for that of its next transaction. Its statement has succeeded, and either a program
+    /// has fetched the ID, or no lasting table could be written.
+    fn may_come_before_payment(&self, has_failed: bool) -> bool {
+        let was_in_transaction = self.was_manual || self.is_for_clients_transaction;
+        !has_failed
+            && ((self.was_asked_for && self.has_run_program) || !(self.could_write || was_in_transaction))
     }
 
     /// Whether the client may take a transaction to be open after its statement, or the ID for its next one's. With `autocommit` off, a call begins one.
@@ -215,7 +242,11 @@ impl HeldId {
     }
 
     /// A schema change has committed what was open. If that wrote nothing, its ID must not go to the schema change.
-    pub fn begin_schema_change(&mut self) {
+    /// Nor does a program's change get the ID: it would read `void` after a failure, though a handler may go on and commit.
+    pub fn begin_schema_change(&mut self, thread: &Thread) {
+        if thread.is_run_by_program() {
+            self.cast_doubt();
+        }
         if self.was_left_open {
             self.end_implicitly();
             self.is_outlived |= self.is_for_whole_statement;
@@ -328,7 +359,8 @@ impl HeldId {
         self.was_left_open = self.is_open();
         let is_clients_try =
             ending.is_attempt || (ending.is_call && (self.has_failed || !ending.is_autocommitting));
-        self.has_client_tried |= is_clients_try && !ending.is_programs;
+        let may_be_payment = ending.is_autocommitting || ending.has_failed || self.could_write;
+        self.has_client_tried |= is_clients_try && !ending.is_programs && may_be_payment;
         if ending.has_failed || ending.is_rollback || (ending.is_attempt && self.could_transaction_write) {
             self.note_lost_work();
         }
@@ -355,8 +387,10 @@ impl HeldId {
         if ending.may_be_attempt && !self.is_open() {
             self.cast_doubt();
         }
+        let (may_go_on, may_be_step) =
+            (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));
         (self.could_write, self.could_transaction_write) = (false, false);
-        let (may_go_on, is_from_program) = (self.may_client_go_on(), self.is_from_program(ending.has_failed));
+        self.was_denied |= ending.is_denied;
         self.was_manual = !ending.is_autocommitting;
         (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);
         // The program may have left a later transaction for the client to commit.
@@ -370,8 +404,8 @@ impl HeldId {
         self.has_failed |= is_over_unseen;
         self.is_outlived = self.has_tried || is_over_unseen;
         if self.has_failed && !self.is_outlived {
-            if is_from_program {
-                self.has_failed = false;
+            if may_be_step {
+                (self.has_failed, self.has_client_tried) = (false, false);
                 self.cast_doubt();
             } else {
                 self.take();

@@ -166,6 +166,16 @@ impl Local {
         ClientError::unknown_outcome(id.original())
     }
 
+    /// Whether others follow the client's current statement in its request. The server's text for it is a part of the request's.
+    fn has_more_statements(&self, thread: &Thread) -> bool {
+        self.request.text.contains(&thread.with_query(statements::addresses).end)
+    }
+
+    /// Tells lookups whether the session `is_at_work` on something that its ID may not be meant for.
+    fn show_doubt(&self, is_at_work: bool) {
+        self.session.spare(self.id.doubtful().filter(|_| is_at_work));
+    }
+
     pub fn note_made_table(&mut self) {
         self.request.has_made_table = true;
     }

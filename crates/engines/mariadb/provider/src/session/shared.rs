@@ -1,13 +1,14 @@
 //! What other threads can see of a session, and the list of all sessions.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use synod_config::{Access, User};
 use synod_runtime::Admission;
+use synod_types::TxnId;
 use wsrep::Thread;
 
 use crate::client_error::ClientError;
@@ -26,6 +27,8 @@ pub struct Session {
     /// It is remote, and is no longer waiting for this member's promotion.
     pub(super) wants_role: AtomicBool,
     is_fenced: AtomicBool,
+    /// The number of its doubtful ID, or 0, while it does work that may be another client's. A lookup waits for that.
+    spared: AtomicU64,
     /// It may hold a lock that the server does not break for a schema change or an applier.
     pub(super) holds_locks: AtomicBool,
     /// It is remote, and its request or its `LOCK TABLES` has locked a [system table](crate::schema::system_tables).
@@ -49,6 +52,7 @@ impl Session {
             admission: OnceLock::new(),
             wants_role: false.into(),
             is_fenced: false.into(),
+            spared: 0.into(),
             holds_locks: false.into(),
             uses_system_tables: false.into(),
             is_evicted: false.into(),
@@ -73,6 +77,14 @@ impl Session {
 
     pub fn fence(&self) {
         self.is_fenced.store(true, SeqCst);
+    }
+
+    pub(super) fn spare(&self, id: Option<TxnId>) {
+        self.spared.store(id.map_or(0, |it| it.number), Release);
+    }
+
+    pub fn is_spared(&self, number: u64) -> bool {
+        self.spared.load(SeqCst) == number
     }
 
     pub fn is_fenced(&self) -> bool {

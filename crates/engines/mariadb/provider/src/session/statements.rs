@@ -20,6 +20,11 @@ pub(super) fn only_explains(statement: &[u8]) -> bool {
         .any(|word| is_listed("desc describe explain", word))
 }
 
+/// Whether a `SELECT` may put a value in a variable.
+pub(super) fn assigns(statement: &[u8]) -> bool {
+    tokens(statement).any(|word| is_listed(": into", word))
+}
+
 /// Whether the statement is a batch's, and each row of values may be a transaction. Only a plain insert surely takes all at once.
 pub(super) fn commits_row_by_row(thread: &Thread) -> bool {
     let is_plain = |text: &[u8]| !tokens(text).any(|word| is_listed("escape select", word));
