@@ -69,6 +69,7 @@ impl Log {
         let Some(position) = (self.fence)(id, user) else { return Outcome::Pending };
         match timeout(wait, engine.wait_applied(position)).await {
             _ if self.chosen.lock().contains(&id) => Outcome::Committed,
+            _ if self.chosen.lock().contains(&id.sequel()) => Outcome::Unclear,
             Ok(Ok(())) => Outcome::Aborted,
             Ok(Err(_)) | Err(_) => Outcome::Pending,
         }
