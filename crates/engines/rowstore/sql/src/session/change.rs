@@ -81,7 +81,7 @@ impl Session {
         planned: &Planned<'_>,
         parameters: &Parameters<'_>,
     ) -> Result<Counts> {
-        (open.locked, open.unconfirmed) = (true, true);
+        (open.has_tried_write, open.locked, open.unconfirmed) = (true, true, true);
         open.txn.start_statement();
         self.refresh_catalog();
         let result = async {

@@ -40,6 +40,11 @@ impl Session {
                 &*plan
             }
         };
+        if !call.more_results {
+            // Only then does the client hear the new ID before anything can commit under it.
+            let asks_id = || plan.registers.iter().any(|it| matches!(it, Register::Call(Function::TxnId, _)));
+            self.reservation.take_if(|it| it.is_doubtful() && !it.is_fenced() && asks_id());
+        }
         let (mut status, mut position) = (self.status_in(&call), None);
         if plan.table.is_some() || asks_position(&plan.registers) {
             if plan.table.is_none() {

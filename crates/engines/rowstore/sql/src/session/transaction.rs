@@ -5,9 +5,14 @@
 //!
 //! An ID that the client has seen names exactly one transaction. It is spent when that transaction
 //! ends, however it ends, so a retry never commits under the ID of the attempt that failed.
+//!
+//! But if a transaction has tried no write and ends implicitly, its ID may have been meant for the next.
+//! That ID becomes *doubtful*: a commit makes it `unclear`, and a client that asks again gets a new one.
+
+use std::sync::Arc;
 
 use synod_transactions::{Commit, Error as StoreError, Reservation, Transaction};
-use synod_types::Position;
+use synod_types::{Position, TxnId};
 
 use super::Session;
 use crate::error::{Error, Result};
@@ -29,6 +34,10 @@ pub struct Open {
     pub lasting: bool,
     /// Whether it had a `BEGIN`, or a write that could not be run.
     pub is_attempt: bool,
+    /// Whether it has had a write, even one that failed or matched no row.
+    pub has_tried_write: bool,
+    /// Keeps the lookup of a doubtful ID from aborting it, since it may be another client's.
+    _spared: Option<Arc<()>>,
     /// Whether it has looked at rows' newest versions, which lie beyond any snapshot.
     pub locked: bool,
     /// Whether it has seen something that no majority has yet confirmed to be current.
@@ -43,7 +52,17 @@ impl Session {
             .map_or_else(|| self.admission.engine().begin(), |primary| primary.begin());
         let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
         self.variables.next_read_only = None;
-        Box::new(Open { txn, read_only, lasting, is_attempt: false, locked: false, unconfirmed: false })
+        let _spared = self.reservation.as_ref().filter(|it| it.is_doubtful()).map(Reservation::spare);
+        Box::new(Open {
+            txn,
+            read_only,
+            lasting,
+            is_attempt: false,
+            has_tried_write: false,
+            _spared,
+            locked: false,
+            unconfirmed: false,
+        })
     }
 
     /// Takes the open transaction, or a new one, for one statement. [`Self::leave`] puts it back.
@@ -87,10 +106,7 @@ impl Session {
             // With autocommit off, a mere read opens a transaction. A client that then asks for an
             // ID and says BEGIN means that ID for what follows.
             State::Open(open) if !open.is_attempt && !open.locked => {
-                let reservation = self.reservation.take();
-                let committed = Box::pin(self.commit()).await;
-                self.reservation = reservation;
-                committed?
+                Box::pin(self.commit_and_keep_id()).await?
             }
             _ => Box::pin(self.commit_implicitly()).await?,
         };
@@ -122,8 +138,19 @@ impl Session {
                 self.roll_back();
                 Ok(None)
             }
+            State::Open(open) if !open.has_tried_write => {
+                self.reservation.iter_mut().for_each(Reservation::cast_doubt);
+                self.commit_and_keep_id().await
+            }
             _ => self.commit().await,
         }
+    }
+
+    async fn commit_and_keep_id(&mut self) -> Result<Option<Position>> {
+        let reservation = self.reservation.take();
+        let committed = self.commit().await;
+        self.reservation = reservation;
+        committed
     }
 
     /// Sequences `open`, and returns its position once the client may be told that it has committed.
@@ -154,7 +181,7 @@ impl Session {
     pub(super) async fn wait_chosen(&mut self, commit: &Commit) -> Result<()> {
         let outcome = commit.chosen().await;
         self.control().end_commit();
-        match (outcome, commit.id) {
+        match (outcome, commit.id.map(TxnId::original)) {
             (Ok(()), None) => {}
             (Ok(()), Some(id)) => (self.last_commit, self.progress.committed) = (commit.position, Some(id)),
             (Err(error @ StoreError::NotPrimary), _) | (Err(error), None) => return Err(error.into()),
@@ -186,7 +213,7 @@ impl Session {
             State::Idle if self.variables.autocommit => self.spend_id(),
             _ => {
                 let mut open = self.enter();
-                open.is_attempt = true;
+                (open.is_attempt, open.has_tried_write) = (true, true);
                 self.leave(open);
             }
         }

@@ -6,7 +6,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use synod_types::TxnId;
 use tokio::sync::watch;
@@ -29,6 +29,8 @@ struct Reserved {
     user: Arc<str>,
     /// Tells the reservation when it is fenced.
     fenced: watch::Sender<bool>,
+    /// See [`Reservation::spare`].
+    spared: Weak<()>,
 }
 
 impl IdAllocator {
@@ -42,21 +44,29 @@ impl IdAllocator {
 
     pub fn reserve(&mut self, primary: &Primary, user: Arc<str>) -> Reservation {
         let (number, (sender, fenced)) = (self.fresh(), watch::channel(false));
-        self.reserved.insert(number, Reserved { user, fenced: sender });
-        Reservation { id: TxnId { epoch: primary.epoch(), number }, fenced, primary: primary.clone() }
+        self.reserved.insert(number, Reserved { user, fenced: sender, spared: Weak::new() });
+        Reservation {
+            id: TxnId { epoch: primary.epoch(), number },
+            is_doubtful: false,
+            fenced,
+            primary: primary.clone(),
+        }
     }
 
     pub fn redeem(&mut self, primary: &Primary, reservation: &Reservation) -> Result<u64> {
         if reservation.id.epoch != primary.epoch() {
             return Err(Error::NotPrimary);
         }
-        self.reserved.remove(&reservation.id.number).map(|_| reservation.id.number).ok_or(Error::Fenced)
+        let id = if reservation.is_doubtful { reservation.id.sequel() } else { reservation.id };
+        self.reserved.remove(&reservation.id.number).map(|_| id.number).ok_or(Error::Fenced)
     }
 
     /// Returns whether `number` is now sure not to be sequenced in future.
     pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
         if let Entry::Occupied(reserved) = self.reserved.entry(number) {
-            if user.is_some_and(|user| user != &*reserved.get().user) {
+            if user.is_some_and(|user| user != &*reserved.get().user)
+                || reserved.get().spared.strong_count() > 0
+            {
                 return false;
             }
             reserved.remove().fenced.send_replace(true);
@@ -74,6 +84,7 @@ impl IdAllocator {
 /// were delayed on their way could commit under another ID after the client was told "aborted".
 pub struct Reservation {
     id: TxnId,
+    is_doubtful: bool,
     fenced: watch::Receiver<bool>,
     primary: Primary,
 }
@@ -82,6 +93,25 @@ impl Reservation {
     /// The ID.
     pub fn id(&self) -> TxnId {
         self.id
+    }
+
+    /// It may or may not be meant for the session's next commit, so that goes under its [sequel](TxnId::sequel).
+    pub fn cast_doubt(&mut self) {
+        self.is_doubtful = true;
+    }
+
+    /// Whether that is so.
+    pub fn is_doubtful(&self) -> bool {
+        self.is_doubtful
+    }
+
+    /// Nobody can fence it while the result lives.
+    pub fn spare(&self) -> Arc<()> {
+        let token = Arc::new(());
+        if let Some(reserved) = self.primary.0.sequencer.lock().ids.reserved.get_mut(&self.id.number) {
+            reserved.spared = Arc::downgrade(&token);
+        }
+        token
     }
 
     /// Whether someone has been promised that it will never commit.

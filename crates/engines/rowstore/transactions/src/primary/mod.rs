@@ -107,7 +107,8 @@ impl Primary {
     /// asks about an ID that another user holds.
     pub fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
         let mut sequencer = self.0.sequencer.lock();
-        (id.epoch == self.epoch() && sequencer.ids.fence(id.number, user)).then(|| sequencer.position())
+        (id.epoch == self.epoch() && sequencer.ids.fence(id.original().number, user))
+            .then(|| sequencer.position())
     }
 
     /// Waits until this epoch's `position` is chosen and visible.
