@@ -11,9 +11,9 @@
 - A member that lags looked only at the epoch's last record. It now reads the part of the log that it has yet to apply, and waits if the ID is a schema change there.
 - The list keeps 10,000 IDs. It now drops the last of an epoch only after all others, so failures cannot push out a change that lost its primary.
 
-**Cost.** Each failed change rewrites and syncs that list. A member that lags by more than it can read in 5 s says `pending`. `synod txn` polls the stores before it says `committed`.
+**Cost.** Each failed change rewrites and syncs that list. A member that lags by more than it can read in 5 s says `pending`.
 
-**What is left.** After 10,000 later failures, a failed change reads `committed` again. So it does for `synod txn` while no store that has passed it answers.
+**What is left.** After 10,000 later failures, a failed change reads `committed` again.
 A change that fails after a part of it took effect reads `committed`.
 
 **Tests.** `failed-change-reads-committed` and `no-id-misleads` in `tests/fixed-bugs`, and the list's unit test.

@@ -12,6 +12,9 @@ use super::Target;
 use crate::engines::{self, RecordKind, driver};
 use crate::remote::{ANSWER_WITHIN, Remote};
 
+/// How many records are searched for a transaction at first. The search widens while no store can tell whether it is void.
+const FIRST_REACH: u64 = 10_000;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The transaction's ID, as synod_txn_id() or error 1180 gave it, such as 21-4711
@@ -29,17 +32,15 @@ pub async fn run(args: Args) -> Result<()> {
     // Each request waits only a short time, so that a log node which is cut off does not use up the whole
     // wait.
     let turn = args.wait.min(Duration::from_secs(1));
+    let mut reach = FIRST_REACH;
     let outcome = loop {
-        let answer = remote.insist(args.wait, async |log| ask_log(log, args.id, turn).await).await?;
+        let answer = remote.insist(args.wait, async |log| ask_log(log, args.id, turn, reach).await).await?;
         let outcome = match answer {
-            // A schema change that has failed is in the log too, and only the stores list those.
-            Answer::Known(Outcome::Committed)
-                if ask_stores(&remote, args.id, Position(0)).await == Outcome::Void =>
-            {
-                Outcome::Void
-            }
             Answer::Known(outcome) => outcome,
-            Answer::MayBeVoid { chosen } => ask_stores(&remote, args.id, chosen).await,
+            Answer::MayBeVoid { chosen } => {
+                reach = reach.saturating_mul(4);
+                ask_stores(&remote, args.id, chosen).await
+            }
         };
         if outcome != Outcome::Pending || began.elapsed() >= args.wait {
             break outcome;
@@ -57,23 +58,25 @@ pub async fn run(args: Args) -> Result<()> {
 
 enum Answer {
     Known(Outcome),
-    /// It was chosen, and the log, which ends at `chosen`, no longer shows whether it is a void schema change.
+    /// It was chosen, and the log, which ends at `chosen`, has not shown whether it is a void schema change.
     MayBeVoid {
         chosen: Position,
     },
 }
 
-async fn ask_log(log: &Client, id: TxnId, wait: Duration) -> Result<Answer, Error> {
-    match log.outcome(id, wait).await? {
-        Outcome::Committed => match outcome_of_chosen(log, id).await {
-            Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => {
-                let chosen = log.status().await?.chosen;
-                let is_safe = has_no_void_changes(log, chosen).await;
-                Ok(if is_safe { Answer::Known(Outcome::Committed) } else { Answer::MayBeVoid { chosen } })
-            }
-            outcome => outcome.map(Answer::Known),
-        },
-        outcome => Ok(Answer::Known(outcome)),
+async fn ask_log(log: &Client, id: TxnId, wait: Duration, reach: u64) -> Result<Answer, Error> {
+    let outcome = log.outcome(id, wait).await?;
+    if outcome != Outcome::Committed {
+        return Ok(Answer::Known(outcome));
+    }
+    let chosen = log.status().await?.chosen;
+    if has_no_void_changes(log, chosen).await {
+        return Ok(Answer::Known(outcome));
+    }
+    match outcome_of_chosen(log, id, reach).await {
+        Ok(Some(outcome)) => Ok(Answer::Known(outcome)),
+        Ok(None) | Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => Ok(Answer::MayBeVoid { chosen }),
+        Err(error) => Err(error),
     }
 }
 
@@ -85,23 +88,50 @@ async fn has_no_void_changes(log: &Client, position: Position) -> bool {
     })
 }
 
-/// A schema change that is the last record of its epoch is void, unless the next primary has kept it.
-async fn outcome_of_chosen(log: &Client, id: TxnId) -> Result<Outcome, Error> {
+/// Looks for the transaction among the last `reach` records of its epoch.
+async fn outcome_of_chosen(log: &Client, id: TxnId, reach: u64) -> Result<Option<Outcome>, Error> {
     let status = log.status().await?;
     let end = if status.view.epoch > id.epoch { log.closed_at(id.epoch).await? } else { status.chosen };
-    let batch = log.subscribe(end.previous()).await?.next().await?;
-    let is_change = |payload| engines::kind_of(payload) == RecordKind::Announcement;
-    if !batch.txns().next().is_some_and(|last| last.id == id && is_change(last.payload)) {
-        return Ok(Outcome::Committed);
+    let found = match find(log, id, Position(end.0.saturating_sub(reach)), end).await {
+        Err(Error::Trimmed { oldest }) => find(log, id, oldest, end).await,
+        found => found,
+    };
+    Ok(match found? {
+        Some((change, RecordKind::Announcement)) if status.chosen <= change => Some(Outcome::Pending),
+        Some((change, RecordKind::Announcement)) => Some(result_of(log, change).await?),
+        found => found.map(|_| Outcome::Committed),
+    })
+}
+
+async fn find(
+    log: &Client,
+    id: TxnId,
+    mut after: Position,
+    end: Position,
+) -> Result<Option<(Position, RecordKind)>, Error> {
+    let mut records = log.subscribe(after).await?;
+    while after < end {
+        for txn in records.next().await?.txns() {
+            if txn.id == id {
+                return Ok(Some((txn.position, engines::kind_of(txn.payload))));
+            }
+            after = txn.position;
+        }
     }
-    if status.chosen <= end {
-        return Ok(Outcome::Pending);
-    }
-    let mut later = log.subscribe(end).await?;
+    Ok(None)
+}
+
+/// The record after a schema change says whether it is void.
+async fn result_of(log: &Client, change: Position) -> Result<Outcome, Error> {
+    let mut later = log.subscribe(change).await?;
     let batch = later.next().await?;
     let is_void =
         batch.txns().next().is_some_and(|result| engines::kind_of(result.payload) == RecordKind::VoidResult);
-    Ok(if is_void && !later.voids().contains_key(&end.next()) { Outcome::Void } else { Outcome::Committed })
+    Ok(if is_void && !later.voids().contains_key(&change.next()) {
+        Outcome::Void
+    } else {
+        Outcome::Committed
+    })
 }
 
 /// Stores remember the void changes that they have passed. So only one that is past the ID's epoch can tell.
