@@ -135,6 +135,10 @@ for step, store in itertools.product(
     client.query("COMMIT")
     judge(client, txn, "committed", "a pool's next user asks, and then commits", step, store)
 
+client, txn = begin("BEGIN")
+pay(client, "LOCK TABLES payment WRITE; {}; UNLOCK TABLES")
+judge(client, txn, "unclear", "an ID from before tables were locked")
+
 client, txn = begin("SET completion_type = CHAIN; COMMIT")
 pay(client, PAYMENTS[1])
 judge(client, txn, "committed unclear", "an ID after a chained commit")

@@ -319,7 +319,8 @@ impl HeldId {
 
     pub fn end_statement(&mut self, ending: &Ending) {
         let was_open = self.is_open();
-        let has_left_begin = self.had_begun && !ending.has_begun;
+        let has_left_begin =
+            self.had_begun && !ending.has_begun && (!ending.commits_first || ending.has_failed);
         // Under `LOCK TABLES` no statement locks its own.
         if ending.has_locked_tables {
             self.lock_for_writing();
