@@ -36,6 +36,8 @@ thread_local! {
     pub(crate) static HAS_RUN: Cell<bool> = const { Cell::new(false) };
     /// How many programs are running, one inside another.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
+    /// Whether the client's statement is a block. The server shows that only until the first instruction.
+    pub(crate) static IS_IN_BLOCK: Cell<bool> = const { Cell::new(false) };
 }
 
 impl Thread {
@@ -64,7 +66,20 @@ fn may_run_programs(thread: &Thread) -> bool {
     if thread.connection() == 0 {
         return search::is_searching();
     }
-    !thread.is_applier() && thread.user() != FOLLOWER
+    !thread.is_applier() && (thread.user() != FOLLOWER || may_follower_run(thread))
+}
+
+/// A block that the follower has sent is no user's program. A `CALL` fails, since its OK would stand for nothing.
+fn may_follower_run(thread: &Thread) -> bool {
+    const NOT_SUPPORTED: u32 = 1235;
+    if DEPTH.get() == 0 && (IS_IN_BLOCK.get() || thread.is_running_block()) {
+        IS_IN_BLOCK.set(true);
+        return true;
+    }
+    if thread.is_calling() {
+        thread.raise(NOT_SUPPORTED, "this account runs no stored programs");
+    }
+    false
 }
 
 unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: *mut c_uint) -> c_int {

@@ -96,6 +96,7 @@ pub(crate) fn may_go_on(thread: &Thread, depth: u32) -> bool {
 /// The provider has heard of the end of a client's own statement.
 pub(crate) fn end_statement(ends_request: bool) {
     HAS_FUNCTION.set(false);
+    crate::schema::programs::IS_IN_BLOCK.set(false);
     OWED.with_borrow_mut(|owed| owed.take_if(|_| ends_request));
 }
 
