@@ -4,7 +4,7 @@ Steps, on MariaDB: member 3 has been down from the start, so the log is whole. T
 were made while they ran. They wait for member 3, so remove it, as operating/mariadb.md says in "Copied files".
 Expected: "a running store's [copy] gives way to a log that is still whole", so all payments are served.
 Happens: the log is trimmed up to the copies, which are then neither served nor sent.
-With `control` the stores come back with no rows at all. It depends on timing, so it tries two clusters, or with `thorough` six.
+With `control` the stores come back with no rows at all. It depends on timing, so it tries six clusters.
 """
 
 from lib import *
@@ -42,7 +42,7 @@ def attempt(cluster):
     cluster.remove()
 
 
-for number in range(6 if "thorough" in sys.argv else 2):
+for number in range(6):
     attempt(Cluster(f"c{number}"))
     print(f"cluster {number + 1} served its payments", flush=True)
 verdict(False, "every cluster made its rows anew from the log")

@@ -5,7 +5,7 @@ lost, and member 1's `log/` comes back from a copy that lacks the last five comm
 `--give-up-rows`, to lose those five.
 Expected: "Safe: every commit up to position N" holds, and the rows are made anew from the log (guarantee 32; force.md).
 Happens: the log's files are deleted just as the store sets its rows aside. It can never be rebuilt, and serves nothing.
-With `control` the store's folder is removed before the force. It depends on timing, so it tries two clusters, or with `thorough` twelve.
+With `control` the store's folder is removed before the force. It depends on timing, so it tries twelve clusters.
 """
 
 from logkit import *
@@ -42,7 +42,7 @@ def attempt(cluster):
     cluster.remove()
 
 
-for number in range(12 if "thorough" in sys.argv else 2):
+for number in range(12):
     attempt(Rows(f"c{number}"))
     print(f"cluster {number + 1} kept its commits", flush=True)
 verdict(False, "every cluster served the commits that were called safe")

@@ -149,8 +149,17 @@ impl RowSums {
     /// The first object that this replay has otherwise than the backup that was `copied` at its end, and for which
     /// no change of a configuration accounts.
     pub fn first_wrong_object<'a>(&'a self, copied: &'a Self) -> Option<&'a str> {
+        self.first_wrong(copied, |_| true)
+    }
+
+    /// The same, apart from accounts and their grants.
+    pub fn first_wrong_program<'a>(&'a self, copied: &'a Self) -> Option<&'a str> {
+        self.first_wrong(copied, |it| !it.owner.starts_with("account "))
+    }
+
+    fn first_wrong<'a>(&'a self, copied: &'a Self, counts: fn(&Object) -> bool) -> Option<&'a str> {
         let (replayed, copied) = self.objects.as_ref().zip(copied.objects.as_ref())?;
-        let all = || replayed.iter().chain(copied);
+        let all = || replayed.iter().chain(copied).filter(|(_, it)| counts(it));
         let is_gone = |owner| copied.get(owner).is_none_or(|it: &Object| it.hash == Object::GONE);
         let is_excused = |it: &&'a Object| it.is_local || (it.may_go_unlogged && is_gone(&it.owner));
         let excused = BTreeSet::from_iter(all().map(|(_, it)| it).filter(is_excused).map(|it| &it.owner));

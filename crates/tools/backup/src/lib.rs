@@ -59,6 +59,6 @@ pub use error::{Error, Result};
 pub use follow::follow;
 pub use inventory::{Inventory, Point};
 pub use place::Place;
-pub use prune::{Keep, Pruned, prune};
+pub use prune::{Keep, Proof, Pruned, prune};
 pub use restore::RestorePlan;
 pub use standing::{Milestone, Standing};

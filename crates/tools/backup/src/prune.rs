@@ -31,12 +31,23 @@ pub struct Pruned {
     pub files: usize,
 }
 
+/// What a trial has shown of the oldest backup that stays.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Proof {
+    /// What is dropped leads to its rows.
+    BorneOut,
+    /// It can be restored, and nothing that is dropped can say more.
+    Unopposed,
+    /// It has yet to be compared with the log before it, so that stays.
+    Postponed,
+}
+
 /// Drops what `keep` does not cover, if `restore` succeeds. That is given the oldest backup that stays, and the position of
-/// the next, or else the last that the log reaches from it. It says whether what is dropped has borne that backup out.
+/// the next, or else the last that the log reaches from it.
 pub async fn prune<E: Display>(
     archive: &Archive,
     keep: Keep,
-    restore: impl AsyncFnOnce(&Inventory, &Backup, Position) -> Result<bool, E>,
+    restore: impl AsyncFnOnce(&Inventory, &Backup, Position) -> Result<Proof, E>,
 ) -> Result<Pruned> {
     // A backup is entered in the catalog before its files are written. So with the listing first, a file that the
     // catalog does not know is not of one that has just begun.
@@ -51,15 +62,15 @@ pub async fn prune<E: Display>(
     let oldest = best_witnessed(&inventory, oldest);
     // A log that starts at the founding is as good as a backup.
     let has_whole_log = inventory.plan_from_founding(oldest, oldest.position).is_some();
-    let mut is_borne_out = false;
+    let mut proof = Proof::Unopposed;
     if has_whole_log || before.whole_backups().any(|backup| is_older(backup, oldest)) {
         let later = before.whole_backups().map(|backup| backup.position).filter(|it| *it > oldest.position);
         let target = later.fold(inventory.reach_of(oldest), Position::min);
         let trial = restore(&inventory, oldest, target).await;
-        is_borne_out = trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
+        proof = trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
     }
     let catalog = loop {
-        match archive.update(|catalog| drop_before(catalog, oldest, is_borne_out)).await {
+        match archive.update(|catalog| drop_before(catalog, oldest, proof)).await {
             // The disk may be full, and no file may go while the catalog counts it.
             Err(Error::Place { .. }) if archive.place.draw_on_reserve() => {}
             updated => break updated?,
@@ -130,10 +141,13 @@ fn is_older(backup: &Backup, other: &Backup) -> bool {
     (backup.position, backup.taken_at) < (other.position, other.taken_at)
 }
 
-fn drop_before(catalog: &mut Catalog, oldest: &Backup, is_borne_out: bool) {
+fn drop_before(catalog: &mut Catalog, oldest: &Backup, proof: Proof) {
+    if proof == Proof::Postponed {
+        return;
+    }
     catalog.backups.retain(|it| !is_older(it, oldest));
     if let Some(kept) = catalog.backups.iter_mut().find(|it| it.name() == oldest.name()) {
-        kept.is_borne_out |= is_borne_out;
+        kept.is_borne_out |= proof == Proof::BorneOut;
     }
     // The last stretch stays even if it ends before the backup, since an archiver goes on from there.
     let last = catalog.log.pop();

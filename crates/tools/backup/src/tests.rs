@@ -132,7 +132,11 @@ impl Fixture {
 
     async fn prune(&self, keep: Keep) -> Result<Pruned> {
         let restore = async |inventory: &Inventory, backup: &Backup, position| {
-            inventory.plan(backup, position)?.fetch_rows(TempDir::new()?.path()).await.map(|()| false)
+            inventory
+                .plan(backup, position)?
+                .fetch_rows(TempDir::new()?.path())
+                .await
+                .map(|()| crate::Proof::Unopposed)
         };
         prune(&self.archive, keep, restore).await
     }

@@ -107,9 +107,7 @@ async fn confirmed_backups_that_share_a_fault_are_neither_restored_nor_kept_in_p
         cluster.write(&format!("UPDATE account SET balance = {balance} WHERE id = 2")).await;
         place.back_up(&cluster).await;
         place.catch_up(&cluster).await;
-        if balance == 99 {
-            place.try_restore(1, "").await.1.fails(1, "name the one to believe");
-        }
+        place.try_restore(1, "").await.1.fails(1, "name the one to believe");
         place
             .synod(&format!("backup prune --keep 1 {MODEST}"))
             .await

@@ -113,12 +113,12 @@ async fn restore_each<'a>(
                             failures.push(format!("backup {newer} could not be compared with backup {name}"));
                         }
                     }
-                    let testimony = if is_first {
-                        replayer.ask_the_log(backup, &replayed).await
+                    let (trial, testimony) = if is_first {
+                        replayer.ask_the_log(backup, replayed).await?
                     } else {
-                        Testimony::Silent
+                        (replayed.into_trial(), Testimony::Silent)
                     };
-                    restored.push(Restored { backup, trial: replayed.into_trial(), testimony });
+                    restored.push(Restored { backup, trial, testimony });
                     break;
                 }
                 Err(error) if error.is::<Unusable>() => failures.push(format!("{error:#}")),

@@ -6,7 +6,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
 use synod_backup::{Backup, Inventory, Point, Standing};
 use synod_config::{EngineKind, Ports};
@@ -17,6 +17,7 @@ use super::backup::Source;
 use super::options::{ClusterOptions, parse_ports};
 use super::replay::{Replayed, Replayer, Unusable, engine_of, is_within};
 use super::{Usage, init, up};
+use crate::engines::driver;
 use crate::layout::{Folder, Host, Plan};
 
 #[derive(clap::Args)]
@@ -78,6 +79,11 @@ pub async fn run(args: Args) -> Result<()> {
 
     let replayer = Replayer::new(&inventory, folder.clone(), draft.template.clone());
     let (position, replayed) = replay(&args, &inventory, &replayer).await?;
+    if args.is_a_limit() {
+        driver(engine).check_no_early_effect(&replayed.rows.dir, &replayed.template).with_context(|| {
+            format!("restore an earlier point, or take this one as it is with --position {position}")
+        })?;
+    }
     draft.template = replayed.template;
     if let Some(options) = replayed.options {
         folder.give_options(&mut draft.template, &options)?;
@@ -111,6 +117,11 @@ impl Args {
         })
     }
 
+    /// Whether nothing may show of what committed after the point.
+    fn is_a_limit(&self) -> bool {
+        self.before.is_some() || self.time.is_some()
+    }
+
     fn point(&self) -> Point {
         let position = self.position.map(Position).map(Point::Position);
         position.or(self.time.map(Point::Time)).or(self.before.map(Point::Before)).unwrap_or(Point::Latest)
@@ -139,7 +150,7 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
         None => inventory.backups_for(position)?,
     };
     let replay_from = async |backup| {
-        let plan = replayer.plan(backup, position, args.before.is_some() || args.time.is_some()).await?;
+        let plan = replayer.plan(backup, position, args.is_a_limit()).await?;
         let replayed = match args.backup {
             Some(_) => replayer.run(&plan, &[]).await?,
             None => replayer.run_witnessed(&plan).await?,

@@ -4,9 +4,9 @@
 //! `backup verify` and `backup prune` all ask for one here, and all go by [`Backup::accepted_from`] if there is none.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use synod_backup::{Backup, RestorePlan, Standing};
+use synod_backup::{Backup, Proof, RestorePlan, Standing};
 use synod_config::Config;
-use synod_runtime::Moment;
+use synod_runtime::{Moment, RowSums};
 use synod_types::Position;
 
 use super::replay::{Replayed, Replayer, Trial, Unusable};
@@ -30,11 +30,7 @@ impl Trial {
             tracing::warn!("backup {newer} could not be compared with backup {older}");
             return Testimony::Silent;
         };
-        let difference = if let Some(table) = replayed.first_difference(copied) {
-            format!("has other rows in {table}, or another definition of it, than")
-        } else if let Some(object) = replayed.first_wrong_object(copied) {
-            format!("differs in {object} from what")
-        } else {
+        let Some(difference) = difference(replayed, copied, replayed.first_wrong_object(copied)) else {
             return Testimony::Agrees;
         };
         Testimony::Contradicts(anyhow!(
@@ -43,14 +39,23 @@ impl Trial {
     }
 }
 
+/// The middle of a sentence on the first table in which the two differ, or else on `object`.
+fn difference(replayed: &RowSums, copied: &RowSums, object: Option<&str>) -> Option<String> {
+    match replayed.first_difference(copied) {
+        Some(table) => Some(format!("has other rows in {table}, or another definition of it, than")),
+        None => object.map(|object| format!("differs in {object} from what")),
+    }
+}
+
 impl Replayer<'_> {
     /// Makes rows that are to be used. The backup must have those that an older one leads to, if there is one that can be
-    /// replayed. An older one that is not trusted may have the same wrong row, so it can only speak against the backup. The
-    /// whole log is then asked.
+    /// replayed. A fault in one copy of a member's files can be in the later ones too. So the witness is the newest backup that is
+    /// another member's or borne out. Otherwise it is the oldest, and the whole log is asked too.
     pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
         let backup = &plan.backup;
-        let is_sure = |older: &Backup| older.is_trusted_at(backup.position);
-        let Some(older) = self.witnesses(backup, plan.position).pop() else {
+        let is_apart = |older: &Backup| older.is_borne_out || older.member != backup.member;
+        let witnesses = self.witnesses(backup, plan.position);
+        let Some(&older) = witnesses.iter().rfind(|it| is_apart(it)).or(witnesses.first()) else {
             return self.run_first(plan).await;
         };
         tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
@@ -62,13 +67,12 @@ impl Replayer<'_> {
             }
         };
         let replayed = self.run(plan, &[Moment::Start]).await?;
+        let is_sure = older.is_trusted_at(backup.position);
         match theirs.testify(older, backup, &replayed.trial) {
-            Testimony::Agrees if is_sure(older) || !backup.needs_witness => Ok(replayed),
-            Testimony::Agrees | Testimony::Silent => {
-                drop(replayed);
-                self.run_first(plan).await
-            }
-            Testimony::Contradicts(how) if is_sure(older) && !backup.is_trusted_at(plan.position) => {
+            Testimony::Agrees if is_sure && is_apart(older) => Ok(replayed),
+            Testimony::Agrees => self.hold_against_the_log(plan, replayed, is_sure).await,
+            Testimony::Silent => self.hold_against_the_log(plan, replayed, false).await,
+            Testimony::Contradicts(how) if is_sure && !backup.is_trusted_at(plan.position) => {
                 Err(how.context(Unusable::of(backup)))
             }
             Testimony::Contradicts(how) => bail!("{how}: name the one to believe with --backup"),
@@ -77,44 +81,61 @@ impl Replayer<'_> {
 
     /// The same for a backup that no other can bear out.
     async fn run_first(&self, plan: &RestorePlan) -> Result<Replayed> {
-        let backup = &plan.backup;
-        let to_end = self.inventory.plan_from_founding(backup, plan.position);
-        let Some(to_end) = to_end.filter(|_| self.can_ask_the_log(backup)) else {
-            do_without_witness(backup, plan.position)?;
+        if self.plan_by_the_log(plan).is_none() {
+            do_without_witness(&plan.backup, plan.position)?;
             return self.run(plan, &[]).await;
-        };
-        let copied = self.run(plan, &[Moment::Start]).await?;
-        match self.ask_the_log(backup, &copied).await {
-            Testimony::Agrees => return Ok(copied),
-            Testimony::Silent => return do_without_witness(backup, plan.position).map(|()| copied),
-            Testimony::Contradicts(how) => {
-                tracing::warn!("{how}, so the log alone is restored; --backup restores the backup as it is");
-            }
         }
-        let logged = self.founder(&copied).run(&to_end, &[]).await?;
-        let Config { founded_at, founding_epoch, .. } = logged.template;
-        let template = Config { founded_at, founding_epoch, ..copied.template };
-        Ok(Replayed { template, options: copied.options, ..logged })
+        self.hold_against_the_log(plan, self.run(plan, &[Moment::Start]).await?, false).await
     }
 
-    /// Fails unless `backup` can stand in for all before it: it must restore `position`, and must not contradict them. Gives
-    /// whether the whole log or a trusted backup has borne it out.
+    fn plan_by_the_log(&self, plan: &RestorePlan) -> Option<RestorePlan> {
+        let backup = &plan.backup;
+        self.inventory.plan_from_founding(backup, plan.position).filter(|_| self.can_ask_the_log(backup))
+    }
+
+    /// Gives the rows `copied` by `plan`, or those of the whole log if it contradicts them. It may stay silent if a trusted
+    /// backup has `agreed`.
+    async fn hold_against_the_log(
+        &self,
+        plan: &RestorePlan,
+        copied: Replayed,
+        agreed: bool,
+    ) -> Result<Replayed> {
+        let backup = &plan.backup;
+        if let Some(to_end) = self.plan_by_the_log(plan) {
+            match self.compare_with_the_log(backup, &copied).await {
+                Testimony::Agrees => return Ok(copied),
+                Testimony::Silent => {}
+                Testimony::Contradicts(how) => {
+                    tracing::warn!(
+                        "{how}, so the log alone is restored; --backup restores the backup as it is"
+                    );
+                    let logged = self.founder(&copied).run(&to_end, &[]).await?;
+                    let Config { founded_at, founding_epoch, .. } = logged.template;
+                    let template = Config { founded_at, founding_epoch, ..copied.template };
+                    return Ok(Replayed { template, options: copied.options, ..logged });
+                }
+            }
+        }
+        if !agreed {
+            do_without_witness(backup, plan.position)?;
+        }
+        Ok(copied)
+    }
+
+    /// Fails unless `backup` can stand in for all before it: it must restore `position`, and must not contradict them.
     ///
     /// The oldest witness decides, since a fault in one copy of a member's files can be in the later ones too. Only a trusted
     /// backup of another member overrules it.
-    pub async fn prove(&self, backup: &Backup, position: Position) -> Result<bool> {
+    pub async fn prove(&self, backup: &Backup, position: Position) -> Result<Proof> {
         let witnesses = self.witnesses(backup, self.inventory.reach_of(backup));
         let is_compared = !witnesses.is_empty() || self.can_ask_the_log(backup);
         let copied = self.try_out(backup, position, is_compared.then_some(Moment::Start).as_slice()).await?;
-        let mut objection = match self.ask_the_log(backup, &copied).await {
-            // The log knows only of tables, so the other backups still have a say.
-            Testimony::Agrees if witnesses.is_empty() => return Ok(true),
-            testimony => testimony,
-        };
-        let trial = copied.into_trial();
+        let (trial, mut objection) = self.ask_the_log(backup, copied).await?;
         let is_in_the_log =
             |error: &anyhow::Error| matches!(error.downcast_ref(), Some(synod_backup::Error::Damaged { .. }));
         let mut uncompared = None;
+        // The log knows nothing of accounts, so these have a say even if it agrees.
         for older in witnesses {
             let is_sure = older.is_trusted_at(backup.position);
             if matches!(objection, Testimony::Contradicts(_)) && (!is_sure || older.member == backup.member) {
@@ -122,11 +143,21 @@ impl Replayer<'_> {
             }
             match self.try_out(older, backup.position, &[Moment::End]).await {
                 Ok(replayed) => match replayed.trial.testify(older, backup, &trial) {
-                    Testimony::Agrees => return Ok(is_sure || matches!(objection, Testimony::Agrees)),
+                    Testimony::Agrees if is_sure => return Ok(Proof::BorneOut),
+                    Testimony::Agrees => {
+                        uncompared = None;
+                        break;
+                    }
                     Testimony::Silent => uncompared = Some(older),
                     contradiction => objection = contradiction,
                 },
-                Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}"),
+                Err(error) if error.is::<Unusable>() => {
+                    tracing::warn!("{error:#}");
+                    // If its own files are sound, the replay may have lacked only room or memory.
+                    if self.try_out(older, older.position, &[]).await.is_ok() {
+                        uncompared = Some(older);
+                    }
+                }
                 Err(error) if is_in_the_log(&error) => {
                     tracing::warn!("{error:#}");
                     uncompared = uncompared.or((older.standing > backup.standing).then_some(older));
@@ -135,7 +166,7 @@ impl Replayer<'_> {
             }
         }
         match objection {
-            Testimony::Agrees => return Ok(true),
+            Testimony::Agrees => return Ok(Proof::BorneOut),
             Testimony::Contradicts(how) => {
                 bail!("{how}. Two members' confirmed backups that agree would settle that")
             }
@@ -144,7 +175,11 @@ impl Replayer<'_> {
         ensure!(backup.is_borne_out || backup.standing != Standing::Suspect, "{}", Backup::SUSPECT);
         match uncompared {
             Some(older) => bail!("it could not be compared with backup {}", older.name()),
-            None => Ok(backup.is_borne_out),
+            None if self.can_ask_the_log(backup) && self.inventory.backups().last() == Some(&backup) => {
+                tracing::warn!("the log before backup {} stays, as its only witness", backup.name());
+                Ok(Proof::Postponed)
+            }
+            None => Ok(Proof::Unopposed),
         }
     }
 
@@ -165,9 +200,16 @@ impl Replayer<'_> {
             && self.inventory.plan_from_founding(backup, backup.position).is_some()
     }
 
-    /// What the whole log says of `backup`, of which `copied` was made and summed. It counts as a trusted backup does, but only
-    /// tables are compared, since the accounts at the founding are unknown.
-    pub async fn ask_the_log(&self, backup: &Backup, copied: &Replayed) -> Testimony {
+    /// What the whole log says of `backup`, of which `copied` was made and summed. Those rows go first, to make room.
+    pub async fn ask_the_log(&self, backup: &Backup, copied: Replayed) -> Result<(Trial, Testimony)> {
+        std::fs::remove_dir_all(&copied.rows.dir)?;
+        let testimony = self.compare_with_the_log(backup, &copied).await;
+        Ok((copied.into_trial(), testimony))
+    }
+
+    /// The log counts as a trusted backup does. But the accounts at the founding are unknown, and so are not compared. The members
+    /// may have found one of those wrong, so the log cannot speak for a suspect backup.
+    async fn compare_with_the_log(&self, backup: &Backup, copied: &Replayed) -> Testimony {
         let plan = self.inventory.plan_from_founding(backup, backup.position);
         let Some(plan) = plan.filter(|_| self.can_ask_the_log(backup)) else { return Testimony::Silent };
         let name = backup.name();
@@ -178,11 +220,11 @@ impl Replayer<'_> {
         let Some((by_log, by_copy)) = logged.ok().flatten().zip(copied.trial.start.as_ref()) else {
             return Testimony::Silent;
         };
-        by_log.first_difference(by_copy).map_or(Testimony::Agrees, |table| {
-            Testimony::Contradicts(anyhow!(
-                "backup {name} has other rows in {table}, or another definition of it, than the log leads to"
-            ))
-        })
+        match difference(&by_log, by_copy, by_log.first_wrong_program(by_copy)) {
+            Some(how) => Testimony::Contradicts(anyhow!("backup {name} {how} the log leads to")),
+            None if backup.standing == Standing::Suspect => Testimony::Silent,
+            None => Testimony::Agrees,
+        }
     }
 
     /// Replays from the founding. The server needs the options that have come with the backup.

@@ -113,6 +113,11 @@ pub trait Driver: Sync {
         batches: mpsc::Receiver<Batch>,
     ) -> Result<Tip>;
 
+    /// Fails if the replayed rows in `dir` show an effect of a statement that has yet to commit.
+    fn check_no_early_effect(&self, _dir: &Path, _config: &Config) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails if the rows in another cluster's `store_folder` cannot be trusted to be whole.
     fn check_origin(&self, _store_folder: &Path) -> Result<()> {
         Ok(())

@@ -90,6 +90,10 @@ impl Driver for PostgresDriver {
         Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
     }
 
+    fn check_no_early_effect(&self, dir: &Path, config: &Config) -> Result<()> {
+        Ok(synod_postgres::refuse_unfinished_drop(dir, config)?)
+    }
+
     fn check_origin(&self, store_folder: &Path) -> Result<()> {
         synod_postgres::refuse_copy(&store_folder.join("engine"))
             .with_context(|| format!("cannot adopt {}", store_folder.display()))

@@ -116,7 +116,14 @@ pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Resul
         );
         (Timelines::first(tip.id.epoch), programs.fingerprint()?)
     };
-    tools::run_alone_in(&programs, dir, is_restored.then_some(config), "template0", &sql)?;
+    tools::run_alone_in(&programs, dir, is_restored.then_some(config), "template0", &sql).map_err(
+        |error| match error {
+            Error::Refused(why) if why.contains("lock timeout") => Error::Refused(format!(
+                "a prepared transaction is in the way, so name another --user or restore another point: {why}"
+            )),
+            error => error,
+        },
+    )?;
 
     let data = OpenFolder::open(&dir.join(DATA))?;
     let ControlData { checkpoint, timeline, .. } = tools::control_data(&programs, &data)?;

@@ -72,6 +72,14 @@ pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
     Ok(saved.mark.tip)
 }
 
+/// Fails if the settled rows in `dir` have a database whose `DROP` has begun. The server gives it up before it commits. Blocks.
+pub fn refuse_unfinished_drop(dir: &Path, config: &Config) -> Result<(), Error> {
+    const CHECK: &str = "DO $$DECLARE gone name; BEGIN FOR gone IN SELECT datname FROM pg_database WHERE datconnlimit = -2 LOOP \
+        RAISE 'a DROP DATABASE % had begun by then', gone; END LOOP; END$$;\n";
+    let programs = Programs::find(config, Some(major_version(dir)?))?;
+    tools::run_alone_in(&programs, dir, Some(config), "template0", CHECK)
+}
+
 /// Only recovered rows can always be summed. Before that, an open transaction can hold a lock, or keep a standby from admitting sessions.
 fn sum(programs: &Programs, dir: &Path, config: &Config) -> Result<(), Error> {
     let standby = Standby::start(programs, dir, config, &|_| {})?;

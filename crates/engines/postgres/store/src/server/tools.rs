@@ -81,6 +81,9 @@ pub fn alone(programs: &Programs, data: &OpenFolder, run: &RunFolder) -> Command
         "--fsync=off",
         "--exit_on_error=on",
         "--log_min_error_statement=panic",
+        "--log_error_verbosity=terse",
+        "--log_statement=none",
+        "--log_min_duration_statement=-1",
         "--log_checkpoints=off",
     ]);
     run.point_at(&mut command, programs, data);
@@ -116,7 +119,9 @@ pub fn run_alone_in(
     server.arg(format!("--{}={}", LIMITS[0].0, control_data(programs, &data)?.limits[0]));
     // In this mode the server itself ignores event triggers, and the settings of databases and roles.
     server.args(["--search_path=pg_catalog", "--default_transaction_read_only=off"]);
-    // It waits for nobody, and runs no worker.
+    server.args(["--standard_conforming_strings=on", "--statement_timeout=0"]);
+    // It waits for nobody, and runs no worker. Only a prepared transaction can hold a lock here, and would hold it for ever.
+    server.arg("--lock_timeout=1s");
     server.args(["--synchronous_standby_names=", "--archive_mode=off", "--shared_preload_libraries="]);
     run_alone(server, database, sql)?;
     // Each start writes its own. Without these, nobody can start the server by hand and so write outside the log.

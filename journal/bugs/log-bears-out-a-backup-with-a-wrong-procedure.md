@@ -1,0 +1,13 @@
+# The log bore out a backup that the members had found wrong
+
+**Found by** an independent test of the fixes to backups. [One of those](prune-leaves-nothing-that-restore-accepts.md) brought it in, so no release had it.
+
+**Problem.** A first backup was suspect for a wrong stored procedure. `prune` marked it as borne out and deleted the log, and a restore served that procedure without a warning.
+
+**Cause.** Only tables were compared with the log from the founding, yet its consent overruled the members.
+
+**Fix.** Views, triggers and stored programs are compared too. Accounts cannot be, so the log alone speaks for no suspect backup.
+
+**Cost.** None: the sums were already there.
+
+**Test.** `tests/fixed-bugs/log-bears-out-a-backup-with-a-wrong-procedure.py`.
