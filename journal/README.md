@@ -65,6 +65,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [provider-structure](provider-structure.md): the provider's folders, who gets which state, and what the commit path asserts
 - [postgres-operations](postgres-operations.md): comparing members that cannot hold still, exact backups, adoption, and the clients that were tried
 - [postgres-speed](postgres-speed.md): turns for writers, a gate that knows which commit a row rests on, and one confirmation for a transaction
+- [postgres-page-notes](postgres-page-notes.md): how a member knows that a page is older than it wrote it
 - [bad-seconds](bad-seconds.md): what spoils single seconds of a long run, and the client's threads
 - [postgres-tail](postgres-tail.md): a payment among 1,000 sessions, huge pages, spinning for locks, and quicker confirmations
 - [postgres-wake-ups](postgres-wake-ups.md): waking fewer sessions, why sysbench stays slow, and two wrong guesses about autovacuum
@@ -167,6 +168,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [known-issues](known-issues.md): which open bugs CI plays, and what counts as a limit instead
 - [testing-97bbc832](testing-97bbc832.md): what independent tests found in that release, and what came of each lead
+- [testing-the-fixes](testing-the-fixes.md): the attempts to break each kind of fix since then
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs

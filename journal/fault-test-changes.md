@@ -2686,3 +2686,24 @@ These come from the commits since 10434c0e that take lines out of a test. Their 
 - **The fuzzer and the outside check take settings** (b2267081, 148a5153), and the doctor can spoil one more kind of look (4a22f557). *Check: as strict.* With no setting they run as before.
 - **Four scripts of known bugs went with their bugs,** and one plays what is left of its own (d131d86b, c3a43caf, d79acd58, 18c44e06, bc07e306). *Check:* each has an ordinary test in its place.
   *Narrower in one point:* those for a large `DROP` and for a cascade demand the refusal and the reading ahead, and time no failover. Only the control of `cold-cascade-delays-a-failover.py` still does.
+
+## The fixes of lost payments and wrong IDs, since 97bbc832
+
+Each check was made by somebody who had not written the change.
+
+- **`dropped_errors::a_do_hides_no_refusal_...`** demanded OK for `DO (SELECT id FROM t)`, and demands 1242. *Check: as strict.* The old answer was a stock server's, and no bug in itself.
+- **`id_owners`** demands `unclear` in three scripts that demanded `aborted`, and in five that demanded `committed`. *Check: as exact.* One of them records a cost of the fix, and no bug.
+- **`users::a_read_only_user_keeps_no_row_from_a_writer`** demanded OK for a `CHECKSUM TABLE` that had been refused, and demands 1142. *Check: pending.*
+- **`gate::a_row_that_is_read_by_its_key_...`** demanded the shortcut that was the bug. It is now `no_read_by_a_key_opens_the_gate`. *Check: stricter.*
+- **`functions::an_id_speaks_for_exactly_one_transaction`** demanded `aborted` in two cases that look like a driver's hidden retry. They demand `unclear`, and four new ones `aborted`. *Check: as strict.*
+- **The fault harness** checks the IDs of declined payments on PostgreSQL, and takes 08007 for an unknown outcome. *Check: stricter.*
+- **The outside check** demands `void` for a schema change that failed without effect, and `unclear` for a `DROP DATABASE` on PostgreSQL. It judges D21 there too. *Check: as strict or stricter.* Its doctor has no case for that `void`.
+- **`a_comparison_under_payments_logs_in_once_...`** counts `template0` too, and **the two `the_scrub_finds_` tests** turn the comparison off, which now reads that database. *Check: as strict.*
+- **Two tests of the census** demanded a reaction to syncs and opens that the store no longer makes. One test now demands that it makes none. The test of a lost write also removes that file's notes, so that the comparison must find it. *Check: pending.*
+- **`a_new_primary_makes_an_overdue_checkpoint_at_once`** and `verified-backup-cannot-be-restored.py` write `postgresql.auto.conf`, since `ALTER SYSTEM` is refused. *Check: as strict.*
+- **`large_records::a_primary_that_is_lost_with_segments_...`** [often failed to set its scene](bugs/a-test-sent-its-large-record-too-late.md). It has no comparison, and tries up to eight times to set it. *Check: as strict.* Only the scene is repeated, and the verdict is given once.
+- **`witnesses::damage_to_the_log_costs_...`** demanded a prune that left only a backup which `restore` refuses. *Check: stricter.*
+- **`confirming::a_backup_is_no_longer_confirmed_once_...`** adds `--with-dependents`, without which its void is now refused. *Check: as strict.*
+- **The rolling upgrade** starts from 97bbc832, and lost two checks of a change of level. *Check: nothing is lost,* since both builds have level 4, and the runbook's test has that refusal.
+- **The tests of adoption on PostgreSQL** run `synod cut-over`. They demanded that a restart alone hands over, which was the bug. *Check: as strict.* One script lets the operator promote and repeat, as the command advises.
+- **`force-trims-the-log-that-it-called-safe.py`** was cut from twelve clusters to two. *Check: weaker,* since it passed on 97bbc832 in 3 of 6 runs. It has twelve again, and its sibling its six.

@@ -43,7 +43,7 @@ async fn a_read_only_user_keeps_no_row_from_a_writer() {
         "PREPARE s FROM 'SET @v = (SELECT SUM(n) FROM t)' | EXECUTE s",
         "1142 SET @v = (SELECT SUM(n) FROM t FOR UPDATE)",
         "COMMIT | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN | 1142 DO (SELECT SUM(n) FROM t)",
-        "COMMIT | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN | CHECKSUM TABLE t",
+        "COMMIT | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN | 1142 CHECKSUM TABLE t",
     ] {
         play(&mut report, script).await;
         play(&mut app, "SET innodb_lock_wait_timeout = 0 | UPDATE t SET n = n + 1").await;

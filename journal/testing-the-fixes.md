@@ -1,0 +1,36 @@
+# Trying to break the fixes
+
+Each kind of fix since 97bbc832 went to somebody who had not written it. They read the change, and then had up to half an hour with real processes, beside the released build.
+The machine was heavily loaded, so no time here is a benchmark. Each bug that they found is in [bugs/](bugs), or among the [known issues](../README.md#known-issues).
+
+Every one of these tests found something, and most found harm that a fix had done. The usual cause was a new rule that took in more than its author had thought of.
+
+## OKs and IDs on MariaDB, and the recipes
+
+The test compared 1,066 cases of errors that a server rightly clears or handles with a stock server, and found no new difference. Another 34 failed through one lost SQLSTATE.
+Of 918 sessions with signals, timeouts, deadlocks, kills or schema changes, 84 were misled, all by another function's handler.
+The six recipes, in a pool that resets nothing and in HikariCP, made 44,734 payments on both engines through 34 rounds of faults. None was lost, doubled or halved, and all 27,463 returned IDs read `committed`.
+Another 56,309 requests by `DO`, `CALL`, `SET` and batches met 39 rounds of faults with no wrong `aborted`, but about 18,000 batches lacked a payment through a bug of the stock server.
+Of 4,356 sessions that were played on both builds, none became `aborted`, 453 stopped being so, and 552 went from `committed` to `unclear`.
+It found seven bugs, of which the fixes had caused four.
+
+## Answers, IDs and Synod's own sessions on PostgreSQL
+
+The test sent 7,242 payments in 12 shapes and both protocols through cancels, terminations, timeouts, 131 racing lookups, two cut-offs and two crashes of the primary.
+No acknowledged payment was missing, no error denied a commit (422 ended in 08007), and no ID contradicted the rows. None of 400 reads after `synod_wait` was stale, against 10 at 97bbc832.
+Seventeen comparisons beside rewrites, freezes, prepared transactions and odd encodings raised no alarm, but a loop of `ANALYZE` did.
+Functions that a database's owner had planted never ran in `up`, `verify`, `load`, a backup, a restore, a switchover or the adding of a member.
+Clients with `verify-full` logged in after a renewal, a revocation and a new authority. All this ran on PostgreSQL 15. It found five bugs, of which the fixes had caused one.
+
+## Last copies, backups and restores
+
+Three rounds of `create`, `verify` and `prune` ran beside schema changes and switchovers, on each engine, with and without an archiver. All 18 passed, as did six restores.
+Six replacements of a dead or live primary under load lost none of 1,816 acknowledged writes. Four ways out after the death of the last sound member all ended with the cluster serving.
+Places that 97bbc832 had written on MariaDB and PostgreSQL were verified, pruned and restored. Buckets were not tried. It found six bugs, of which the fixes had caused two.
+
+## Voids, adopting a store, and moving a PostgreSQL in
+
+The appliers' new check raised no false alarm in 95 shapes of MariaDB table and 482 statements, on three members and in a restore.
+Nor did it in two runs of about 42,000 writes and 652 schema changes through 24 faults, or on the row store, where 12,600 writes raced 2,875 schema changes through 12 faults.
+Fourteen adoptions of a store that was ahead of every log kept every acknowledged payment.
+Fourteen disturbed cut-overs, with crashes, promotions, mixed releases and five members, lost no commit and never had two writers. It found ten bugs, of which the fixes had caused three.
