@@ -2699,7 +2699,7 @@ Each check was made by somebody who had not written the change.
 - **The fault harness** checks the IDs of declined payments on PostgreSQL, and takes 08007 for an unknown outcome. *Check: stricter.*
 - **The outside check** demands `void` for a schema change that failed without effect, and `unclear` for a `DROP DATABASE` on PostgreSQL. It judges D21 there too. *Check: as strict or stricter.* Its doctor has no case for that `void`.
 - **`a_comparison_under_payments_logs_in_once_...`** counts `template0` too, and **the two `the_scrub_finds_` tests** turn the comparison off, which now reads that database. *Check: as strict.*
-- **Two tests of the census** demanded a reaction to syncs and opens that the store no longer makes. One test now demands that it makes none. The test of a lost write also removes that file's notes, so that the comparison must find it. *Check: pending.*
+- **Two tests of the census** demanded a reaction to syncs and opens that the store no longer makes. One test now demands that it makes none. The test of a lost write also removes that file's notes, so that the comparison must find it. *Check: as strict.*
 - **`a_new_primary_makes_an_overdue_checkpoint_at_once`** and `verified-backup-cannot-be-restored.py` write `postgresql.auto.conf`, since `ALTER SYSTEM` is refused. *Check: as strict.*
 - **`large_records::a_primary_that_is_lost_with_segments_...`** [often failed to set its scene](bugs/a-test-sent-its-large-record-too-late.md). It has no comparison, and tries up to eight times to set it. *Check: as strict.* Only the scene is repeated, and the verdict is given once.
 - **`witnesses::damage_to_the_log_costs_...`** demanded a prune that left only a backup which `restore` refuses. *Check: stricter.*

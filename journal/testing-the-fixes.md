@@ -34,3 +34,10 @@ The appliers' new check raised no false alarm in 95 shapes of MariaDB table and 
 Nor did it in two runs of about 42,000 writes and 652 schema changes through 24 faults, or on the row store, where 12,600 writes raced 2,875 schema changes through 12 faults.
 Fourteen adoptions of a store that was ahead of every log kept every acknowledged payment.
 Fourteen disturbed cut-overs, with crashes, promotions, mixed releases and five members, lost no commit and never had two writers. It found ten bugs, of which the fixes had caused three.
+
+## PostgreSQL's page notes and restarts
+
+Three runs with a cache of 1 MB took 52 faults beside 22,620 payments, with no false alarm, no wrong payment and a passing `verify`. Of those faults, 43 were power cuts on ext4 images, 6 were full disks, and 3 deposed the primary.
+The work had two-phase commits, multixacts, truncations, copied and dropped databases, and B-tree, hash, BRIN, GIN, GiST and bloom indexes. A fourth run ended early through a mistake in its checker.
+Four more cuts of all members, around truncations of `pg_xact` and `pg_multixact`, raised no alarm. PostgreSQL 16 to 18, files over 1 GB and replication slots were not tried.
+It found four bugs, all caused by the fixes. The worst needed no fault: [an SP-GiST index](bugs/postgres-spgist-index-costs-the-rows.md) made sound members give up their rows.
