@@ -53,5 +53,7 @@ The notes take a thousandth of the rows' size, and a block for each file. Each s
 - A page that was already old when its notes were first made is taken as it is.
 - A disk that loses a page's write and that of its note, and nothing else, is left to the comparison. So is one file that is put back with its notes after a crash.
 - Maps of free space and `pg_commit_ts` have no notes. The first are hints. An old page of the second gives no time for a commit.
+- A kill while a `DROP DATABASE` waits to be refused voids that database's notes, so its pages are taken as they are. An independent test of the fix found that.
+- By reasoning: a kill between the clearing of a note and its sync, then a write of that page, and then a power cut could bring the old note back, and cost that member a rebuild.
 
 **Tests.** In `tests/fixed-bugs`: `postgres-old-or-short-files-of-each-kind`, `postgres-power-cuts-raise-no-alarm` and `postgres-copied-files-in-any-order`. Also `postgres::damage`.
