@@ -41,3 +41,11 @@ Three runs with a cache of 1 MB took 52 faults beside 22,620 payments, with no f
 The work had two-phase commits, multixacts, truncations, copied and dropped databases, and B-tree, hash, BRIN, GIN, GiST and bloom indexes. A fourth run ended early through a mistake in its checker.
 Four more cuts of all members, around truncations of `pg_xact` and `pg_multixact`, raised no alarm. PostgreSQL 16 to 18, files over 1 GB and replication slots were not tried.
 It found four bugs, all caused by the fixes. The worst needed no fault: [an SP-GiST index](bugs/postgres-spgist-index-costs-the-rows.md) made sound members give up their rows.
+
+## Moving a MariaDB in
+
+A cut-over of three members under three writers was killed at 34 successive requests, with 9 crashes of the old server. None of 3,104 acknowledged writes was lost, the sides never overlapped, and a return and a second move worked.
+Two moves that began under 97bbc832 lost none of 1,043 writes. The closed server applied all 53 sequences of statements about accounts that the cluster took.
+400 random transactions with savepoints were followed exactly, but 400 more with savepoints in a trigger left 12 wrong rows. Transactions of up to 180 MB arrived complete.
+Beside about 400 statements about accounts, 6 restarts and 6 crashes, the closed server took 213 of 35,700 attempted writes, all but one from the cut-over's own account.
+It found six bugs, of which the fixes had caused two.
