@@ -14,6 +14,10 @@ Another 56,309 requests by `DO`, `CALL`, `SET` and batches met 39 rounds of faul
 Of 4,356 sessions that were played on both builds, none became `aborted`, 453 stopped being so, and 552 went from `committed` to `unclear`.
 It found seven bugs, of which the fixes had caused four.
 
+A second test took the fixes of those. Of 6,000 random sessions each on MariaDB and the row store, all 5,912 payments that followed a recipe read `committed`. Of the others, 22 read `aborted` on MariaDB, as at 97bbc832.
+In 28,285 races between a lookup and a payment, through four switchovers and four crashes, no OK lacked its row, no `aborted` had one, and no final answer changed.
+None of 1,092 statements with failing functions and others' handlers left half a payment. It found seven more bugs, of which the fixes had caused four.
+
 ## Answers, IDs and Synod's own sessions on PostgreSQL
 
 The test sent 7,242 payments in 12 shapes and both protocols through cancels, terminations, timeouts, 131 racing lookups, two cut-offs and two crashes of the primary.
