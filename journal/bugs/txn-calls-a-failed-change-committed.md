@@ -10,5 +10,6 @@
 While none is, it widens the search, and ends with `pending`.
 
 **Cost.** On MariaDB each lookup reads up to that many records. An ID whose record is trimmed reads `pending` while no store answers.
+That search [failed after a load](txn-fails-after-a-load.md), and now goes backwards.
 
 **Test.** That script in `tests/fixed-bugs`.

@@ -9,8 +9,9 @@ cluster = Cluster().create("--lease", "3s")
 with cluster.connect() as client:
     [(txn,)] = must(client, ACCOUNTS, "SELECT synod_txn_id()")
     need(run(client, "ALTER TABLE account ADD UNIQUE (balance)") == 1062, "the change has not failed")
+    must(client, "INSERT account VALUES (4, 0)")
 before = cluster.synod("txn", txn)
 for member in () if CONTROL else cluster.members:
     cluster.kill(f"m{member}/store")
 after = cluster.synod("txn", txn)
-verdict("committed" in (before, after), f"the command says {before}, and then {after}")
+verdict((before, after) != ("void", "void"), f"the command says {before}, and then {after}")

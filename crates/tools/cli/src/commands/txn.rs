@@ -1,19 +1,23 @@
 //! `synod txn`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use synod_client::{Client, Error};
 use synod_config::units;
 use synod_types::{Outcome, Position, TxnId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Target;
 use crate::engines::{self, RecordKind, driver};
 use crate::remote::{ANSWER_WITHIN, Remote};
 
-/// How many records are searched for a transaction at first. The search widens while no store can tell whether it is void.
+/// About how many records are searched for a transaction at first. The search widens while no store can tell whether it is void.
 const FIRST_REACH: u64 = 10_000;
+
+/// Records may be large, or lie only on a silent member. After this long the stores are asked, and then the search goes on.
+const SEARCH_TURN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,13 +37,16 @@ pub async fn run(args: Args) -> Result<()> {
     // wait.
     let turn = args.wait.min(Duration::from_secs(1));
     let mut reach = FIRST_REACH;
+    // The last position at which the transaction may lie.
+    let latest = Cell::new(Position(u64::MAX));
     let outcome = loop {
-        let answer = remote.insist(args.wait, async |log| ask_log(log, args.id, turn, reach).await).await?;
+        let answer =
+            remote.insist(args.wait, async |log| ask_log(log, args.id, turn, reach, &latest).await).await?;
         let outcome = match answer {
             Answer::Known(outcome) => outcome,
-            Answer::MayBeVoid { chosen } => {
+            Answer::MayBeVoid => {
                 reach = reach.saturating_mul(4);
-                ask_stores(&remote, args.id, chosen).await
+                ask_stores(&remote, args.id, latest.get()).await
             }
         };
         if outcome != Outcome::Pending || began.elapsed() >= args.wait {
@@ -58,13 +65,17 @@ pub async fn run(args: Args) -> Result<()> {
 
 enum Answer {
     Known(Outcome),
-    /// It was chosen, and the log, which ends at `chosen`, has not shown whether it is a void schema change.
-    MayBeVoid {
-        chosen: Position,
-    },
+    /// It was chosen, and the log has not shown whether it is a void schema change.
+    MayBeVoid,
 }
 
-async fn ask_log(log: &Client, id: TxnId, wait: Duration, reach: u64) -> Result<Answer, Error> {
+async fn ask_log(
+    log: &Client,
+    id: TxnId,
+    wait: Duration,
+    reach: u64,
+    latest: &Cell<Position>,
+) -> Result<Answer, Error> {
     let outcome = log.outcome(id, wait).await?;
     if outcome != Outcome::Committed {
         return Ok(Answer::Known(outcome));
@@ -73,9 +84,10 @@ async fn ask_log(log: &Client, id: TxnId, wait: Duration, reach: u64) -> Result<
     if has_no_void_changes(log, chosen).await {
         return Ok(Answer::Known(outcome));
     }
-    match outcome_of_chosen(log, id, reach).await {
+    latest.set(latest.get().min(chosen));
+    match timeout(SEARCH_TURN, outcome_of_chosen(log, id, reach, latest)).await.unwrap_or(Ok(None)) {
         Ok(Some(outcome)) => Ok(Answer::Known(outcome)),
-        Ok(None) | Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => Ok(Answer::MayBeVoid { chosen }),
+        Ok(None) | Err(Error::Trimmed { .. } | Error::Forgotten { .. }) => Ok(Answer::MayBeVoid),
         Err(error) => Err(error),
     }
 }
@@ -88,15 +100,28 @@ async fn has_no_void_changes(log: &Client, position: Position) -> bool {
     })
 }
 
-/// Looks for the transaction among the last `reach` records of its epoch.
-async fn outcome_of_chosen(log: &Client, id: TxnId, reach: u64) -> Result<Option<Outcome>, Error> {
+/// Looks for the transaction backwards from `latest`, in steps that grow to `reach` records. Each miss lowers `latest`.
+async fn outcome_of_chosen(
+    log: &Client,
+    id: TxnId,
+    reach: u64,
+    latest: &Cell<Position>,
+) -> Result<Option<Outcome>, Error> {
     let status = log.status().await?;
-    let end = if status.view.epoch > id.epoch { log.closed_at(id.epoch).await? } else { status.chosen };
-    let found = match find(log, id, Position(end.0.saturating_sub(reach)), end).await {
-        Err(Error::Trimmed { oldest }) => find(log, id, oldest, end).await,
-        found => found,
-    };
-    Ok(match found? {
+    if status.view.epoch > id.epoch {
+        latest.set(latest.get().min(log.closed_at(id.epoch).await?));
+    }
+    let (mut found, mut step) = (None, 1);
+    while found.is_none() && step <= reach && latest.get() > Position(0) {
+        let end = latest.get();
+        // The node's own records come first, since it must ask its peers for older ones.
+        let floor = if end > status.history.whole_after { status.history.whole_after } else { Position(0) };
+        let after = Position(end.0.saturating_sub(step)).max(floor);
+        found = find(log, id, after, end).await?;
+        latest.set(found.as_ref().map_or(after, |(position, _)| *position));
+        step = step.saturating_mul(10);
+    }
+    Ok(match found {
         Some((change, RecordKind::Announcement)) if status.chosen <= change => Some(Outcome::Pending),
         Some((change, RecordKind::Announcement)) => Some(result_of(log, change).await?),
         found => found.map(|_| Outcome::Committed),
@@ -134,13 +159,19 @@ async fn result_of(log: &Client, change: Position) -> Result<Outcome, Error> {
     })
 }
 
-/// Stores remember the void changes that they have passed. So only one that is past the ID's epoch can tell.
-async fn ask_stores(remote: &Remote, id: TxnId, chosen: Position) -> Outcome {
+/// Stores remember the void changes that they have passed. So only one that is past the transaction can tell.
+async fn ask_stores(remote: &Remote, id: TxnId, latest: Position) -> Outcome {
     let poll = remote.poll(ANSWER_WITHIN).await;
     let stores = Vec::from_iter(poll.0.values().filter_map(|member| member.store.as_ref().ok()));
+    // After a restart, a store's tip lacks its ID's number.
+    let is_other = |tip: TxnId| tip != id && tip.number != 0;
     if stores.iter().any(|store| store.void_changes.contains(&id)) {
         Outcome::Void
-    } else if stores.iter().any(|store| store.tip.id.epoch > id.epoch || store.applied >= chosen) {
+    } else if stores.iter().any(|store| {
+        store.tip.id.epoch > id.epoch
+            || store.applied > latest
+            || (store.applied == latest && is_other(store.tip.id))
+    }) {
         Outcome::Committed
     } else {
         Outcome::Pending
