@@ -10,6 +10,6 @@
 
 **An option that lost,** without a trial: release the ID and say `aborted`. The call may have been a check, with the payment still on its way.
 
-**What is left.** For that reason a lookup still closes such a connection while it is idle.
+**What is left.** For that reason a lookup still closes such a connection while it is idle, and [waits for only ten seconds](lookup-leaves-a-lost-payment-open.md).
 
 **Test.** That script in `tests/fixed-bugs`.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crate::session::shared::Session;
 
@@ -10,12 +11,21 @@ use crate::session::shared::Session;
 /// this many, those who ask about them get no promise.
 const MAX_BARRED: usize = 1 << 16;
 
+/// How long a transaction is spared after the first lookup of its doubtful ID. It may be the lost payment itself, whose locks keep the retry out.
+const SPARED_FOR: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct Ids {
     last: u64,
-    /// Each with the user who asked for it, since a session can change its user.
-    reserved: HashMap<u64, (Arc<Session>, Arc<str>)>,
+    reserved: HashMap<u64, Reserved>,
     barred: BTreeSet<u64>,
+}
+
+struct Reserved {
+    session: Arc<Session>,
+    /// The user who asked for it, since a session can change its user.
+    owner: Arc<str>,
+    spared_since: Option<Instant>,
 }
 
 impl Ids {
@@ -29,7 +39,7 @@ impl Ids {
 
     pub fn reserve(&mut self, session: Arc<Session>, owner: Arc<str>) -> u64 {
         let number = self.fresh();
-        self.reserved.insert(number, (session, owner));
+        self.reserved.insert(number, Reserved { session, owner, spared_since: None });
         number
     }
 
@@ -41,8 +51,11 @@ impl Ids {
     /// Returns whether `number` is now sure not to be sequenced in future. A session whose number is fenced commits
     /// nothing more: its delayed statements could otherwise get in under another ID.
     pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
-        if let Some((session, owner)) = self.reserved.get(&number) {
-            if user.is_some_and(|user| user != &**owner) || session.is_spared(number) {
+        if let Some(Reserved { session, owner, spared_since }) = self.reserved.get_mut(&number) {
+            if user.is_some_and(|user| user != &**owner)
+                || (session.is_spared(number)
+                    && spared_since.get_or_insert_with(Instant::now).elapsed() < SPARED_FOR)
+            {
                 return false;
             }
             session.fence();

@@ -7,6 +7,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use synod_types::TxnId;
 use tokio::sync::watch;
@@ -17,6 +18,9 @@ use crate::{Error, Result};
 /// The most numbers that are remembered as fenced before they were handed out. Only made-up IDs get here.
 /// Beyond this many, those who ask about them get no promise.
 const MAX_BARRED: usize = 1 << 16;
+
+/// How long a transaction is spared after the first lookup of its doubtful ID. It may be the lost payment itself, whose locks keep the retry out.
+const SPARED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct IdAllocator {
@@ -31,6 +35,7 @@ struct Reserved {
     fenced: watch::Sender<bool>,
     /// See [`Reservation::spare`].
     spared: Weak<()>,
+    spared_since: Option<Instant>,
 }
 
 impl IdAllocator {
@@ -44,7 +49,8 @@ impl IdAllocator {
 
     pub fn reserve(&mut self, primary: &Primary, user: Arc<str>) -> Reservation {
         let (number, (sender, fenced)) = (self.fresh(), watch::channel(false));
-        self.reserved.insert(number, Reserved { user, fenced: sender, spared: Weak::new() });
+        self.reserved
+            .insert(number, Reserved { user, fenced: sender, spared: Weak::new(), spared_since: None });
         Reservation {
             id: TxnId { epoch: primary.epoch(), number },
             is_doubtful: false,
@@ -63,9 +69,11 @@ impl IdAllocator {
 
     /// Returns whether `number` is now sure not to be sequenced in future.
     pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
-        if let Entry::Occupied(reserved) = self.reserved.entry(number) {
+        if let Entry::Occupied(mut reserved) = self.reserved.entry(number) {
             if user.is_some_and(|user| user != &*reserved.get().user)
-                || reserved.get().spared.strong_count() > 0
+                || (reserved.get().spared.strong_count() > 0
+                    && reserved.get_mut().spared_since.get_or_insert_with(Instant::now).elapsed()
+                        < SPARED_FOR)
             {
                 return false;
             }
@@ -105,7 +113,7 @@ impl Reservation {
         self.is_doubtful
     }
 
-    /// Nobody can fence it while the result lives.
+    /// While the result lives, it is fenced only once lookups have waited for `SPARED_FOR`.
     pub fn spare(&self) -> Arc<()> {
         let token = Arc::new(());
         if let Some(reserved) = self.primary.0.sequencer.lock().ids.reserved.get_mut(&self.id.number) {
