@@ -330,9 +330,11 @@ impl HeldId {
         let is_explicit_end = ending.ends_transaction && (was_open || !ending.is_autocommitting);
         let is_implicit_end =
             self.was_left_open && (ending.commits_first || has_unlocked || ending.is_autocommitting);
-        if has_left_begin || (is_explicit_end && !ending.has_failed) {
+        let is_by_setting =
+            !(ending.ends_transaction || ending.has_failed || ending.is_nested || ending.is_call);
+        if (has_left_begin && !is_by_setting) || (is_explicit_end && !ending.has_failed) {
             self.abandon();
-        } else if is_implicit_end && !ending.has_failed {
+        } else if has_left_begin || (is_implicit_end && !ending.has_failed) {
             self.end_implicitly();
         }
         self.had_begun = ending.has_begun;
@@ -405,7 +407,11 @@ impl HeldId {
         self.has_failed |= is_over_unseen;
         self.is_outlived = self.has_tried || is_over_unseen;
         if self.has_failed && !self.is_outlived {
-            if may_be_step {
+            let begins_after_check = may_go_on
+                && ending.commits_first
+                && ending.has_begun
+                && !(ending.has_failed || self.has_client_tried);
+            if may_be_step || begins_after_check {
                 (self.has_failed, self.has_client_tried) = (false, false);
                 self.cast_doubt();
             } else {
