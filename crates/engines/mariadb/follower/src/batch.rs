@@ -6,7 +6,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
-use crate::mark::{Mark, note_bulk_load};
+use crate::mark::{Mark, note_doubtful_batch};
 use crate::runs::{ENDS_STATEMENT, Runs, TABLE_ID_BYTES};
 use crate::sequences::{Sequences, Steps};
 use crate::statement::Statement;
@@ -76,7 +76,7 @@ pub struct Batch<'a> {
     /// The events of each request that is full, and those of the last.
     parts: Vec<Vec<u8>>,
     runs: Runs,
-    has_bulk_load: bool,
+    is_doubtful: bool,
     /// The table maps of the current statement.
     maps: Vec<Event>,
     /// The ID and the name of each sequence that it maps.
@@ -97,7 +97,7 @@ impl<'a> Batch<'a> {
             oversized: None,
             parts: Vec::new(),
             runs: Runs::default(),
-            has_bulk_load: false,
+            is_doubtful: false,
             maps: Vec::new(),
             sequences,
             mapped_sequences: Vec::new(),
@@ -136,6 +136,7 @@ impl<'a> Batch<'a> {
         }
         self.read.offset = self.read.offset.max(event.end());
         let is_wanted = event.end() > self.mark.applied && self.open.as_ref().is_none_or(|it| !it.is_skipped);
+        self.is_doubtful |= is_wanted && event.is_after_rollback;
         match event.kind() {
             kind if kind == FORMAT_DESCRIPTION || REMARKS.contains(&kind) => {}
             GTID => self.begin(event)?,
@@ -177,7 +178,7 @@ impl<'a> Batch<'a> {
             |bytes: Vec<u8>| (!bytes.is_empty()).then(|| format!("BINLOG '{}'", STANDARD.encode(bytes)));
         let mut parts = self.parts.drain(..).chain([self.runs.take()]).filter_map(binlog);
         let mut first = vec!["BEGIN".into(), stored.move_to(&self.mark)];
-        first.extend(std::mem::take(&mut self.has_bulk_load).then(note_bulk_load));
+        first.extend(std::mem::take(&mut self.is_doubtful).then(note_doubtful_batch));
         first.extend(self.steps.take().chain(parts.next()));
         let format = binlog(std::mem::take(&mut self.format));
         format.into_iter().chain([first.join("; ")]).chain(parts).chain(["COMMIT".into()]).collect()
@@ -237,7 +238,7 @@ impl<'a> Batch<'a> {
             _ if !is_wanted => self.pass(),
             text if text.starts_with(b"ROLLBACK") => {
                 return Err(
-                    self.stuck("it has rolled back too many rows, or to a savepoint with an unusual name")
+                    self.stuck("it has rolled back too many rows, or to a savepoint that has an unusual name or may be a trigger's")
                 );
             }
             _ if flags & (HAS_NO_COMMIT | IS_SCHEMA_CHANGE) == 0 => return Err(self.stuck(AS_TEXT)),
@@ -269,7 +270,7 @@ impl<'a> Batch<'a> {
             if let Some((_, name)) = self.mapped_sequences.iter().find(|(id, _)| body.starts_with(id)) {
                 self.steps.add(name, body).ok_or_else(|| self.stuck(MALFORMED))?;
             } else {
-                self.has_bulk_load |= event.kind() == INSERTED_ROWS && flags & UNCHECKED == UNCHECKED;
+                self.is_doubtful |= event.kind() == INSERTED_ROWS && flags & UNCHECKED == UNCHECKED;
                 self.runs.add(&self.maps, event);
                 if self.runs.bytes() >= PART_BYTES {
                     self.parts.push(self.runs.take());

@@ -56,13 +56,13 @@ pub fn count_changes(sql: &mut dyn Session) -> Result<String, Error> {
     Ok(one_row::<1>(sql, &format!("SELECT changes FROM {TABLE}"))?.concat())
 }
 
-/// A number that rises with each batch that inserts rows with both checks off. It is kept in the row's key, which nothing else needs.
-pub fn count_bulk_loads(sql: &mut dyn Session) -> Result<String, Error> {
+/// A number that rises with each batch that the server may have logged wrongly. It is kept in the row's key, which nothing else needs.
+pub fn count_doubtful_batches(sql: &mut dyn Session) -> Result<String, Error> {
     Ok(one_row::<1>(sql, &format!("SELECT id FROM {TABLE}"))?.concat())
 }
 
 /// The statement that raises it.
-pub fn note_bulk_load() -> String {
+pub fn note_doubtful_batch() -> String {
     format!("UPDATE {TABLE} SET id = id + 1")
 }
 

@@ -27,7 +27,11 @@ const REPLICA_SETTINGS: &str = "SET @master_heartbeat_period = 1000000000, @mari
 
 /// One event, whose checksum was right and has been taken off.
 #[derive(Clone)]
-pub struct Event(Bytes);
+pub struct Event {
+    bytes: Bytes,
+    /// Whether its transaction has logged a `ROLLBACK TO` before it.
+    pub is_after_rollback: bool,
+}
 
 impl Event {
     /// When it was logged, in seconds since 1970.
@@ -36,7 +40,7 @@ impl Event {
     }
 
     pub fn kind(&self) -> u8 {
-        self.0[4]
+        self.bytes[4]
     }
 
     pub fn server(&self) -> u32 {
@@ -50,17 +54,17 @@ impl Event {
 
     /// The low byte of its flags.
     pub fn flags(&self) -> u8 {
-        self.0[17]
+        self.bytes[17]
     }
 
     pub fn body(&self) -> &[u8] {
-        &self.0[HEADER_BYTES..]
+        &self.bytes[HEADER_BYTES..]
     }
 
     /// Appends it to events that have no checksums.
     pub fn append_to(&self, events: &mut Vec<u8>) {
         let start = events.len();
-        events.extend_from_slice(&self.0);
+        events.extend_from_slice(&self.bytes);
         if self.kind() == FORMAT_DESCRIPTION {
             // It ends in the kind of checksum, which is now none, and always has room for one.
             events.pop();
@@ -71,7 +75,7 @@ impl Event {
     }
 
     fn number_at(&self, index: usize) -> u32 {
-        u32::from_le_bytes(*self.0[index..].first_chunk().expect("an event has a whole header"))
+        u32::from_le_bytes(*self.bytes[index..].first_chunk().expect("an event has a whole header"))
     }
 }
 
@@ -133,15 +137,15 @@ fn read_event(client: &mut Client, has_checksums: &mut bool) -> Result<Event, Er
     if packet.first() != Some(&0) || packet.len() <= HEADER_BYTES {
         return Err(Error::Interrupted("the old server has ended the stream".into()));
     }
-    let mut event = Event(packet.slice(1..));
+    let mut event = Event { bytes: packet.slice(1..), is_after_rollback: false };
     let is_format = event.kind() == FORMAT_DESCRIPTION;
     if !is_format && !*has_checksums {
         return Ok(event);
     }
-    let checksum = event.0.split_off((event.0.len() - CHECKSUM_BYTES).max(HEADER_BYTES));
+    let checksum = event.bytes.split_off((event.bytes.len() - CHECKSUM_BYTES).max(HEADER_BYTES));
     if is_format {
-        *has_checksums = event.0.last() != Some(&0);
-    } else if checksum[..] != crc32fast::hash(&event.0).to_le_bytes() {
+        *has_checksums = event.bytes.last() != Some(&0);
+    } else if checksum[..] != crc32fast::hash(&event.bytes).to_le_bytes() {
         return Err(Error::Refused(format!(
             "the old server's binlog has a wrong checksum before offset {}",
             event.end()

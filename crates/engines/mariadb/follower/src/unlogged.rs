@@ -7,7 +7,8 @@
 //! write that it has yet to commit. The server shows neither, so the watch begins by ending them all.
 //!
 //! Two more things can set the binlog and the rows apart. A replica's writes are neither counted nor logged. And if a statement
-//! fails in a bulk load without checks, InnoDB undoes the earlier ones too, but the binlog keeps them.
+//! fails in a bulk load without checks, InnoDB undoes the earlier ones too, but the binlog keeps them. It may also keep
+//! rows that have been [rolled back to a savepoint](crate::whole).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -19,7 +20,7 @@ use synod_mariadb_server::replace_file;
 
 use crate::accounts::FLUSH;
 use crate::closing::{check_no_source, end_sessions};
-use crate::mark::count_bulk_loads;
+use crate::mark::count_doubtful_batches;
 use crate::{Ends, Error, connect};
 
 /// The names whose accounts all lack both privileges, also through their roles, as proxies, and through `PUBLIC` or an anonymous
@@ -90,7 +91,7 @@ impl Drop for Counting<'_> {
 pub struct Watch {
     counting: [String; 2],
     replica_starts: [String; 1],
-    bulk_loads: String,
+    doubtful_batches: String,
     writes: BTreeMap<String, String>,
     /// The names that have been unprivileged at every look.
     trusted: BTreeSet<String>,
@@ -109,7 +110,8 @@ impl Watch {
         for request in TRACE {
             old.query(request)?;
         }
-        let (replica_starts, bulk_loads) = (one_row(old, REPLICA_STARTS)?, count_bulk_loads(primary)?);
+        let (replica_starts, doubtful_batches) =
+            (one_row(old, REPLICA_STARTS)?, count_doubtful_batches(primary)?);
         check_no_source(old)?;
         let (counting, writes, trusted) = (one_row(old, COUNTING)?, count_writes(old)?, unprivileged(old)?);
         if writes.is_empty() {
@@ -121,7 +123,7 @@ impl Watch {
             .query("XA RECOVER")?
             .pop()
             .map(|_| "an XA transaction was prepared before the comparison".into());
-        Ok(Self { counting, replica_starts, bulk_loads, writes, trusted, doubt })
+        Ok(Self { counting, replica_starts, doubtful_batches, writes, trusted, doubt })
     }
 
     /// Why the binlog may lack a write that has ended since the watch began, if it may.
@@ -139,8 +141,8 @@ impl Watch {
         let flush = self.writes.keys().any(|it| !writes.contains_key(it)).then(|| FLUSHED.into());
         let replica = (one_row(old, REPLICA_STARTS)? != self.replica_starts)
             .then(|| "the old server has been a replica for a while".into());
-        let load = (count_bulk_loads(primary)? != self.bulk_loads)
-            .then(|| "rows have been inserted with both unique_checks and foreign_key_checks off".into());
+        let load = (count_doubtful_batches(primary)? != self.doubtful_batches)
+            .then(|| "rows have been inserted with both unique_checks and foreign_key_checks off, or a ROLLBACK TO has been logged".into());
         let mut programs = texts::<3>(old, PROGRAMS)?.into_iter();
         let program = programs.find(|[.., definer]| !self.trusted.contains(definer)).map(|[database, name, definer]| {
             format!(
