@@ -14,6 +14,7 @@ pub(crate) const NO_SUCH_SESSION: u32 = 1094;
 pub(crate) const NO_SUCH_TABLE: u32 = 1146;
 pub(crate) const UNKNOWN_OUTCOME: u32 = 1180;
 pub(crate) const ROLLED_BACK: u32 = 1213;
+pub(crate) const NO_SUCH_ROUTINE_GRANT: u32 = 1403;
 
 /// The errors of a failover, a restart, a lock that somebody holds, or a snapshot that is older than its table.
 const PASSING: [u32; 11] =

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use synod_mariadb_audit::{Client, Session, one_row};
 
 use crate::batch::{Batch, HEARTBEAT};
-use crate::error::{ACCESS_DENIED, NO_ANSWER, NO_SUCH_TABLE, ROLLED_BACK, TOO_LARGE, UNKNOWN_OUTCOME};
+use crate::error::{
+    ACCESS_DENIED, NO_ANSWER, NO_SUCH_ROUTINE_GRANT, NO_SUCH_TABLE, ROLLED_BACK, TOO_LARGE, UNKNOWN_OUTCOME,
+};
 use crate::mark::{HAS_MOVED, LOCK, Mark};
 use crate::sequences::Sequences;
 use crate::statement::Statement;
@@ -243,6 +245,8 @@ impl<'a> Follower<'a> {
         session.is_patient = true;
         match session.query_bytes(&statement.text) {
             Err(error) if [NO_ANSWER, UNKNOWN_OUTCOME].contains(&error.code) => Err(error.into()),
+            // The server logs the `REVOKE` of what a routine's creator has got by itself, but not the grant.
+            Err(error) if error.code == NO_SUCH_ROUTINE_GRANT => Ok(()),
             Err(error) if error.code != statement.error => {
                 // The ID of a change that has failed halfway reads `committed`.
                 link.batch.mark.sent.clear();

@@ -1,6 +1,6 @@
 //! What the old server does to its events and routines without logging it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use synod_mariadb_audit::{Client, Session, texts};
@@ -90,17 +90,28 @@ fn end_runs(primary: &mut Client, deadline: Instant) -> Result<(), Error> {
 
 /// Gives the cluster the grants that the old server has made by itself to whoever has created a routine.
 pub fn copy_creators_grants(old: &mut Client, follower: &mut Follower) -> Result<(), Error> {
+    let routine = format!("CONCAT(type, ' ', {NAME})");
+    let account = "CONCAT(User, '@', Host) AS definer";
     let grants = format!(
-        "SELECT CONCAT('GRANT EXECUTE, ALTER ROUTINE ON ', type, ' ', {NAME}, ' TO ', {DEFINER}),
-            (SELECT Proc_priv FROM mysql.procs_priv AS it
-                WHERE (it.Db, Routine_name, Routine_type, CONCAT(User, '@', Host)) = (proc.db, name, type, definer))
-        FROM mysql.proc"
+        "SELECT Proc_priv, {routine}, {DEFINER} FROM (SELECT Proc_priv, proc.db, name, type, {account}
+            FROM mysql.proc JOIN mysql.procs_priv AS it ON (it.Db, Routine_name, Routine_type) = (proc.db, name, type)) AS held"
     );
+    let rights = |side: &mut Client| -> Result<BTreeSet<_>, Error> {
+        let each = texts(side, &grants)?.into_iter().flat_map(|[held, routine, account]| {
+            ["Execute", "Alter Routine"]
+                .map(|it| held.contains(it).then(|| (it, routine.clone(), account.clone())))
+        });
+        Ok(each.flatten().collect())
+    };
     let mut session = follower.connect_again()?;
-    let held = BTreeMap::from_iter(texts::<2>(&mut session, &grants)?.into_iter().map(<(_, _)>::from));
-    for [grant, rights] in texts(old, &grants)? {
-        if rights == "Execute,Alter Routine" && held.get(&grant).is_some_and(String::is_empty) {
-            session.query(&grant)?;
+    // The cluster is a little behind, and may still lack the routine or the account.
+    let names = format!(
+        "SELECT {routine} FROM mysql.proc UNION ALL SELECT {DEFINER} FROM (SELECT {account} FROM mysql.global_priv) AS accounts"
+    );
+    let known = BTreeSet::from_iter(texts::<1>(&mut session, &names)?.concat());
+    for (right, routine, account) in &rights(old)? - &rights(&mut session)? {
+        if known.contains(&routine) && known.contains(&account) {
+            session.query(&format!("GRANT {right} ON {routine} TO {account}"))?;
         }
     }
     Ok(())
