@@ -15,6 +15,9 @@ pub const BEFORE: &str = "mysql.synod_before_accounts";
 /// The one that closes the server again.
 pub const AFTER: &str = "mysql.synod_after_accounts";
 
+/// Whether the replica's filter lets statements about accounts through. It does not apply that inside a block.
+const TAKES_ACCOUNTS: &str = "IFNULL(@@replicate_wild_do_table RLIKE '^$|(^|,)(mysql%?|%)[.]', TRUE)";
+
 /// Whether a list of GTIDs has this one.
 pub fn has_gtid(list: &str, gtid: &str) -> bool {
     list.split(',').any(|it| it.trim() == gtid)
@@ -38,7 +41,38 @@ pub fn is_about_accounts(statement: &[u8]) -> bool {
 /// What a closed server is sent for a statement about accounts. One that fails may have done a part of its work.
 pub(crate) fn guarded(statement: &[u8]) -> Vec<u8> {
     let start = format!(
-        "BEGIN NOT ATOMIC DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN CALL {AFTER}(); RESIGNAL; END; BEGIN CALL {BEFORE}(); "
+        "BEGIN NOT ATOMIC DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN CALL {AFTER}(); RESIGNAL; END; \
+         BEGIN IF {TAKES_ACCOUNTS} THEN CALL {BEFORE}(); "
     );
-    [start.as_bytes(), statement, format!("\n; CALL {AFTER}(); END; END").as_bytes()].concat()
+    let end = format!("\n; CALL {AFTER}(); END IF; END; END");
+    [start.as_bytes(), &without_versions(statement), end.as_bytes()].concat()
+}
+
+/// Blanks the marks of executable comments. Of a statement in a block, a server would log the closing one alone.
+fn without_versions(statement: &[u8]) -> Vec<u8> {
+    if !statement.windows(4).any(|it| it.starts_with(b"/*!") || it == b"/*M!") {
+        return statement.into();
+    }
+    let mut plain = vec![b' '; statement.len()];
+    for token in tokens(statement) {
+        plain[token.as_ptr().addr() - statement.as_ptr().addr()..][..token.len()].copy_from_slice(token);
+    }
+    plain
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_not_sql_is_blanked() {
+        for (statement, plain) in [
+            ("/*!50000 DROP USER a@b */", "         DROP USER a@b   "),
+            ("DROP /*M!100100 USER */ a -- b", "DROP            USER    a     "),
+            ("SET PASSWORD = PASSWORD('/*! a */')", "SET PASSWORD = PASSWORD('/*! a */')"),
+            ("DROP USER /* why */ a", "DROP USER /* why */ a"),
+        ] {
+            assert_eq!(without_versions(statement.as_bytes()), plain.as_bytes(), "{statement}");
+        }
+    }
 }

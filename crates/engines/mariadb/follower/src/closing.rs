@@ -27,6 +27,10 @@ const OTHER_SESSIONS: &str = "FROM information_schema.processlist
 /// Whether one of them is a login or an event.
 const IS_SPARED: &str = "command = 'Connect' OR user = 'unauthenticated user'";
 
+/// Notes which sessions have begun by now, for [`end_noted_sessions`].
+const NOTE_NEWEST: &str = "SELECT variable_value + 0, 0 INTO @newest, @turns
+    FROM information_schema.global_status WHERE variable_name = 'CONNECTIONS'";
+
 /// The statements that close one server, and those that reopen it.
 pub struct Closing {
     pub account: Closer,
@@ -84,7 +88,11 @@ pub fn take_turn(old: &mut Client) -> Result<(), Error> {
 
 /// Whether some cut-over has got as far as to [`seal`](Closing::seal) it. None opens the cluster before that.
 pub fn is_sealed(old: &mut Client) -> Result<bool, Error> {
-    Ok(has_gtid(&one_row::<1>(old, "SELECT @@gtid_slave_pos")?[0], CLOSED))
+    Ok(has_gtid(&slave_position(old)?, CLOSED))
+}
+
+fn slave_position(old: &mut Client) -> Result<String, Error> {
+    Ok(one_row::<1>(old, "SELECT @@gtid_slave_pos")?.concat())
 }
 
 /// Ends the clients' sessions that have begun by now, and waits until they are gone.
@@ -106,6 +114,18 @@ pub fn end_sessions(old: &mut Client, deadline: Instant) -> Result<(), Error> {
         old.query(&format!("BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; {kills}END"))?;
         std::thread::sleep(POLL);
     }
+}
+
+/// A statement that ends those sessions of [`NOTE_NEWEST`] that meet the `condition`.
+fn end_noted_sessions(condition: &str) -> String {
+    let stale = format!("SELECT id {OTHER_SESSIONS} AND id <= @newest AND {condition}");
+    format!(
+        "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; WHILE EXISTS ({stale}) AND @turns <= {turns} DO
+    FOR it IN ({stale} AND (NOT ({IS_SPARED}) OR @turns = {turns})) DO KILL it.id; END FOR;
+    SET @turns = @turns + 1 + SLEEP({}); END WHILE; END",
+        POLL.as_secs_f64(),
+        turns = GRACE.as_millis() / POLL.as_millis()
+    )
 }
 
 /// The end of the server's binlog.
@@ -140,18 +160,8 @@ impl Closing {
     SET GLOBAL gtid_slave_pos = REPLACE(@@gtid_slave_pos, '{CLOSED}', '{REOPENED}'); END IF"
         );
         // A login that has begun under `tx_read_only` may end after its account is unlocked, and could then never write.
-        let settings = format!(
-            "SET @was_closed = @@GLOBAL.tx_read_only, @turns = 0;\n{settings};
-SELECT @was_closed * variable_value INTO @newest FROM information_schema.global_status WHERE variable_name = 'CONNECTIONS'"
-        );
-        let stale = format!("SELECT id {OTHER_SESSIONS} AND id <= @newest");
-        let end_stale = format!(
-            "BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1094 DO 0; WHILE EXISTS ({stale}) AND @turns <= {turns} DO
-    FOR it IN ({stale} AND (NOT ({IS_SPARED}) OR @turns = {turns})) DO KILL it.id; END FOR;
-    SET @turns = @turns + 1 + SLEEP({}); END WHILE; END",
-            POLL.as_secs_f64(),
-            turns = GRACE.as_millis() / POLL.as_millis()
-        );
+        let settings = format!("SET @was_closed = @@GLOBAL.tx_read_only;\n{settings};\n{NOTE_NEWEST}");
+        let end_stale = end_noted_sessions("@was_closed");
         // In quotes, a client does not split a compound statement.
         let [leave, end_stale, enable] =
             [leave, end_stale, enable_events()].map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
@@ -182,13 +192,19 @@ SELECT @was_closed * variable_value INTO @newest FROM information_schema.global_
     }
 
     /// Makes the closed server fit to be restarted, and to follow the cluster from `gtid`. The two can then no longer be compared.
-    pub fn seal(&self, old: &mut Client, gtid: &str) -> Result<(), Error> {
+    /// Returns its whole `gtid_slave_pos`.
+    pub fn seal(&self, old: &mut Client, gtid: &str) -> Result<String, Error> {
         // Whoever logs in before a new account is locked gets a session that cannot write, and loses that.
+        let is_other = format!("BINARY user <> {}", self.account.user);
         let kill = format!(
-            "FOR it IN (SELECT id {OTHER_SESSIONS} AND command <> 'Connect' AND BINARY user <> {}) DO KILL it.id; END FOR",
-            self.account.user
+            "FOR it IN (SELECT id {OTHER_SESSIONS} AND command <> 'Connect' AND {is_other}) DO KILL it.id; END FOR"
         );
-        let before = [vec!["SET GLOBAL tx_read_only = 1".into()], accounts::expose()].concat();
+        // A session copies that setting as it connects, so the logins that have begun without it must end first.
+        let before = [
+            vec!["SET GLOBAL tx_read_only = 1".into(), NOTE_NEWEST.into(), end_noted_sessions(&is_other)],
+            accounts::expose(),
+        ]
+        .concat();
         let after = [
             self.account.hide_further_grants(),
             self.account.lock(),
@@ -198,7 +214,7 @@ SELECT @was_closed * variable_value INTO @newest FROM information_schema.global_
         for (name, steps) in [(BEFORE, before), (AFTER, after)] {
             old.query(&format!(
                 "CREATE OR REPLACE PROCEDURE {name}() SQL SECURITY INVOKER BEGIN DECLARE CONTINUE HANDLER FOR 1094 DO 0;
-                    SET sql_log_bin = 0; {}; SET sql_log_bin = @@log_slave_updates; END",
+                    SET sql_log_bin = 0, sql_safe_updates = 0; {}; SET sql_log_bin = @@log_slave_updates; END",
                 steps.join(";\n")
             ))?;
         }
@@ -207,6 +223,6 @@ SELECT @was_closed * variable_value INTO @newest FROM information_schema.global_
         old.query(&format!(
             "SET GLOBAL gtid_slave_pos = CONCAT_WS(',', NULLIF(@@gtid_binlog_pos, ''), '{gtid}', '{CLOSED}')"
         ))?;
-        Ok(())
+        slave_position(old)
     }
 }

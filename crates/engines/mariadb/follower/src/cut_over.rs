@@ -95,8 +95,7 @@ pub fn cut_over(ends: &Ends, cluster: ClusterId, dir: &Path) -> Result<(), Error
         settle_events(&mut old, &mut follower, deadline)?;
         let events = texts::<1>(follower.primary()?, WAITING_EVENTS)?.concat();
         let start = latest_gtid(follower.primary()?, cluster)?;
-        closing.seal(&mut old, &start)?;
-        Ok((last, start, events))
+        Ok((last, closing.seal(&mut old, &start)?, events))
     });
     let (last, start, events) = prepared.map_err(|error| {
         Error::Refused(match reopen(ends, &mut follower, reopening, &session) {
