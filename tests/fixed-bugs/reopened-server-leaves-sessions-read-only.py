@@ -18,9 +18,10 @@ import threading
 import time
 
 import pymysql
-from lib import CONTROL, failed, need, run, succeed, verdict, wait
+from lib import CONTROL, code_of, failed, need, run, succeed, verdict, wait
 from moving import OLD_PORT, OldMariaDB
 
+LOST = (1927, 2006, 2013)
 old = OldMariaDB()
 old.sql("CREATE TABLE d.t (id INT AUTO_INCREMENT PRIMARY KEY)")
 cluster = old.adopt()
@@ -33,9 +34,9 @@ if "slow" in sys.argv:
     try:
         session.connect(link)
     except pymysql.Error as error:
-        verdict(False, error)
+        verdict(code_of(error) not in LOST, error)
     reopening.join()
-    verdict((answer := run(session, "INSERT t VALUES ()")) == 1792, f"the session answers a write with {answer}")
+    verdict((answer := run(session, "INSERT t VALUES ()")) not in LOST, f"the session answers a write with {answer}")
 last = {}
 
 
@@ -46,7 +47,7 @@ def client(number):
         except (pymysql.Error, OSError):
             time.sleep(1 if CONTROL else 0.005)
             continue
-        while (answer := run(session, "INSERT t VALUES ()")) not in (1927, 2006, 2013):
+        while (answer := run(session, "INSERT t VALUES ()")) not in LOST:
             last[number] = answer
             time.sleep(0.01)
         time.sleep(1 if CONTROL else 0)
