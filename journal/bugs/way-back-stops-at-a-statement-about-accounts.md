@@ -10,4 +10,4 @@
 
 **Cost.** A closed server with a filter gets no changes of accounts, like any replica with one.
 
-**Tests.** `tests/fixed-bugs/way-back-stops-at-a-statement-about-accounts.py`.
+**Tests.** `tests/fixed-bugs/way-back-stops-at-a-statement-about-accounts.py`. `way-back-takes-accounts-from-any-session.py` tries the block under several modes and character sets.
