@@ -14,7 +14,8 @@ import time
 from pathlib import Path
 
 from lib import need, verdict, wait_for
-from pgkit import Background, Pg
+from pgcommits import Background
+from pgkit import Pg
 
 MAY_CHANGE = {
     r"pg_wal/.*": "chosen records may still be on their way there, and each start cuts off the start of any other",

@@ -18,7 +18,8 @@ import os
 os.environ.setdefault("PG_MAJOR", "17")
 
 from lib import CONTROL, PORT, WORK, need, verdict, wait_for
-from pgkit import Background, Pg
+from pgcommits import Background
+from pgkit import Pg
 
 cluster = Pg().create(relays=True)
 cluster.roles()

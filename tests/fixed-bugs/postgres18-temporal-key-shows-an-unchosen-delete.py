@@ -16,7 +16,8 @@ With `control` the same rule is an `EXCLUDE` constraint, and the read gets no an
 import time
 
 from lib import CONTROL, need, verdict, wait_for
-from pgkit import Background, Pg
+from pgcommits import Background
+from pgkit import Pg
 
 RULE = "EXCLUDE USING gist (room WITH =, during WITH &&)" if CONTROL else "PRIMARY KEY (room, during WITHOUT OVERLAPS)"
 READ = "SELECT guest FROM booking WHERE room = 1 AND during && '[2027-01-01,2027-02-01)'"

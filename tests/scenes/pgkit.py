@@ -8,11 +8,10 @@ import contextlib
 import os
 import re
 import shutil
-import threading
 
 import psycopg
 from lib import WORK, SetupFailed, command, need, one_line, spawn, succeed, wait_for, write
-from postgres import Postgres
+from pgmember import Sessions
 
 MAJOR = os.environ.get("PG_MAJOR")
 GAVE_UP = r"the rows are damaged.*|the rows have diverged.*|this member is outvoted.*|members differ.*"
@@ -32,7 +31,7 @@ def as_options(settings):
     return [f"--set={key.replace('__', '.')}={value}" for key, value in settings.items()]
 
 
-class Pg(Postgres):
+class Pg(Sessions):
     def create(self, *options, conf="", major=MAJOR, lease="3s", **how):
         """`conf` has lines of postgresql.conf."""
         return super().create("--lease", lease, *options, **self.settings(conf, major), **how)
@@ -44,23 +43,6 @@ class Pg(Postgres):
 
     def restore(self, place, *options, conf="", members=1):
         return super().restore(place, *options, *as_options(self.settings(conf)), members=members)
-
-    def connect(self, member=0, user="u", password="p", dbname="d", connect_timeout=10, **options):
-        where = dict(host="127.0.0.1", port=self.port + member, dbname=dbname, connect_timeout=connect_timeout)
-        return psycopg.connect(user=user, password=password, autocommit=True, **where, **options)
-
-    def admin(self, *statements, **how):
-        return self.sql(*statements, **self.superuser(), **how)
-
-    def ask(self, *statements, **how):
-        """The rows, or the error as a text."""
-        try:
-            return self.sql(*statements, **how)
-        except SetupFailed as error:
-            return one_line(error, 250)
-
-    def strong(self, sql, member, **how):
-        return self.ask(sql, member=member, options="-c synod.strong_reads=on", **how)
 
     def role(self, member):
         with contextlib.suppress(SetupFailed):
@@ -130,23 +112,3 @@ class StockPg:
                 return last.fetchall() if last.description else []
         except psycopg.Error as error:
             raise SetupFailed(error) from error
-
-
-class Background(threading.Thread):
-    """Runs `work`. Then `answer` is "ok", an SQLSTATE, or "closed". It is None while there is none."""
-
-    def __init__(self, work):
-        super().__init__(daemon=True)
-        self.work, self.answer, self.result = work, None, None
-        self.start()
-
-    def run(self):
-        try:
-            self.result = self.work()
-            self.answer = "ok"
-        except psycopg.Error as error:
-            self.result, self.answer = error, error.sqlstate or "closed"
-
-    def within(self, seconds):
-        self.join(seconds)
-        return self.answer

@@ -1,42 +1,17 @@
 """What the scripts about accounts and rights share."""
 
-import contextlib
 import threading
 
 import psycopg
-from lib import WORK, SetupFailed, one_line, wait_for, write
-from postgres import Postgres
+from lib import WORK, wait_for, write
+from pgmember import Sessions
 
 
-class Pg(Postgres):
+class Pg(Sessions):
     def create(self, *options, conf="", **how):
         """`conf` has lines of postgresql.conf."""
         write(f"{WORK}/options.conf", conf + "\n")
         return super().create("--lease", "3s", *options, postgres__options_file=f"{WORK}/options.conf", **how)
-
-    def connect(self, member=0, user="u", password="p", dbname="d", connect_timeout=10, **options):
-        where = dict(host="127.0.0.1", port=self.port + member, dbname=dbname, connect_timeout=connect_timeout)
-        return psycopg.connect(user=user, password=password, autocommit=True, **where, **options)
-
-    def admin(self, *statements, **how):
-        return self.sql(*statements, **self.superuser(), **how)
-
-    def ask(self, *statements, **how):
-        """The rows, or the error as a text."""
-        try:
-            return self.sql(*statements, **how)
-        except SetupFailed as error:
-            return one_line(error, 250)
-
-    def strong(self, sql, member, **how):
-        return self.ask(sql, member=member, options="-c synod.strong_reads=on", **how)
-
-    def role(self, member):
-        with contextlib.suppress(SetupFailed):
-            return self.sql("SELECT synod_role()", member=member, connect_timeout=3)[0][0]
-
-    def catch_up(self, member):
-        wait_for("a strong read", lambda: self.strong("SELECT 1", member) == [(1,)])
 
     def cut_off(self, member, is_cut=True):
         for link in self.links_of(member):
