@@ -3,6 +3,7 @@ The member must be found damaged, and another must take over.
 
 The census knows only that file's length, and the scrub checks only pages. The primary keeps its lease, and status says healthy.
 The control spoils nothing.
+It is played on request.
 """
 
 import os

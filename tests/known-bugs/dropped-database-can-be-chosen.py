@@ -3,6 +3,7 @@
 On MariaDB, or with the case `rowstore` on that. The replicas' stores are paused during the `DROP`.
 
 Expected: 1049, or another error. Happens: OK. The control makes a read first.
+It is played on request.
 """
 
 from lib import *

@@ -3,6 +3,7 @@
 Twelve payments are scheduled one second apart, and the primary freezes among them.
 
 Expected: each is made once, if late. Seen: some never are. The control has no fault.
+It is played on request.
 """
 
 import signal

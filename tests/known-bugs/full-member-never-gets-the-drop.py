@@ -9,6 +9,7 @@ Give `rowstore` (the default), `mariadb` or `postgres` after the port.
 Expected: the third applies the DROP too, and all are well within 90 s.
 What happens: the leader sends it no entries while it has no room, and only those entries would give it any.
 With `control` that replica's disk has 30 MB left, and the others do not fill.
+It is played on request.
 
 More cases: mariadb, postgres
 """

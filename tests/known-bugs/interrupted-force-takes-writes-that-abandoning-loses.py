@@ -4,6 +4,7 @@ Steps: members 2 and 3 lose power. `synod member force` loses its terminal (SIGH
 A client pays. Members 2 and 3 come back after all, and the operator follows the last paragraph of force.md, "A lost majority".
 Expected: "the kept members take no writes until it has succeeded", so no payment is lost.
 With `control` the command ends before it has changed anything. The engine is a case: `rowstore`, `postgres`, or else MariaDB.
+It is played on request.
 """
 
 from toolskit import *

@@ -1,6 +1,7 @@
 """After members are stopped one at a time, a majority of them may wait for the rest, or for an operator.
 
 Members 1, 2 and 3 are stopped in turn, and 1 and 2 are started. Expected: they take writes. With `control` all stop at once.
+It is played on request.
 """
 
 from logkit import *

@@ -6,6 +6,7 @@ after another, and the primary is killed.
 Expected: writes within about 10 s.
 What happens: each change costs the replica several syncs, the primary runs ahead, and the failover waits for all of them.
 With `control` the client inserts five rows instead.
+It is played on request.
 """
 
 import time

@@ -5,6 +5,7 @@ disk" of incidents.md, `synod.toml` and `tls` are copied from `ledger/m2` to an 
 Expected: it copies a checkpoint and the log, and gets its vote back.
 Happens: it is in generation 0, since those steps leave `generation-*` out, and every member refuses it.
 With `control` that file is copied too. If the fix is to the runbook, make `COPIED` what it then says.
+It is played on request.
 """
 
 from logkit import *

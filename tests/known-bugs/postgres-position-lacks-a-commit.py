@@ -6,6 +6,7 @@ goes on from that position.
 Expected: the snapshot has every commit up to its position. The control reads on a replica.
 
 It depends on timing.
+It is played on request.
 """
 
 import bisect

@@ -7,6 +7,7 @@ Expected: status names "a session's lock" or "a lack of connections", as "Writes
 Seen: `healthy`, `/health` passes, and `synod_store_writes_held_seconds` is 0, so `SynodWritesHeldUp` cannot fire.
 
 With `control` the same is done on MariaDB.
+It is played on request.
 
 More cases: connections
 """

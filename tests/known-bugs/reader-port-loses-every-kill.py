@@ -6,6 +6,7 @@ A client does that four times at the readers' port. Add `rowstore` to try that e
 Expected: each query ends at once.
 What happens: each `KILL` gets 1094, "Unknown thread id", and the query runs to its end.
 With `control` the client uses the primary's port.
+It is played on request.
 
 More cases: rowstore
 """

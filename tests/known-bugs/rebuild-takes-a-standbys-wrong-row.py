@@ -5,6 +5,7 @@ Steps, on MariaDB: two full members, a log-only one and a standby. One row goes 
 Expected: the replica has the cluster's balance of 100, and then 90.
 Happens: it serves the standby's 666, commits 656, and the sound member stops at that record.
 With `control` the standby is down during the rebuild.
+It is played on request.
 """
 
 from lib import *

@@ -5,6 +5,7 @@ whose defaults depend on them. Restore the end.
 Expected: the same rows as the cluster, or a refusal.
 With `control` the setting is changed before the backup. With `rebuild`, the setting is changed after the `ALTER`, and a replica that
 has lost its rows replays the log. With `unconfirmed`, a sound backup is taken after both, and the restore rejects it for such a replay.
+It is played on request.
 """
 
 from toolskit import *

@@ -7,6 +7,7 @@ Happens: the restore succeeds without the payment.
 In the case `behind` there are two members, and only the replica's clock is wrong: it stays 25 s behind. The restore then
 has the mistake. `standbys` is the same with three right voters, and three standbys that are behind.
 With `control` no clock is wrong.
+It is played on request.
 
 More cases: behind, standbys
 """

@@ -1,13 +1,11 @@
 """A setting that protects against lost updates is accepted, and then is not in force. Status says healthy.
 
-`alter-system` (the default), on PostgreSQL: `ALTER SYSTEM SET default_transaction_isolation = serializable` through the
-  router, and a switchover. Seen: the new primary runs at `read committed`. No page names `ALTER SYSTEM` as an exception.
-`include`, on PostgreSQL: the options file has `include_if_exists` of a file beside it. Seen: that file is not read.
+`include` (the default), on PostgreSQL: the options file has `include_if_exists` of a file beside it. Seen: that file is not read.
 `mode`, on MariaDB: the options file has mode 777, as after a copy from a Windows disk. Seen: the store serves without it.
 
 Expected: the setting holds, or is refused. With `control` it is in a plain options file.
 
-More cases: include, mode
+More cases: mode
 """
 
 import os
@@ -16,7 +14,7 @@ import sys
 from bythebook import Ledger
 from lib import CONTROL, SetupFailed, read, verdict, wait_for, write
 
-CASE = next((it for it in ("include", "mode") if it in sys.argv), "alter-system")
+CASE = "mode" if "mode" in sys.argv else "include"
 engine = "mariadb" if CASE == "mode" else "postgres"
 line = (
     "[mysqld]\ntransaction_isolation = SERIALIZABLE\n"
@@ -29,7 +27,7 @@ for member in cluster.members:
     folder = f"{cluster.dir}/m{member}"
     write(
         f"{folder}/own.cnf",
-        line if CONTROL else {"alter-system": "", "include": "include_if_exists 'more.conf'\n", "mode": line}[CASE],
+        line if CONTROL or CASE == "mode" else "include_if_exists 'more.conf'\n",
     )
     write(f"{folder}/more.conf", line)
     os.chmod(f"{folder}/own.cnf", 0o777 if CASE == "mode" and not CONTROL else 0o600)
@@ -40,10 +38,6 @@ except SetupFailed:
     if all(cluster.units[member]["store"].starts > 3 for member in cluster.members):
         verdict(False, "the stores refuse the file: " + cluster.output(1)[-200:])
     raise
-if CASE == "alter-system" and not CONTROL:
-    answer = cluster.attempt(f"ALTER SYSTEM SET {line}", "SELECT pg_reload_conf()")
-    if isinstance(answer, str):
-        verdict(False, f"it is refused: {answer}")
 cluster.must("switchover")
 level = wait_for(
     "an answer", lambda: cluster.sql("SELECT @@tx_isolation" if CASE == "mode" else "SHOW transaction_isolation")

@@ -1,6 +1,7 @@
 """A MariaDB replica's `.frm` becomes 80 zeros. No scrub and no start takes that for damage.
 
 Expected: the member is rebuilt. Seen: it never reads the table again. The control has 512 zeros.
+It is played on request.
 """
 
 import os

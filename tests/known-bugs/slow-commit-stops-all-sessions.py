@@ -3,6 +3,7 @@ It must not wait for that commit, and the primary must keep its lease.
 
 The library counts the commit as begun before the server drops those tables, and every other request waits for it. The control drops
 the same tables with `DISCARD TEMP` just before the commit.
+It is played on request.
 """
 
 import itertools

@@ -5,6 +5,7 @@ A reader on each member takes its snapshot during the build, and sums the accoun
 
 Expected: all accounts and all the money, or error 1412.
 What happens: accounts are missing, with no error. With `control` no index is built. It depends on timing.
+It is played on request.
 """
 
 import itertools

@@ -4,6 +4,7 @@ A long snapshot, as of a dump, keeps the primary's purge back. An indexed column
 Expected: both changes succeed on all members, or are refused.
 What happens: only the replicas' purge has marked the new index as corrupt. So the second change succeeds on the primary, fails on both, and they stop.
 With `control` the session updates another column.
+It is played on request.
 """
 
 import time

@@ -5,6 +5,7 @@
 
 Expected: the log node exits or waits, and the cluster is well soon after the limit is gone.
 What happens: it neither runs nor exits, so nothing restarts it. With `control` the limit is high enough.
+It is played on request.
 """
 
 import os

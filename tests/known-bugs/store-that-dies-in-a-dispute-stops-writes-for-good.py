@@ -3,6 +3,7 @@ narrowed that down to one. The operator trusts the primary, as the runbook says,
 then resume. The log has been trimmed, as every real one has.
 
 The control lets the replica narrow it down before it dies.
+It is played on request.
 """
 
 from lib import *

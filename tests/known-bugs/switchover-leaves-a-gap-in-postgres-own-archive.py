@@ -3,6 +3,7 @@
 Steps: `archive_mode = on`, with a command that takes 2 s. Fill three segments, switch over, and fill more.
 Expected: every segment is archived, as after a stock server's clean stop, or the setting is refused.
 With `control` there is no switchover.
+It is played on request.
 """
 
 from toolskit import *

@@ -6,6 +6,7 @@ and up to 20 switchovers. Add `minority` to have the primary lose both peers for
 Expected: the replica tries again by itself, as it does after 1040 or a closed connection.
 What happens: one of its queries gets the primary's 1290. It takes that for fatal, and waits for a `START SLAVE`.
 With `control` the replica stays connected.
+It is played on request.
 
 More cases: minority
 """

@@ -3,6 +3,7 @@
 A sole MariaDB member with a trimmed log is killed between the two tables of `DROP TABLE a, b`.
 
 Expected: `void` means that no member has the change. Seen: `a` is gone and `b` is there. The control has no kill.
+It is played on request.
 """
 
 import signal
