@@ -35,6 +35,17 @@ if ENGINE == "mariadb":
         f"!RENAME TABLE t TO w, u TO t, w TO u; +{T}; +{U}",
         f"!TRUNCATE t; +{T}; {U}",
         f"!ALTER TABLE t ADD UNIQUE (u, v); {T}",
+        f"!ALTER TABLE t ADD UNIQUE (u) USING HASH; {T}; UPDATE t SET v = 8; DELETE FROM t WHERE id = 1",
+        f"!ALTER TABLE t DEFAULT CHARSET utf8mb4, MAX_ROWS = 9; {T}",
+        f"!ALTER TABLE t ENGINE = InnoDB WITH SYSTEM VERSIONING; +{T}",
+        f"!TRUNCATE t; +{T}; TRUNCATE t; {T}",
+        f"!TRUNCATE t; DROP TABLE t; CREATE TABLE t {COLUMNS}; {T}",
+        "!ALTER TABLE t ADD f INT AFTER id; CREATE TABLE w (id INT KEY REFERENCES t (id)); INSERT INTO w VALUES (1)",
+        "!ALTER TABLE t ADD f INT UNIQUE; +CREATE TABLE w (id INT KEY REFERENCES t (F))",
+        (
+            "CREATE TABLE w (v INT NOT NULL); !INSERT INTO w VALUES (1); INSERT INTO w VALUES (2); "
+            "ALTER TABLE w ADD x INT, ADD PRIMARY KEY (v); UPDATE w SET x = 1 WHERE v = 2; +DELETE FROM w WHERE v = 1"
+        ),
         f"!CREATE TABLE IF NOT EXISTS t {COLUMNS}; {T}",
         f"!{T}; RENAME TABLE t TO w, u TO t; {T}; +UPDATE w SET v = 9 WHERE id = 2",
         (

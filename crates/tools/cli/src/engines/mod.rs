@@ -216,9 +216,13 @@ pub enum RecordKind {
 pub enum Effect {
     /// It needs the table as it is defined, and rows that are written later would fit without the change.
     Uses(String),
-    /// It changes the table's columns or partitions.
-    Alters(String),
-    /// It creates the table, or empties it.
+    /// It makes a foreign key to these columns of the table, which are in lower case.
+    Refers(String, Vec<String>),
+    /// It changes the table's columns or partitions. The words, in lower case, include each column that it names for that.
+    Alters(String, Vec<String>),
+    /// It removes all of the table's rows.
+    Empties(String),
+    /// It creates the table, or exchanges its rows for others.
     Replaces(String),
     /// It removes the table.
     Drops(String),

@@ -70,6 +70,8 @@ fn stamp_of(path: &str) -> Option<(u64, i64, i64)> {
 }
 
 fn compare(defined: &[DefinedColumn], logged: &[LoggedColumn]) -> Option<String> {
+    let defined = without_hashes(defined, |it| it.name);
+    let logged = without_hashes(logged, |it| it.name.as_deref().unwrap_or_default().as_bytes());
     if defined.len() != logged.len() {
         return Some(format!("has {} columns here, and had {} on the primary", defined.len(), logged.len()));
     }
@@ -91,6 +93,12 @@ fn compare(defined: &[DefinedColumn], logged: &[LoggedColumn]) -> Option<String>
         };
         Some(format!("has another {what} for the column {name} here than on the primary"))
     })
+}
+
+/// The server keeps each long unique key in a hidden column after all others, which every member computes by itself.
+fn without_hashes<T>(columns: &[T], name: impl Fn(&T) -> &[u8]) -> &[T] {
+    let hashes = columns.iter().rev().take_while(|it| name(it).starts_with(b"DB_ROW_HASH_")).count();
+    &columns[..columns.len() - hashes]
 }
 
 fn is_same_label((defined, logged): (&&[u8], &&[u8])) -> bool {

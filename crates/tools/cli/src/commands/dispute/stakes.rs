@@ -126,12 +126,10 @@ impl Stakes {
         }
     }
 
-    /// Whether its dependents could be applied to the wrong table or columns. A member stops at a row for other columns, but
-    /// cannot tell two like tables apart. A binlog reader checks neither, though it stops at a void result.
+    /// Whether its dependents could be applied to the wrong table or columns. Members cannot be relied on to stop: a logged row
+    /// does not tell two like tables apart, nor `UUID` from `INET6`, nor a generated column from a plain one.
     pub fn needs_dependents(&self) -> bool {
-        let is_unchecked =
-            self.undone.has_replaced_tables() || (self.undone.has_tables() && self.change.is_null());
-        is_unchecked && !self.dependents.is_empty()
+        self.undone.has_tables() && !self.dependents.is_empty()
     }
 
     pub fn explain_record(&self) {

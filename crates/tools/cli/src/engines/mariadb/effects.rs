@@ -4,13 +4,15 @@ use serde_json::Value as Json;
 use synod_mariadb_record::Record;
 use synod_mariadb_server::{Changes, tokens};
 
-use crate::engines::Effect::{self, Alters, Drops, Renames, Replaces, Uses};
+use crate::engines::Effect::{self, Alters, Drops, Empties, Refers, Renames, Replaces, Uses};
 
 /// What `ALTER TABLE` can add, drop or rename without changing what a row means.
 const KEYS: &str = "check constraint foreign fulltext index key primary spatial unique";
 /// The first words of its other clauses of that kind. `ALTER` sets a default, and a logged row has all of its values.
-const OPTIONS: &str = "algorithm alter auto_increment comment disable enable engine force key_block_size lock \
-    row_format stats_auto_recalc stats_persistent stats_sample_pages";
+const OPTIONS: &str = "algorithm alter auto_increment avg_row_length char character charset checksum collate comment \
+    default delay_key_write disable enable encrypted encryption_key_id engine force key_block_size lock max_rows min_rows \
+    pack_keys page_checksum page_compressed page_compression_level row_format stats_auto_recalc stats_persistent \
+    stats_sample_pages table_checksum transactional";
 /// The first of these in a `CREATE`, an `ALTER` or a `DROP` says what it is about.
 const OBJECTS: &str = "database event function index package procedure role schema sequence server table tables \
     temporary trigger user view";
@@ -63,7 +65,7 @@ impl Reader<'_> {
         let verb = self.word().to_lowercase();
         if verb == "truncate" {
             self.take("table");
-            return vec![Replaces(self.table())];
+            return vec![Empties(self.table())];
         }
         self.seek(OBJECTS);
         let object = self.word().to_lowercase();
@@ -78,7 +80,7 @@ impl Reader<'_> {
                     effects.push(Uses(self.table()));
                 }
                 while self.pass("references") {
-                    effects.push(Uses(self.table()));
+                    effects.push(self.reference());
                 }
                 effects
             }
@@ -103,36 +105,54 @@ impl Reader<'_> {
         let mut effects = vec![Uses(table.clone())];
         while !self.rest.is_empty() {
             let renames = self.take("rename");
-            let keeps_rows =
+            let mut keeps_rows =
                 if renames || self.take("add drop") { self.take(KEYS) } else { self.take(OPTIONS) };
             if renames && !keeps_rows && !self.take("column") {
                 self.take("to as =");
                 effects.push(Renames(table.clone(), self.table()));
-            } else if !keeps_rows {
-                effects.push(Alters(table.clone()));
+                keeps_rows = true;
             }
-            let mut depth = 0;
+            let (mut depth, mut words) = (0, Vec::new());
             while !(self.rest.is_empty() || depth == 0 && self.take(",")) {
                 if self.take("references") {
-                    effects.push(Uses(self.table()));
+                    effects.push(self.reference());
+                } else if self.take("with") {
+                    // `WITH SYSTEM VERSIONING` adds columns, and may follow an option without a comma.
+                    keeps_rows &= !self.take("system");
                 } else if self.take("table") {
                     // A partition changes places with that table.
                     effects.extend([Replaces(self.table()), Replaces(table.clone())]);
                 } else {
                     depth += i32::from(self.is_at("(")) - i32::from(self.is_at(")"));
-                    self.word();
+                    words.extend(Some(self.word().to_lowercase()).filter(|_| depth == 0));
                 }
+            }
+            if matches!(&words[..], [_, _, .., last, _] if last == "after") {
+                words.truncate(words.len() - 2);
+            }
+            if !keeps_rows {
+                effects.push(Alters(table.clone(), words));
             }
         }
         effects
     }
 
-    fn list(&mut self, item: impl Fn(&mut Self) -> Effect) -> Vec<Effect> {
-        let mut effects = vec![item(self)];
-        while self.take(",") {
-            effects.push(item(self));
+    /// Takes what follows `REFERENCES`.
+    fn reference(&mut self) -> Effect {
+        let (table, mut columns) = (self.table(), Vec::new());
+        if self.take("(") {
+            columns = self.list(|it| it.word().to_lowercase());
+            self.pass(")");
         }
-        effects
+        Refers(table, columns)
+    }
+
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> T) -> Vec<T> {
+        let mut items = vec![item(self)];
+        while self.take(",") {
+            items.push(item(self));
+        }
+        items
     }
 
     fn table(&mut self) -> String {
@@ -177,17 +197,18 @@ mod tests {
     #[test]
     fn a_statement_bears_on_its_own_tables_however_it_is_spelled() {
         for (sql, expected) in [
-            ("ALTER TABLE t ADD account INT", "Uses(d.t) Alters(d.t)"),
-            ("alter online table if exists `e`.`a``b` wait 1 drop `key`", "Uses(e.a`b) Alters(e.a`b)"),
+            ("ALTER TABLE t ADD account INT", "Uses(d.t) Alters(d.t, [account, int])"),
+            ("ALTER TABLE t DEFAULT CHARSET = utf8mb4, PAGE_COMPRESSED = 1", "Uses(d.t)"),
+            ("alter online table if exists `e`.`a``b` wait 1 drop `key`", "Uses(e.a`b) Alters(e.a`b, [key])"),
             ("ALTER TABLE t ADD UNIQUE (a, b), DROP KEY k, RENAME INDEX i TO j, LOCK = NONE", "Uses(d.t)"),
-            ("ALTER TABLE t ADD KEY (a), RENAME COLUMN a TO b", "Uses(d.t) Alters(d.t)"),
-            ("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES e . u (a)", "Uses(d.t) Uses(e.u)"),
+            ("ALTER TABLE t ADD KEY (a), RENAME COLUMN a TO b", "Uses(d.t) Alters(d.t, [a, to, b])"),
+            ("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES e . u (a)", "Uses(d.t) Refers(e.u, [a])"),
             ("ALTER TABLE t RENAME TO e.table", "Uses(d.t) Renames(d.t, e.table)"),
             (
                 "ALTER TABLE t EXCHANGE PARTITION p WITH TABLE u",
-                "Uses(d.t) Alters(d.t) Replaces(d.u) Replaces(d.t)",
+                "Uses(d.t) Replaces(d.u) Replaces(d.t) Alters(d.t, [exchange, partition, p])",
             ),
-            ("SET STATEMENT lock_wait_timeout = 1 FOR /* u */ TRUNCATE \"t\"", "Replaces(d.t)"),
+            ("SET STATEMENT lock_wait_timeout = 1 FOR /* u */ TRUNCATE \"t\"", "Empties(d.t)"),
             ("RENAME TABLE a NOWAIT TO b, e.c TO a", "Renames(d.a, d.b) Renames(e.c, d.a)"),
             ("CREATE OR REPLACE TABLE t (LIKE u)", "Replaces(d.t) Uses(d.u)"),
             ("/*!40000 DROP TABLE IF EXISTS a, b */", "Drops(d.a) Drops(d.b)"),
