@@ -87,11 +87,20 @@ impl Role<'_> {
 pub fn found(dir: &Path, config: &Config, roles: &[Role<'_>], tip: Tip) -> Result<(), Error> {
     let programs = Programs::find(config, holds_rows(dir).then(|| major_version(dir)).transpose()?)?;
     if let Some(origin) = Origin::of(dir)? {
-        // This fails if a role exists, since the origin's clients may depend on its password.
+        // The origin's clients may depend on the password of a role that exists.
+        let refuse = format!(
+            "DO $$DECLARE taken text := (SELECT string_agg(quote_ident(rolname), ', ') FROM pg_roles WHERE rolname IN ({})); \
+             BEGIN IF taken IS NOT NULL THEN RAISE 'that server has a role that the adoption would create. Name another with \
+             --user, or if an earlier try has left it, run DROP ROLE %', taken; END IF; END$$;",
+            Vec::from_iter(roles.iter().map(|role| quote(role.name, '\''))).join(", ")
+        );
         let create =
             |role: &Role<'_>| format!("CREATE ROLE {} {};", quote(role.name, '"'), role.attributes());
         return origin
-            .ask(&programs, &format!("BEGIN; {} COMMIT", String::from_iter(roles.iter().map(create))))
+            .ask(
+                &programs,
+                &format!("BEGIN; {refuse} {} COMMIT", String::from_iter(roles.iter().map(create))),
+            )
             .map(drop);
     }
     // The operator has named the first role, and the others are Synod's.

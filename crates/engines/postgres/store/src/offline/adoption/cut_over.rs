@@ -17,8 +17,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const RESTART: &str =
     "Now restart the old server as a standby of nobody: touch \"$PGDATA/standby.signal\" && pg_ctl restart";
 const CLOSED: &str = "The old server is closed for good. Waiting for a majority of the members to take over.";
-const UNCHANGED: &str =
-    "This run has not closed the old server. If that is a standby now, `pg_ctl promote` lets it go on";
+const UNCHANGED: &str = "This run has not closed the old server. If that is a standby now, and no other run has closed it, `pg_ctl promote` lets it go on";
 const AFTER_A_CRASH: &str =
     "After a crash it may admit no session as a standby: then promote it, and restart it in good order";
 
@@ -81,7 +80,7 @@ pub fn cut_over(
                     this.check(&origin.ask(programs, "SELECT quote_literal(pg_current_wal_flush_lsn())")?)?;
                 } else if checked.elapsed() > CHECK_EVERY {
                     // It gives no answer once the restart has begun.
-                    origin.check(programs, config).unwrap_or(Ok(()))?;
+                    this.check_origin().unwrap_or(Ok(()))?;
                     checked = Instant::now();
                 }
                 RESTART.into()
@@ -98,10 +97,26 @@ pub fn cut_over(
 impl CutOver<'_> {
     /// Fails unless the origin can be adopted, and the cluster could take over with the WAL up to the literal `lsn`.
     fn check(&self, lsn: &str) -> Result<(), Error> {
-        let checked = self.origin.check(self.programs, self.config).flatten();
-        checked
+        self.check_origin()
+            .flatten()
             .and_then(|()| self.wait_for_members(lsn))
+            // They may have got their slots only because another cluster has taken over meanwhile.
+            .and_then(|()| self.check_origin().flatten())
             .map_err(|why| Error::Refused(format!("{why}\n{UNCHANGED}")))
+    }
+
+    /// As [`Origin::check`], and refuses a standby of its own. The closing would not reach that, and the restart may promote it.
+    fn check_origin(&self) -> Result<Result<(), Error>, Error> {
+        let standbys = r"SELECT string_agg(concat_ws(' at ', application_name, host(client_addr)), ', ') FROM pg_stat_replication
+            WHERE state IN ('catchup', 'streaming') AND application_name !~ '^(pg_receivewal|pg_basebackup|synod_\d+)$' AND NOT EXISTS (
+                SELECT FROM pg_replication_slots WHERE active_pid = pid AND (slot_type = 'logical' OR slot_name ~ '^synod_\d+$'))";
+        match self.origin.ask(self.programs, standbys)? {
+            none if none.is_empty() => self.origin.check(self.programs, self.config),
+            standbys => Ok(Err(Error::Refused(format!(
+                "the old server has standbys of its own, which would take writes beside the cluster if they were promoted: \
+                 {standbys}. Stop them and any failover manager, and run this again"
+            )))),
+        }
     }
 
     fn wait_for_members(&self, lsn: &str) -> Result<(), Error> {

@@ -22,6 +22,8 @@ pub const FILE: &str = "synod-origin";
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// Whether the origin would take a member's word that a commit is safe. No member can stand in for it in its own failover.
 const COUNTS_MEMBERS: &str = r"current_setting('synchronous_standby_names') ~* '\*|\msynod_\d+\M'";
+/// The values of `synchronous_commit` with which a closed origin holds a commit.
+const WAITS: &str = "(on|true|yes|1|remote_write|remote_apply)";
 
 /// How to log in to the origin as a superuser.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +68,7 @@ impl Origin {
     /// The outer error says that it has not answered, and the inner one why it cannot be adopted.
     pub(super) fn check(&self, programs: &Programs, config: &Config) -> Result<Result<(), Error>, Error> {
         let (major, database) = (programs.major, config.database.as_deref().unwrap_or("template1"));
+        let closing = closing_prefix(config);
         // Each unlogged relation has an `_init` file, which shows without a login to its database.
         let obstacles = format!(
             "SELECT why FROM (VALUES
@@ -77,6 +80,8 @@ impl Origin {
                 (current_setting('primary_conninfo', true) || current_setting('restore_command', true) <> '',
                     '`primary_conninfo` or `restore_command` is set'),
                 ({COUNTS_MEMBERS}, 'its `synchronous_standby_names` would count the members: list its own standbys by name'),
+                (substring(current_setting('synchronous_standby_names') FROM 'synod_cluster_.*_took_over_at_') <> '{closing}',
+                    'it has been closed for another cluster, which has taken over from it'),
                 (current_setting('allow_alter_system', true) = 'off', '`allow_alter_system` is off'),
                 ((SELECT count(*) > 2 FROM pg_tablespace), 'it has tablespaces: move their tables, and drop them'),
                 ('{STORE_ROLE}' IN (SELECT rolname FROM pg_roles WHERE NOT rolsuper),
@@ -84,7 +89,12 @@ impl Origin {
                 ({} NOT IN (SELECT datname FROM pg_database), 'it has no such database as --database names')
              ) AS obstacles (applies, why) WHERE applies
              UNION ALL SELECT format('`%s` is on its command line: move that to a file', name) FROM pg_settings
-                WHERE name = 'synchronous_standby_names' AND source = 'command line'
+                WHERE source = 'command line'
+                    AND (name = 'synchronous_standby_names' OR name = 'synchronous_commit' AND setting !~ '^{WAITS}$')
+             UNION ALL SELECT format('a setting would let commits through once it is closed: run ALTER ROLE %s%s RESET \
+                synchronous_commit', coalesce(nullif(setrole, 0)::regrole::text, 'ALL'), ' IN DATABASE ' || quote_ident(datname))
+                FROM pg_db_role_setting LEFT JOIN pg_database ON pg_database.oid = setdatabase, unnest(setconfig) AS setting
+                WHERE setting ~* '^synchronous_commit=(?!{WAITS}$)'
              UNION ALL SELECT format('the database %I has unlogged tables or sequences, such as the one in base/%s/%s, whose \
                 contents would be lost: drop them, or alter them with SET LOGGED', datname, oid, min(split_part(file, '_', 1)))
                 FROM pg_database, pg_ls_dir('base/' || oid, true, false) AS file WHERE file ~ '_init$' GROUP BY datname, oid",
