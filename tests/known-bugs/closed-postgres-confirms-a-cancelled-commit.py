@@ -8,6 +8,7 @@ Expected: only the cluster takes writes. With `control` the client does not canc
 It is played on request.
 """
 
+import contextlib
 import threading
 
 import psycopg

@@ -15,7 +15,7 @@ from lib import CONTROL, need, verdict, wait_for, with_probe
 table = "refund" if CONTROL else "payment"
 cluster = with_probe()
 cluster.sql(
-    *[f"CREATE TABLE {it} (id INT PRIMARY KEY, ref INT, amount INT)" for it in ("payment", "Payment")],
+    *[f"CREATE TABLE {it} (id INT PRIMARY KEY, ref INT, amount INT)" for it in (table, "Payment")],
     "INSERT INTO Payment SELECT seq, IF(seq <= 2, 1, NULL), 10 FROM seq_1_to_7",
 )
 cluster.rest()
