@@ -136,6 +136,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [baseline](baseline.md): the first version that did the main job, measured
 - [final-figures](final-figures.md): the published searches, what the gains cost, and which aims are met
+- [cost-of-fixes](cost-of-fixes.md): the rates after the fixes of lost payments, beside those of 97bbc832
 - [measurements](measurements.md): every earlier run of the benchmarks and the fault harness
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
 - [sql-cpu](sql-cpu.md): the plan cache, a shorter path for small writes, and the designs for threads that lost

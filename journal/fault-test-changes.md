@@ -2707,3 +2707,4 @@ Each check was made by somebody who had not written the change.
 - **The rolling upgrade** starts from 97bbc832, and lost two checks of a change of level. *Check: nothing is lost,* since both builds have level 4, and the runbook's test has that refusal.
 - **The tests of adoption on PostgreSQL** run `synod cut-over`. They demanded that a restart alone hands over, which was the bug. *Check: as strict.* One script lets the operator promote and repeat, as the command advises.
 - **`force-trims-the-log-that-it-called-safe.py`** was cut from twelve clusters to two. *Check: weaker,* since it passed on 97bbc832 in 3 of 6 runs. It has twelve again, and its sibling its six.
+- **The tests in `stale_member`** wait for health between their first two switchovers. One failed when the second came 0.15 s after the first, and was rightly refused. *Check: pending.*

@@ -32,6 +32,9 @@ Three rounds of `create`, `verify` and `prune` ran beside schema changes and swi
 Six replacements of a dead or live primary under load lost none of 1,816 acknowledged writes. Four ways out after the death of the last sound member all ended with the cluster serving.
 Places that 97bbc832 had written on MariaDB and PostgreSQL were verified, pruned and restored. Buckets were not tried. It found six bugs, of which the fixes had caused two.
 
+A second test took the fixes of those, in about 40 scenes. Seven MariaDB archives with views, triggers, routines or events raised no false alarm, nor did those of one adopted and three restored clusters.
+Four PostgreSQL restores with `--time` or `--before` were right, and one inside a `DROP DATABASE` was refused. It found five more bugs, of which the fixes had caused three.
+
 ## Voids, adopting a store, and moving a PostgreSQL in
 
 The appliers' new check raised no false alarm in 95 shapes of MariaDB table and 482 statements, on three members and in a restore.

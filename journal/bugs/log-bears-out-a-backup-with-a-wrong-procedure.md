@@ -6,7 +6,8 @@
 
 **Cause.** Only tables were compared with the log from the founding, yet its consent overruled the members.
 
-**Fix.** Views, triggers and stored programs are compared too. Accounts cannot be, so the log alone speaks for no suspect backup.
+**Fix.** Views, triggers and stored programs are compared too. The accounts at the founding are unknown, so a difference in those only keeps the log from speaking for a suspect backup.
+At first it spoke for no suspect backup. That refused a sound one whose member had merely been rebuilt, as `sound-suspect-backup-fails-though-the-log-agrees.py` shows.
 
 **Cost.** None: the sums were already there.
 

@@ -7,6 +7,7 @@
 **Cause.** The first fix had `prune` ask the oldest witness, but left a restore with the newest, to save time. Its test restored only while there was one wrong backup.
 
 **Fix.** A restore asks the newest backup that is another member's or borne out. Otherwise it asks the oldest, and the log from the founding too.
+At first it asked only that one, so rot in the oldest backup silenced all others. It now goes on to the next, as `restore-asks-no-second-witness-if-the-oldest-is-damaged.py` demands.
 
 **Still so.** `verify --last 2` speaks only of those two. Run daily, it fails on the day after the fault.
 

@@ -28,6 +28,7 @@ impl Missed {
         let has_chosen = async || cluster.admin(5).status().await.is_ok_and(|it| it.chosen > Position(0));
         wait_until("member 5 to learn of a commit", has_chosen).await;
         cluster.synod("switchover --to 2").await.ok();
+        cluster.wait_until_settled().await;
         cluster.synod("switchover --to 1").await.ok();
         let (payments, former) = (cluster.pay().await, credentials_in(&cluster, THREE, "m3/tls"));
         cluster.wait_until_settled().await;

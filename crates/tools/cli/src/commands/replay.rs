@@ -210,15 +210,24 @@ impl<'a> Replayer<'a> {
         self.run(&self.plan(backup, position, false).await?, summed).await
     }
 
+    /// Whether a trial of `backup` alone cannot fail for lack of room. A server's own files take less than its memory.
+    pub fn has_ample_room(&self, backup: &Backup) -> Result<bool> {
+        Ok(free_bytes(self.folder.scratch()?.path())? >= backup.bytes + self.template.store.memory)
+    }
+
     fn last_epoch(&self) -> Epoch {
         self.inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default()
     }
 }
 
+fn free_bytes(path: &Path) -> Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail * disk.f_frsize)
+}
+
 /// It is better to hear this now than after hours, from a disk that others use too.
 fn check_room(scratch: &Path, backup: &Backup) -> Result<()> {
-    let disk = rustix::fs::statvfs(scratch)?;
-    let free = disk.f_bavail * disk.f_frsize;
+    let free = free_bytes(scratch)?;
     ensure!(
         free >= backup.bytes,
         "backup {} takes {} MiB, and the disk of {} has {} MiB free",

@@ -54,16 +54,15 @@ impl Replayer<'_> {
     pub async fn run_witnessed(&self, plan: &RestorePlan) -> Result<Replayed> {
         let backup = &plan.backup;
         let is_apart = |older: &Backup| older.is_borne_out || older.member != backup.member;
-        let witnesses = self.witnesses(backup, plan.position);
-        let Some(&older) = witnesses.iter().rfind(|it| is_apart(it)).or(witnesses.first()) else {
-            return self.run_first(plan).await;
-        };
-        tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
-        let theirs = match self.try_out(older, backup.position, &[Moment::End]).await {
-            Ok(theirs) => theirs.into_trial(),
-            Err(error) => {
-                tracing::warn!("backup {} cannot be compared: {error:#}", backup.name());
-                return self.run_first(plan).await;
+        let (apart, alike): (Vec<_>, Vec<_>) =
+            self.witnesses(backup, plan.position).into_iter().partition(|it| is_apart(it));
+        let mut witnesses = apart.into_iter().rev().chain(alike);
+        let (older, theirs) = loop {
+            let Some(older) = witnesses.next() else { return self.run_first(plan).await };
+            tracing::info!("first replaying backup {}, to compare; --backup skips that", older.name());
+            match self.try_out(older, backup.position, &[Moment::End]).await {
+                Ok(theirs) => break (older, theirs.into_trial()),
+                Err(error) => tracing::warn!("backup {} cannot be compared: {error:#}", backup.name()),
             }
         };
         let replayed = self.run(plan, &[Moment::Start]).await?;
@@ -126,7 +125,7 @@ impl Replayer<'_> {
     /// Fails unless `backup` can stand in for all before it: it must restore `position`, and must not contradict them.
     ///
     /// The oldest witness decides, since a fault in one copy of a member's files can be in the later ones too. Only a trusted
-    /// backup of another member overrules it.
+    /// backup of another member overrules it, or stands in for a sound one that could not be replayed.
     pub async fn prove(&self, backup: &Backup, position: Position) -> Result<Proof> {
         let witnesses = self.witnesses(backup, self.inventory.reach_of(backup));
         let is_compared = !witnesses.is_empty() || self.can_ask_the_log(backup);
@@ -134,11 +133,12 @@ impl Replayer<'_> {
         let (trial, mut objection) = self.ask_the_log(backup, copied).await?;
         let is_in_the_log =
             |error: &anyhow::Error| matches!(error.downcast_ref(), Some(synod_backup::Error::Damaged { .. }));
-        let mut uncompared = None;
+        let (mut uncompared, mut is_one_unheard) = (None, false);
         // The log knows nothing of accounts, so these have a say even if it agrees.
         for older in witnesses {
             let is_sure = older.is_trusted_at(backup.position);
-            if matches!(objection, Testimony::Contradicts(_)) && (!is_sure || older.member == backup.member) {
+            let is_in_doubt = is_one_unheard || matches!(objection, Testimony::Contradicts(_));
+            if is_in_doubt && (!is_sure || older.member == backup.member) {
                 continue;
             }
             match self.try_out(older, backup.position, &[Moment::End]).await {
@@ -154,8 +154,9 @@ impl Replayer<'_> {
                 Err(error) if error.is::<Unusable>() => {
                     tracing::warn!("{error:#}");
                     // If its own files are sound, the replay may have lacked only room or memory.
-                    if self.try_out(older, older.position, &[]).await.is_ok() {
-                        uncompared = Some(older);
+                    if !self.has_ample_room(older)? || self.try_out(older, older.position, &[]).await.is_ok()
+                    {
+                        (uncompared, is_one_unheard) = (Some(older), true);
                     }
                 }
                 Err(error) if is_in_the_log(&error) => {
@@ -207,8 +208,8 @@ impl Replayer<'_> {
         Ok((copied.into_trial(), testimony))
     }
 
-    /// The log counts as a trusted backup does. But the accounts at the founding are unknown, and so are not compared. The members
-    /// may have found one of those wrong, so the log cannot speak for a suspect backup.
+    /// The log counts as a trusted backup does. But the accounts at the founding are unknown, so a difference in accounts only
+    /// keeps it from speaking for a suspect backup.
     async fn compare_with_the_log(&self, backup: &Backup, copied: &Replayed) -> Testimony {
         let plan = self.inventory.plan_from_founding(backup, backup.position);
         let Some(plan) = plan.filter(|_| self.can_ask_the_log(backup)) else { return Testimony::Silent };
@@ -222,7 +223,9 @@ impl Replayer<'_> {
         };
         match difference(&by_log, by_copy, by_log.first_wrong_program(by_copy)) {
             Some(how) => Testimony::Contradicts(anyhow!("backup {name} {how} the log leads to")),
-            None if backup.standing == Standing::Suspect => Testimony::Silent,
+            None if backup.standing == Standing::Suspect && by_log.first_wrong_object(by_copy).is_some() => {
+                Testimony::Silent
+            }
             None => Testimony::Agrees,
         }
     }
