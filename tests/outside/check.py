@@ -210,7 +210,7 @@ class Check(ServiceCheck):
                 )
         self.noted = set(first["failures"])
         for w in self.h["write"]:
-            committed = w["op"] in self.places or w["op"] in self.noted and not self.is_cancelled_after_its_note(w)
+            committed = w["op"] in self.places or w["op"] in self.noted
             if w["result"] == "not sent" or w["result"] == "error" and (w["code"] in denials(w) or self.is_cut(w)):
                 self.hold(
                     "B4 D20"
@@ -225,13 +225,6 @@ class Check(ServiceCheck):
                 hurt = any(it["t0"] - 1 < w["t1"] and w["t0"] < it["t1"] + 1 for it in self.h["fault"] + self.h["well"])
                 if not hurt and not any(w["t0"] - 0.1 < it["t1"] < w["t1"] + 0.1 for it in self.h["kill"]):
                     self.hold("D26", w["result"] == "ok", "COMMIT RELEASE committed, and gave no answer", w)
-
-    def is_cancelled_after_its_note(self, w):
-        """On PostgreSQL an error does not speak for an earlier transaction of its request. Every member must then say `unclear`."""
-        if not (self.engine == "postgres" and w["shape"] == "call notes" and w.get("code") in (1317, 1927)):
-            return False
-        said = {(it["at"], it["status"]) for it in self.h["lookup"] if it["txn"] == w["txn"] and it.get("final")}
-        return said == {(final["at"], "unclear") for final in self.h["final"]}
 
     def order(self):
         """One order: the lists', the positions that clients were told, the log's, and real time."""

@@ -84,17 +84,9 @@ def noted(h):
     return middle(h["write"], lambda w: w["txn"] and w["op"] in h["final"][0]["failures"])
 
 
-def deny_a_note(code, status="unclear", on_postgres=True):
-    """A call whose note stands gets that error, and the last member says that of its ID."""
-
-    def spoil(h):
-        if (h["meta"][0]["engine"] == "postgres") != on_postgres:
-            raise IndexError
-        w = noted(h)
-        w.update(result="error", code=code)
-        [it for it in h["lookup"] if it["txn"] == w["txn"] and it.get("final")][-1].update(status=status)
-
-    return spoil
+def deny_a_note(code):
+    """A call whose note stands gets that error."""
+    return lambda h: noted(h).update(result="error", code=code)
 
 
 def pay_beside_a_note(h):
@@ -183,8 +175,8 @@ CASES = [
     ("B3 D37", "status names a difference", lambda h: middle(h["status"]).update(differences=[1])),
     ("B4 B5 D20", "a refused write applied", lambda h: commit(h).update(result="error", code=1290)),
     ("D30", "a killed write applied", lambda h: commit(h).update(result="error", code=1317)),
-    ("B4 D20 D30", "a note after MariaDB's 1317", deny_a_note(1317, on_postgres=False)),
-    ("B4 D20 D30", "a note after a cancel, with an ID that reads aborted", deny_a_note(1317, "aborted")),
+    ("B4 D20 D30", "a note after a cancel", deny_a_note(1317)),
+    ("B4 D20 D30", "a note after its session was ended", deny_a_note(1927)),
     ("B4 D20", "a note after a deadlock", deny_a_note(1213)),
     ("B4 D20 D30", "a payment beside a note, after a cancel", pay_beside_a_note),
     (
