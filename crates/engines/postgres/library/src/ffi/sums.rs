@@ -6,6 +6,7 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::io::{Cursor, Write};
 use std::mem::offset_of;
+use std::ops::Range;
 use std::ptr::{null, null_mut};
 
 use synod_postgres_shared::own_session::{PAGE_SUMS, SUMMED_PAGES};
@@ -15,6 +16,13 @@ use super::pg;
 
 /// Three numbers of up to 20 digits for each page, each with a space, and the closing zero.
 const ANSWER_BYTES: usize = SUMMED_PAGES as usize * 3 * 21 + 1;
+
+/// The bytes of a row of `pg_class` that the server changes in place, and can change back: the planner's counts, and `relhasindex`.
+/// The comparison relies on a sum never coming back.
+const RETURNING: [Range<usize>; 2] = [
+    offset_of!(pg::FormData_pg_class, relpages)..offset_of!(pg::FormData_pg_class, reltoastrelid),
+    offset_of!(pg::FormData_pg_class, relhasindex)..offset_of!(pg::FormData_pg_class, relisshared),
+];
 
 static mut QUESTION: *mut c_char = null_mut();
 
@@ -106,9 +114,16 @@ impl Sum {
         let columns = u32::from(header.t_infomask2) & pg::HEAP_NATTS_MASK;
         let has_nulls = u32::from(header.t_infomask) & pg::HEAP_HASNULL;
         let fields = [row.t_self.ip_posid.into(), xmin, columns, has_nulls, header.t_hoff.into()];
-        let values = bytes.get(offset_of!(pg::HeapTupleHeaderData, t_bits)..).unwrap_or_default();
         self.hash = xxh3_64_with_seed(fields.map(u32::to_le_bytes).as_flattened(), self.hash);
-        self.hash = xxh3_64_with_seed(values, self.hash);
+        let (mut from, values) = (offset_of!(pg::HeapTupleHeaderData, t_bits), usize::from(header.t_hoff));
+        if row.t_tableOid == pg::RelationRelationId {
+            for gap in RETURNING {
+                self.hash =
+                    xxh3_64_with_seed(bytes.get(from..values + gap.start).unwrap_or_default(), self.hash);
+                from = values + gap.end;
+            }
+        }
+        self.hash = xxh3_64_with_seed(bytes.get(from..).unwrap_or_default(), self.hash);
         self.rows += 1;
     }
 }

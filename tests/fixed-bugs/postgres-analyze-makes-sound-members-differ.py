@@ -1,11 +1,9 @@
 """On PostgreSQL, sound members are said to differ while a job fills, empties and analyzes its work tables over and over.
-
-It is played on request.
 `ANALYZE` and `VACUUM` change `pg_class.reltuples` in place, with no new row version. So a page's sum can come back, and three looks can
 agree by chance. The control does the same work without `ANALYZE`.
 
 Expected: `synod verify` never finds a difference, and no member gives its rows up.
-It depends on timing.
+It depends on timing. It takes minutes.
 """
 
 import threading
