@@ -41,11 +41,12 @@ PLAIN = [
     ["BEGIN", "SAVEPOINT p", "@", "ROLLBACK TO p", "COMMIT"],
     ["BEGIN", "SELECT FROM account FOR UPDATE", "@", "COMMIT"],
     ["BEGIN", "LOCK account", "@", "COMMIT"],
-    ["SET lock_timeout = 0", f"EXPLAIN {PAY}", f"PREPARE p# AS {PAY}", "SELECT checks()", "@"],
+    ["SET lock_timeout = 0", f"EXPLAIN {PAY}", f"PREPARE p# AS {PAY}", "SELECT looks()", "@"],
 ]
 # `!` is the work as PL/pgSQL has it.
 GOING_ON = [
     ["SELECT 1 / 0", "@"],
+    ["SELECT checks()", "@"],
     [FAIL, "@"],
     [FAIL, "BEGIN", "@", "COMMIT"],
     [FAIL, "SELECT discards()", "@"],
@@ -59,6 +60,11 @@ PREPARE = ["BEGIN", PAY, "PREPARE TRANSACTION '#'"]
 # The last ID that was fetched is looked up.
 EXACT = [
     ([FAIL, ID, PAY], "committed"),
+    (["SELECT checks()", ID, PAY], "committed"),
+    (["BEGIN", "SELECT checks()", PAY, "COMMIT"], "committed"),
+    ([f"{ID}, checks()", PAY], "unclear"),
+    ([DECLINE, "BEGIN", f"{ID} FROM account FOR UPDATE", PAY, "COMMIT"], "committed"),
+    ([DECLINE, f"BEGIN; {PAY}; {ID}", "COMMIT"], "unclear"),
     ([FAIL, "BEGIN", PAY, ID, "COMMIT"], "committed"),
     ([DECLINE, f"{ID}::varchar, synod_last_commit()", PAY], "committed"),
     ([DECLINE, "SELECT * FROM synod_txn_id()", PAY], "committed"),
@@ -88,6 +94,7 @@ cluster.sql(
     "CREATE TABLE twins AS SELECT 1 n FROM generate_series(1, 2); CREATE SEQUENCE numbers",
     "CREATE PROCEDURE pays(int) LANGUAGE sql AS 'INSERT INTO payment VALUES ($1)'",
     "CREATE PROCEDURE reads() LANGUAGE sql AS 'TABLE account'",
+    "CREATE FUNCTION looks() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM account'",
     *(
         f"CREATE FUNCTION {head} RETURNS text LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN ''; END $$"
         for head, body in {

@@ -1,17 +1,13 @@
-"""On PostgreSQL, a declined payment leaves its ID on the connection, and plain payments then get no definite outcome.
+"""On PostgreSQL, a declined payment leaves its ID on the connection, and another role gets no definite outcome.
 
 It is played on request.
 A payment with autocommit on matches no row. Its connection goes back to a pool, which sends no ROLLBACK since no transaction is open.
 
-  next   The next user sends `BEGIN; UPDATE ...; SELECT synod_txn_id()` and then `COMMIT`.
-         Expected: an ID of its own, which reads `committed`. Happens: it is given the declined payment's ID, which reads `unclear`.
-  other  The connection stays idle, and a role that settles payments looks the ID up.
-         Expected: `aborted`. Happens: `pending`, for as long as the connection is idle.
+The connection stays idle, and a role that settles payments looks the ID up.
+Expected: `aborted`. Happens: `pending`, for as long as the connection is idle.
 
 In the control the pool sends ROLLBACK.
 """
-
-import sys
 
 from lib import CONTROL, verdict, wait
 from pgcommits import one, start, status_of
@@ -22,15 +18,8 @@ session = cluster.connect()
 first = one(session, "SELECT synod_txn_id()")
 session.execute("UPDATE account SET balance = balance - 500 WHERE balance >= 500")
 if CONTROL:
-    session.execute("ROLLBACK")
-if "other" in sys.argv:
-    cluster.sql("CREATE ROLE settler LOGIN PASSWORD 's'", **cluster.superuser())
-    look = lambda: cluster.sql(f"SELECT synod_txn_status('{first}')", user="settler", password="s")[0][0]
-    wait(lambda: look() != "pending", 20)
-    verdict((said := look()) != "aborted", f"another role reads {said}")
-answer = session.execute("BEGIN; UPDATE account SET balance = balance - 10; SELECT synod_txn_id()")
-answer.nextset(), answer.nextset()
-[second] = answer.fetchone()
-session.execute("COMMIT")
-said = status_of(cluster, second)
-verdict(said != "committed", f"the declined payment has the ID {first}; the next has {second}, which reads {said}")
+session.execute("ROLLBACK")
+cluster.sql("CREATE ROLE settler LOGIN PASSWORD 's'", **cluster.superuser())
+look = lambda: cluster.sql(f"SELECT synod_txn_status('{first}')", user="settler", password="s")[0][0]
+wait(lambda: look() != "pending", 20)
+verdict((said := look()) != "aborted", f"another role reads {said}")

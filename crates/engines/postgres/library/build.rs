@@ -9,7 +9,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
     access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
-    commands/dbcommands_xlog.h commands/defrem.h access/heapam_xlog.h \
+    commands/dbcommands_xlog.h commands/defrem.h catalog/namespace.h catalog/pg_inherits.h access/heapam_xlog.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
@@ -32,7 +32,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     GetCurrentCommandId IsTransactionState IsTransactionBlock XactIsoLevel XACT_REPEATABLE_READ RegisterXactCallback \
     GetConfigOption PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     DefineCustomBoolVariable SetConfigOption \
-    DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 \
+    DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 pfree \
     SearchSysCache1 ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
     GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
     heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL \
@@ -47,7 +47,8 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
     disable_timeout QueryCancelPending \
-    ActiveSnapshotSet \
+    ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
+    CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
 
 fn main() {

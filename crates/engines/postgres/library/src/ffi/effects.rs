@@ -10,6 +10,8 @@ const FUNCTIONS_WITH_EFFECTS: [pg::Oid; 5] = [3036, 1576, 1765, 3577, 3578];
 /// Those that go by how far the WAL is on disk: `pg_current_wal_lsn`, `pg_current_wal_flush_lsn`, the four that read a logical
 /// slot, and `pg_replication_slot_advance`.
 const FUNCTIONS_OF_FLUSHED_WAL: [pg::Oid; 7] = [2849, 3330, 3782, 3783, 3784, 3785, 3878];
+/// In `pg_proc.provolatile`, a function that may write.
+const VOLATILE: u8 = b'v';
 
 static mut NEXT_ACCESS: pg::object_access_hook_type = None;
 
@@ -26,7 +28,7 @@ unsafe extern "C" fn on_access(
     part: c_int,
     details: *mut c_void,
 ) {
-    // SAFETY: the arguments are passed on as they came. The catalogs may be read here, and the server frees the name.
+    // SAFETY: the arguments are passed on as they came. The catalogs may be read here, and the name is a copy.
     unsafe {
         { NEXT_ACCESS }.inspect(|next| next(access, class, object, part, details));
         if access != pg::OAT_FUNCTION_EXECUTE {
@@ -38,10 +40,20 @@ unsafe extern "C" fn on_access(
             // A commit is acknowledged once it is chosen, which is before this server writes it.
             wal::flush(wal::reserved());
         } else if object >= pg::FirstNormalObjectId {
-            work::note_function(|| {
-                let name = pg::get_func_name(object);
-                !name.is_null() && CStr::from_ptr(name).to_bytes().starts_with(b"synod_")
-            });
+            let name = pg::get_func_name(object);
+            if name.is_null() {
+                return;
+            }
+            let starts_with = |start: &str| CStr::from_ptr(name).to_bytes().starts_with(start.as_bytes());
+            let (is_synods, is_dblink) = (starts_with("synod_"), starts_with("dblink"));
+            pg::pfree(name.cast());
+            if !is_synods {
+                work::note_function(pg::func_volatile(object) as u8 == VOLATILE);
+            }
+            if is_dblink {
+                // The other server commits by itself.
+                server::or_raise(work::before_early_effect());
+            }
         }
     }
 }
@@ -57,6 +69,9 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
                 server::or_raise(work::before_early_effect());
             }
         };
+        if (*node).type_ == pg::T_CopyStmt && may_write_abroad(&*node.cast()) {
+            server::or_raise(work::before_early_effect());
+        }
         match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
                 pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => {
@@ -77,6 +92,24 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
             }
             _ => {}
         }
+    }
+}
+
+/// Whether `copy` fills a foreign table, or one with a foreign partition. Can raise an error.
+unsafe fn may_write_abroad(copy: &pg::CopyStmt) -> bool {
+    if !copy.is_from || server::is_in_recovery() {
+        return false;
+    }
+    // SAFETY: `COPY FROM` names a table, and is about to take the same lock. The list has OIDs, the table's own among them.
+    unsafe {
+        let (lock, none) = (pg::RowExclusiveLock as c_int, std::ptr::null_mut());
+        let table = pg::RangeVarGetRelidExtended(copy.relation, lock, pg::RVR_MISSING_OK, None, none);
+        let is_foreign = |table| pg::get_rel_relkind(table) as u8 == pg::RELKIND_FOREIGN_TABLE;
+        if pg::get_rel_relkind(table) as u8 != pg::RELKIND_PARTITIONED_TABLE {
+            return is_foreign(table);
+        }
+        let parts = &*pg::find_all_inheritors(table, pg::NoLock as c_int, none.cast());
+        (0..parts.length as usize).any(|at| is_foreign((*parts.elements.add(at)).oid_value))
     }
 }
 

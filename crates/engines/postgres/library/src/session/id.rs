@@ -11,7 +11,7 @@ use synod_postgres_shared::{IdNote, Lsn};
 use synod_types::TxnId;
 
 use super::own_slot;
-use crate::ffi::{effects, wal};
+use crate::ffi::{effects, server, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
 
@@ -29,6 +29,8 @@ thread_local! {
     static IS_LET_GO: Cell<bool> = const { Cell::new(false) };
     /// Whether that request has begun a write or a stored program since any such end.
     static MAY_BE_PAYING: Cell<bool> = const { Cell::new(false) };
+    /// Whether that includes a function.
+    static CALLS_FUNCTION: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The ID of the open or next transaction.
@@ -36,6 +38,10 @@ pub fn get() -> Result<TxnId, Refusal> {
     IS_LET_GO.set(false);
     // A default, a trigger or a procedure that asks is part of the old attempt. Only the client's own query begins a new one.
     let begins_attempt = !MAY_BE_PAYING.get() && effects::runs_query();
+    // A block that writes and then asks may be a retry, or the payment of a pool's next user, who needs an ID of its own.
+    if is_spent() && !begins_attempt && server::is_in_block() && !CALLS_FUNCTION.get() {
+        make_unclear()?;
+    }
     if let Some(held) = HELD.get().filter(|held| !(held.is_spent && begins_attempt)) {
         return Ok(held.id);
     }
@@ -61,7 +67,7 @@ pub fn is_held() -> bool {
 }
 
 /// Whether a commit would be named as a sequel.
-pub fn is_spent() -> bool {
+fn is_spent() -> bool {
     HELD.get().is_some_and(|held| held.is_spent)
 }
 
@@ -118,15 +124,26 @@ pub fn note_work() {
     MAY_BE_PAYING.set(true);
 }
 
+/// A function that is neither built in nor Synod's will be called.
+pub fn note_function() {
+    note_work();
+    CALLS_FUNCTION.set(true);
+}
+
+fn forget_work() {
+    MAY_BE_PAYING.set(false);
+    CALLS_FUNCTION.set(false);
+}
+
 /// The client's own statement ends a transaction, or passes the session on.
 pub fn let_go() {
     IS_LET_GO.set(true);
-    MAY_BE_PAYING.set(false);
+    forget_work();
 }
 
 /// The server is ready for the client's next request.
 pub fn end_request() {
-    MAY_BE_PAYING.set(false);
+    forget_work();
     if IS_LET_GO.take() && is_spent() {
         release();
     }

@@ -64,10 +64,12 @@ pub fn note_bound() {
     BOUND.set(BOUND.get().saturating_add(1));
 }
 
-/// A statement will call a function that is not built in. Unless that `is_synods`, it may be the retry of a payment.
-pub fn note_function(is_synods: impl FnOnce() -> bool) {
-    if id::is_spent() && !is_synods() {
-        id::note_work();
+/// A statement will call a function that is neither built in nor Synod's, and so may be the retry of a payment.
+/// If it `may_write`, it may also be a payment that is declined before its first write.
+pub fn note_function(may_write: bool) {
+    id::note_function();
+    if may_write {
+        note(Deed::Writes);
     }
 }
 

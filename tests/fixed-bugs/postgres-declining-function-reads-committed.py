@@ -1,6 +1,4 @@
 """On PostgreSQL, a payment that a function has declined reads `committed` once its connection commits anything else.
-
-It is played on request.
 A client takes an ID and sends `SELECT pay(500)`. The function reads the balance, and returns `declined` before its first write.
 The connection's next user follows the manual too: it asks for an ID, and pays 10.
 
