@@ -2693,7 +2693,7 @@ Each check was made by somebody who had not written the change.
 
 - **`dropped_errors::a_do_hides_no_refusal_...`** demanded OK for `DO (SELECT id FROM t)`, and demands 1242. *Check: as strict.* The old answer was a stock server's, and no bug in itself.
 - **`id_owners`** demands `unclear` in three scripts that demanded `aborted`, and in five that demanded `committed`. *Check: as exact.* One of them records a cost of the fix, and no bug.
-- **`users::a_read_only_user_keeps_no_row_from_a_writer`** demanded OK for a `CHECKSUM TABLE` that had been refused, and demands 1142. *Check: pending.*
+- **`users::a_read_only_user_keeps_no_row_from_a_writer`** demanded OK for a `CHECKSUM TABLE` that had been refused, and demands 1142. *Check: as strict.*
 - **`gate::a_row_that_is_read_by_its_key_...`** demanded the shortcut that was the bug. It is now `no_read_by_a_key_opens_the_gate`. *Check: stricter.*
 - **`functions::an_id_speaks_for_exactly_one_transaction`** demanded `aborted` in two cases that look like a driver's hidden retry. They demand `unclear`, and four new ones `aborted`. *Check: as strict.*
 - **The fault harness** checks the IDs of declined payments on PostgreSQL, and takes 08007 for an unknown outcome. *Check: stricter.*
@@ -2708,3 +2708,6 @@ Each check was made by somebody who had not written the change.
 - **The tests of adoption on PostgreSQL** run `synod cut-over`. They demanded that a restart alone hands over, which was the bug. *Check: as strict.* One script lets the operator promote and repeat, as the command advises.
 - **`force-trims-the-log-that-it-called-safe.py`** was cut from twelve clusters to two. *Check: weaker,* since it passed on 97bbc832 in 3 of 6 runs. It has twelve again, and its sibling its six.
 - **The tests in `stale_member`** wait for health between their first two switchovers. One failed when the second came 0.15 s after the first, and was rightly refused. *Check: pending.*
+- **`removal-takes-the-last-good-copy.py`** waits until its planted row is durable. A crash within a second took that row, so that no member could apply the payment, and the scene had no good copy. *Check: pending.*
+- **`postgres-id-tells-the-truth-in-every-shape.py`** demanded `committed` after a volatile function that wrote nothing, which was a bug. It demands `unclear` there, and `committed` after a `STABLE` one. *Check: pending.*
+- **Three rows of the row store's `session/ids.rs`** demanded `aborted` for a committed payment, and demand `unclear`. *Check: as strict.*

@@ -42,12 +42,21 @@ Nor did it in two runs of about 42,000 writes and 652 schema changes through 24 
 Fourteen adoptions of a store that was ahead of every log kept every acknowledged payment.
 Fourteen disturbed cut-overs, with crashes, promotions, mixed releases and five members, lost no commit and never had two writers. It found ten bugs, of which the fixes had caused three.
 
+A second test took the fixes of those. Of 30 shapes of dependents, 15 came out as expected, 14 differed, and one could not be set up. No row was seen with other values than it was written with.
+Two cut-overs succeeded beside a logical reader and a base backup. It found seven more bugs, of which the fixes had caused or worsened five.
+Reading dependents from a statement's words has now failed twice in both directions, and a third patch is unlikely to be the last.
+
 ## PostgreSQL's page notes and restarts
 
 Three runs with a cache of 1 MB took 52 faults beside 22,620 payments, with no false alarm, no wrong payment and a passing `verify`. Of those faults, 43 were power cuts on ext4 images, 6 were full disks, and 3 deposed the primary.
 The work had two-phase commits, multixacts, truncations, copied and dropped databases, and B-tree, hash, BRIN, GIN, GiST and bloom indexes. A fourth run ended early through a mistake in its checker.
 Four more cuts of all members, around truncations of `pg_xact` and `pg_multixact`, raised no alarm. PostgreSQL 16 to 18, files over 1 GB and replication slots were not tried.
 It found four bugs, all caused by the fixes. The worst needed no fault: [an SP-GiST index](bugs/postgres-spgist-index-costs-the-rows.md) made sound members give up their rows.
+
+A second test took the fixes of those. No alarm came of six crashes of all members, six switchovers beside lagging slots, seven power cuts beside SP-GiST, or one member's table being cut to 1 GB.
+Nine scripts of fixed bugs passed on PostgreSQL 17 and 18. Once, on 18, a member refused one connection just after a restart, for no known cause.
+It found one bug, caused by the notes: a failover just after a drop of 1,000 tables took 29 to 39 s with syncs of 5 ms.
+It also measured two costs. With 2,000 tables a restart takes 5.4 to 8.2 s, where it took 1.8 to 2.4 s. Replay of a million row locks takes 0.9 s of CPU, where it took 0.5 s.
 
 ## Moving a MariaDB in
 

@@ -32,6 +32,10 @@ if CASE == "doubted":
     cluster.start(*replicas, parts=["store"])
 else:
     cluster.plant(primary, "UPDATE account SET balance = 101 WHERE id = 1")
+    # The crash must not take the planted row, and InnoDB writes its log only once a second.
+    lsn = lambda name: int(cluster.sql(f"SHOW STATUS LIKE 'Innodb_lsn_{name}'", member=primary)[0][1])
+    planted = lsn("current")
+    wait_for("that row to be durable", lambda: lsn("flushed") >= planted)
     position = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
     wait_for("the dispute", lambda: [it for it in cluster.status()["disputes"] if len(it["stopped"]) == 2])
     if CASE == "overruled" or CONTROL:
