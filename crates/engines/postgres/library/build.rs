@@ -12,7 +12,8 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     commands/dbcommands_xlog.h commands/defrem.h catalog/namespace.h catalog/pg_inherits.h access/heapam_xlog.h \
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
-    utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h";
+    utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h \
+    catalog/pg_tablespace_d.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -49,7 +50,8 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
     CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
-    FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes";
+    FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
+    ParseAbortRecord XLOG_XACT_ABORT XLOG_XACT_ABORT_PREPARED DEFAULTTABLESPACE_OID";
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");
@@ -70,6 +72,8 @@ fn main() {
     bindgen::builder()
         .header_contents("all.h", &includes)
         .clang_args([format!("-I{folder}"), format!("-I{folder}/.."), format!("-I{out}")])
+        // PostgreSQL 16 has renamed this field.
+        .clang_arg("-Dxnodes=xlocators")
         .allowlist_item(ITEMS.split_whitespace().collect::<Vec<_>>().join("|"))
         .prepend_enum_name(false)
         .generate_comments(false)

@@ -207,6 +207,11 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
             let xid =
                 if operation == pg::XLOG_XACT_COMMIT { record.header.xl_xid } else { commit.twophase_xid };
             store::memory().recent_commits.push(xid, Lsn((*reader).EndRecPtr));
+            super::page_hooks::expect_drops(commit.xlocators, commit.nrels);
+        } else if matches!(operation, pg::XLOG_XACT_ABORT | pg::XLOG_XACT_ABORT_PREPARED) {
+            let mut abort = zeroed();
+            pg::ParseAbortRecord(record.header.xl_info, record.main_data.cast(), &mut abort);
+            super::page_hooks::expect_drops(abort.xlocators, abort.nrels);
         }
         { NEXT_TRANSACTION_REDO }.inspect(|next| next(reader));
     }

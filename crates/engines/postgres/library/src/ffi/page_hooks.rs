@@ -62,7 +62,26 @@ extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
         pg::XACT_EVENT_ABORT => noting::after_abort(),
         _ => {}
     }
+    if matches!(event, pg::XACT_EVENT_PRE_COMMIT | pg::XACT_EVENT_ABORT) {
+        let mut relations = null_mut();
+        // SAFETY: the server makes the same call for the transaction's record. The list is freed with the transaction.
+        unsafe {
+            let count = pg::smgrGetPendingDeletes(event == pg::XACT_EVENT_PRE_COMMIT, &mut relations);
+            expect_drops(relations, count);
+        }
+    }
     dropping::end();
+}
+
+/// Passes on the server's list of the `relations` that a transaction drops. The name of their type depends on the version.
+pub(super) unsafe fn expect_drops<T>(relations: *const T, count: c_int) {
+    const { assert!(size_of::<T>() == size_of::<[pg::Oid; 3]>()) };
+    // SAFETY: the caller's list has that many items, each of which is these three numbers.
+    let paths = (0..count as usize)
+        .map(|at| unsafe { relations.add(at).cast::<[pg::Oid; 3]>().read_unaligned() })
+        .filter(|&[tablespace, ..]| tablespace == pg::DEFAULTTABLESPACE_OID)
+        .map(|[_, database, file]| format!("base/{database}/{file}"));
+    noting::expect_drops(paths.collect());
 }
 
 unsafe extern "C" fn on_access(

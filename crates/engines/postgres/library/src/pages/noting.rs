@@ -31,6 +31,8 @@ thread_local! {
     /// power cut could take them for good from a file that nobody needs.
     static BUILT: ManuallyDrop<RefCell<BTreeMap<String, Vec<u64>>>> =
         const { ManuallyDrop::new(RefCell::new(BTreeMap::new())) };
+    /// The paths of the relations that the end of a transaction drops, in the server's order.
+    static DROPPED: ManuallyDrop<RefCell<Vec<String>>> = const { ManuallyDrop::new(RefCell::new(Vec::new())) };
 }
 
 /// Has `write` put `page` in the place with this `number`, and notes that.
@@ -158,11 +160,38 @@ pub fn shrink(path: &str, length: Option<u64>, shrink: impl FnOnce() -> io::Resu
                 Err(error) => return Err(error),
                 // No start would hold these notes against the member.
                 Ok(()) if Kind::of(path) == Some(Kind::Map) || dropping::covers(path) => {}
-                Ok(()) => sync_folder(),
+                Ok(()) => {
+                    forget_dropped_from(path);
+                    sync_folder();
+                }
             }
         }
         shrink()
     })
+}
+
+/// If the server drops one of these `relations`, it will drop those after it too.
+pub fn expect_drops(relations: Vec<String>) {
+    DROPPED.with(|dropped| dropped.replace(relations));
+}
+
+/// Removes the notes of the files that go with and after the one at `path`, so that one sync serves them all.
+///
+/// A note that stays, or that the store makes again meanwhile, is removed and synced when its own file goes.
+fn forget_dropped_from(path: &str) {
+    let first = path.split(['_', '.']).next().unwrap_or(path);
+    let forget = |path: &str| fs::remove_file(Notes::place(data(), path)).is_ok();
+    DROPPED.with(|dropped| {
+        for relation in dropped.borrow().iter().skip_while(|&relation| relation != first) {
+            forget(&format!("{relation}_init"));
+            if forget(relation) || relation == first {
+                let mut segment = 1;
+                while forget(&format!("{relation}.{segment}")) {
+                    segment += 1;
+                }
+            }
+        }
+    });
 }
 
 /// The transaction has finished all that it has built, which is now as safe from a power cut as any other page.
