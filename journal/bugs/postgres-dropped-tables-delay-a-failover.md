@@ -15,4 +15,4 @@ The mark that `DROP DATABASE` uses would have been less code. But a crash would 
 
 **What is left.** On the primary, `COMMIT PREPARED`, `ROLLBACK PREPARED` and a rollback to a savepoint still sync for each file. So does the checkpoint that removes the emptied files, if the store has counted them again. None of these is replay.
 
-**Tests.** The script of this name, and `postgres-dropped-tables-share-a-sync`, which counts a replica's syncs for each of the four records.
+**Tests.** The script of this name, in which writes now stop for 0.7 s, and `postgres-dropped-tables-share-a-sync`, which counts a replica's syncs for each of the four records: one, where there were 100.

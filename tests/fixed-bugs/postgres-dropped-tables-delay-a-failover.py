@@ -17,7 +17,7 @@ import sys
 import threading
 import time
 
-from lib import CONTROL, WORK, preloading, read, need, verdict, wait, wait_for, write
+from lib import CONTROL, WORK, need, preloading, read, verdict, wait, wait_for, write
 from pgmember import Members
 
 TABLES, READS = 1000, "reads" in sys.argv
@@ -49,7 +49,9 @@ times = [time.monotonic()]
 
 def probe():
     while True:
-        answer = c.strong("TABLE probe", replicas[0]) if READS else c.ask("INSERT INTO probe VALUES (1)", connect_timeout=2)
+        answer = (
+            c.strong("TABLE probe", replicas[0]) if READS else c.ask("INSERT INTO probe VALUES (1)", connect_timeout=2)
+        )
         if answer == []:
             times.append(time.monotonic())
         time.sleep(0.05)
