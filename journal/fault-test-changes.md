@@ -2707,7 +2707,7 @@ Each check was made by somebody who had not written the change.
 - **The rolling upgrade** starts from 97bbc832, and lost two checks of a change of level. *Check: nothing is lost,* since both builds have level 4, and the runbook's test has that refusal.
 - **The tests of adoption on PostgreSQL** run `synod cut-over`. They demanded that a restart alone hands over, which was the bug. *Check: as strict.* One script lets the operator promote and repeat, as the command advises.
 - **`force-trims-the-log-that-it-called-safe.py`** was cut from twelve clusters to two. *Check: weaker,* since it passed on 97bbc832 in 3 of 6 runs. It has twelve again, and its sibling its six.
-- **The tests in `stale_member`** wait for health between their first two switchovers. One failed when the second came 0.15 s after the first, and was rightly refused. *Check: pending.*
-- **`removal-takes-the-last-good-copy.py`** waits until its planted row is durable. A crash within a second took that row, so that no member could apply the payment, and the scene had no good copy. *Check: pending.*
-- **`postgres-id-tells-the-truth-in-every-shape.py`** demanded `committed` after a volatile function that wrote nothing, which was a bug. It demands `unclear` there, and `committed` after a `STABLE` one. *Check: pending.*
+- **The tests in `stale_member`** wait for health between their first two switchovers. One failed when the second came 0.15 s after the first, and was rightly refused. *Check: as strict.*
+- **`removal-takes-the-last-good-copy.py`** waits until its planted row is durable. A crash within a second took that row, so that no member could apply the payment, and the scene had no good copy. *Check: as strict.*
+- **`postgres-id-tells-the-truth-in-every-shape.py`** demanded `committed` after a volatile function that wrote nothing. It demands `unclear` there, and `committed` after a `STABLE` one. *Check: as exact.* The old answer was true, so this records a cost of the fix.
 - **Three rows of the row store's `session/ids.rs`** demanded `aborted` for a committed payment, and demand `unclear`. *Check: as strict.*

@@ -65,3 +65,12 @@ Two moves that began under 97bbc832 lost none of 1,043 writes. The closed server
 400 random transactions with savepoints were followed exactly, but 400 more with savepoints in a trigger left 12 wrong rows. Transactions of up to 180 MB arrived complete.
 Beside about 400 statements about accounts, 6 restarts and 6 crashes, the closed server took 213 of 35,700 attempted writes, all but one from the cut-over's own account.
 It found six bugs, of which the fixes had caused two.
+
+## The last changes to IDs and pruning
+
+In 28 shapes of request on PostgreSQL, no foreign `COPY` or `dblink` write read `aborted`. `synod txn` was right for 37 IDs on MariaDB, through a switchover, a crash and stopped stores.
+All 24 attempts by the Python recipes got the right outcome. Three scenes of pruning each showed a bug. It found six in all, of which the fixes had caused three.
+
+## What has only been read
+
+Nobody has yet tried to break the second fixes of moving a MariaDB in, the third of voids and of the PostgreSQL cut-over, the shared sync of dropped tables, or PostgreSQL's doubtful IDs.

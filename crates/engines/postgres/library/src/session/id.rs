@@ -20,6 +20,8 @@ struct Held {
     id: TxnId,
     /// Its own transaction has ended, and has changed nothing.
     is_spent: bool,
+    /// A function that may write has run under it, and nothing else has spent it. That may have been only a step before its payment.
+    is_doubtful: bool,
     is_committing: bool,
 }
 
@@ -39,7 +41,11 @@ pub fn get() -> Result<TxnId, Refusal> {
     // A default, a trigger or a procedure that asks is part of the old attempt. Only the client's own query begins a new one.
     let begins_attempt = !MAY_BE_PAYING.get() && effects::runs_query();
     // A block that writes and then asks may be a retry, or the payment of a pool's next user, who needs an ID of its own.
-    if is_spent() && !begins_attempt && server::is_in_block() && !CALLS_FUNCTION.get() {
+    let may_be_its_payment = match begins_attempt {
+        true => HELD.get().is_some_and(|held| held.is_doubtful),
+        false => server::is_in_block() && !CALLS_FUNCTION.get(),
+    };
+    if is_spent() && may_be_its_payment {
         make_unclear()?;
     }
     if let Some(held) = HELD.get().filter(|held| !(held.is_spent && begins_attempt)) {
@@ -48,7 +54,7 @@ pub fn get() -> Result<TxnId, Refusal> {
     let epoch = store::memory().epoch().expect("the session is on a primary");
     store::wait_chosen(own_slot().last_commit());
     let id = TxnId { epoch, number: own_slot().draw(store::memory()).ok_or_else(fenced)? };
-    HELD.set(Some(Held { id, is_spent: false, is_committing: false }));
+    HELD.set(Some(Held { id, is_spent: false, is_doubtful: false, is_committing: false }));
     Ok(id)
 }
 
@@ -104,7 +110,8 @@ pub fn after_commit(lsn: Lsn, is_spent: bool) {
             own_slot().finish_commit(lsn);
             HELD.set(None);
         }
-        Some(held) if is_spent => HELD.set(Some(Held { is_spent: true, ..held })),
+        Some(held) if is_spent => HELD.set(Some(Held { is_spent: true, is_doubtful: false, ..held })),
+        Some(held) if held.is_doubtful => HELD.set(Some(Held { is_spent: true, ..held })),
         _ => {}
     }
 }
@@ -115,7 +122,7 @@ pub fn after_abort() {
         if held.is_committing {
             own_slot().cancel_commit(held.id.number);
         }
-        HELD.set(Some(Held { is_spent: true, is_committing: false, ..held }));
+        HELD.set(Some(Held { is_spent: true, is_doubtful: false, is_committing: false, ..held }));
     }
 }
 
@@ -125,7 +132,10 @@ pub fn note_work() {
 }
 
 /// A function that is neither built in nor Synod's will be called.
-pub fn note_function() {
+pub fn note_function(may_write: bool) {
+    if let Some(held) = HELD.get().filter(|held| may_write && !held.is_spent) {
+        HELD.set(Some(Held { is_doubtful: true, ..held }));
+    }
     note_work();
     CALLS_FUNCTION.set(true);
 }

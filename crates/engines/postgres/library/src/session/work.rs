@@ -67,10 +67,7 @@ pub fn note_bound() {
 /// A statement will call a function that is neither built in nor Synod's, and so may be the retry of a payment.
 /// If it `may_write`, it may also be a payment that is declined before its first write.
 pub fn note_function(may_write: bool) {
-    id::note_function();
-    if may_write {
-        note(Deed::Writes);
-    }
+    id::note_function(may_write);
 }
 
 /// Runs `DISCARD`, with which a pool passes the session on. It may drop temporary tables, and the ID must not speak for that.
