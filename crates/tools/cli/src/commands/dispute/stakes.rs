@@ -17,6 +17,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// More row changes or dependents than this are only counted.
 const MAX_SHOWN: usize = 20;
 
+/// In the reason of a store on which a schema change has ended with the primary's code, but on a table that differs.
+const ENDED_ALIKE: &str = "left other definitions here than on the primary";
+
 pub struct Stakes {
     pub position: Position,
     pub id: TxnId,
@@ -28,6 +31,8 @@ pub struct Stakes {
     record: Json,
     /// The schema change whose result it is, or null.
     change: Json,
+    /// Whether every store that has stopped at it has ended that change with the primary's code.
+    has_ended_alike: bool,
     /// How many transactions were chosen after it.
     later: u64,
     /// Those of them that rest on a row or a table which it, or an earlier one of these, has changed. The search ends once
@@ -44,17 +49,28 @@ impl Stakes {
     /// Reads the log from `position` to its end.
     pub async fn read(poll: &ClusterPoll, position: Position) -> Result<Self> {
         let voids = poll.best_log_node()?.1.view.membership.rulings().voids.clone();
-        Self::read_without(poll, position, voids).await
+        let mismatches = poll.stores().filter_map(|(_, seen)| seen.store.as_ref().ok()?.mismatch.as_ref());
+        let here = Vec::from_iter(mismatches.filter(|it| it.position == position));
+        let has_ended_alike = !here.is_empty() && here.iter().all(|it| it.why.ends_with(ENDED_ALIKE));
+        Self::read_without(poll, position, voids, has_ended_alike).await
     }
 
     /// The dependents that have been chosen since it was read.
     pub async fn latecomers(&self, poll: &ClusterPoll) -> Result<Vec<(Position, TxnId)>> {
-        let mut dependents = Self::read_without(poll, self.position, self.voids.clone()).await?.dependents;
+        let mut dependents =
+            Self::read_without(poll, self.position, self.voids.clone(), self.has_ended_alike)
+                .await?
+                .dependents;
         dependents.retain(|(position, _)| position.since(self.position) > self.later);
         Ok(dependents)
     }
 
-    async fn read_without(poll: &ClusterPoll, position: Position, voids: Voids) -> Result<Self> {
+    async fn read_without(
+        poll: &ClusterPoll,
+        position: Position,
+        voids: Voids,
+        has_ended_alike: bool,
+    ) -> Result<Self> {
         let (log, status) = poll.best_log_node()?;
         let head = status.chosen;
         ensure!(position <= head, "the log ends at position {head}");
@@ -96,6 +112,7 @@ impl Stakes {
                     } else {
                         Json::Null
                     },
+                    has_ended_alike,
                     later: 0,
                     dependents: Vec::new(),
                     undone: Undone::default(),
@@ -116,8 +133,10 @@ impl Stakes {
         self.epoch = id.epoch;
         if position == self.position {
             self.undone.add(changes, effects);
-            // Whatever a disputed result says, the change has ended otherwise on the members that go on.
-            self.undone.add(&[], engine.effects(&self.change, None));
+            // The members that go on keep their own outcome, so a change that has succeeded everywhere stays.
+            if !(self.has_ended_alike && record["schema"]["error"] == 0) {
+                self.undone.add(&[], engine.effects(&self.change, None));
+            }
         } else if self.undone.is_under(changes, &effects) {
             self.dependents.push((position, id));
             self.undone.add(changes, effects);

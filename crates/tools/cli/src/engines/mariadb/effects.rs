@@ -112,6 +112,8 @@ impl Reader<'_> {
                 effects.push(Renames(table.clone(), self.table()));
                 keeps_rows = true;
             }
+            while self.take("column if not exists") {}
+            let is_list = self.is_at("(");
             let (mut depth, mut words) = (0, Vec::new());
             while !(self.rest.is_empty() || depth == 0 && self.take(",")) {
                 if self.take("references") {
@@ -124,7 +126,8 @@ impl Reader<'_> {
                     effects.extend([Replaces(self.table()), Replaces(table.clone())]);
                 } else {
                     depth += i32::from(self.is_at("(")) - i32::from(self.is_at(")"));
-                    words.extend(Some(self.word().to_lowercase()).filter(|_| depth == 0));
+                    let is_column = is_list && depth == 1 && self.take("( ,");
+                    words.extend(Some(self.word().to_lowercase()).filter(|_| depth == 0 || is_column));
                 }
             }
             if matches!(&words[..], [_, _, .., last, _] if last == "after") {
@@ -198,6 +201,10 @@ mod tests {
     fn a_statement_bears_on_its_own_tables_however_it_is_spelled() {
         for (sql, expected) in [
             ("ALTER TABLE t ADD account INT", "Uses(d.t) Alters(d.t, [account, int])"),
+            (
+                "ALTER TABLE t ADD COLUMN IF NOT EXISTS (a DECIMAL(9, 2), `B` INT CHECK (id > 0)), DROP c",
+                "Uses(d.t) Alters(d.t, [a, b, )]) Alters(d.t, [c])",
+            ),
             ("ALTER TABLE t DEFAULT CHARSET = utf8mb4, PAGE_COMPRESSED = 1", "Uses(d.t)"),
             ("alter online table if exists `e`.`a``b` wait 1 drop `key`", "Uses(e.a`b) Alters(e.a`b, [key])"),
             ("ALTER TABLE t ADD UNIQUE (a, b), DROP KEY k, RENAME INDEX i TO j, LOCK = NONE", "Uses(d.t)"),
