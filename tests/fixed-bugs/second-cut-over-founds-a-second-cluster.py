@@ -1,7 +1,7 @@
 """`synod cut-over` hands over a PostgreSQL server that is already "closed for good", so two clusters take writes.
 
 The operator lays out a cluster, and then another from the same server (which takes dropping a role), and
-leaves both running. They share the slots, so only
+then starts both. They share the slots, so only
 one follows. After its cut-over the slots are free, and the other catches up. The command is now run with the other's folder.
 
 Expected: it refuses, since that server was closed for another cluster. The control repeats it with the right folder.
@@ -16,12 +16,12 @@ old = OldPostgres()
 old.sql("CREATE TABLE payment (id int)", user="app")
 first, result = old.lay_out(members=1)
 succeed(result)
-old.start_members(first)
 Postgres.LOGIN = ("--user", "u2", "--password", "p")
 old.sql("DROP ROLE synod_tools")
 moving.Postgres = lambda name: Postgres(name, PORT + 100)
 second, result = old.lay_out(name="second", members=1)
 succeed(result)
+old.start_members(first)
 need(old.has_caught_up(1), "the member does not follow")
 old.start_members(second)
 old.cluster = first

@@ -36,6 +36,14 @@ impl Origin {
                 "that server cannot be adopted: it is a standby: name the primary".into(),
             ));
         }
+        let in_use = r"SELECT string_agg(slot_name, ', ') FROM pg_replication_slots WHERE active AND slot_name ~ '^synod_\d+$'";
+        let in_use = self.ask(programs, in_use)?;
+        if !in_use.is_empty() {
+            return Err(Error::Refused(format!(
+                "that server cannot be adopted: another cluster follows it through the slots {in_use}. Go on with that \
+                 cluster, or stop it and remove it"
+            )));
+        }
         self.ask(programs, &Role::ensure(STORE_ROLE, "LOGIN SUPERUSER"))?;
         fs::create_dir_all(dir)?;
         trial::run(programs, &dir.join("trial"))?;

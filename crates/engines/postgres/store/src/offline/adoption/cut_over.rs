@@ -107,8 +107,10 @@ impl CutOver<'_> {
 
     /// As [`Origin::check`], and refuses a standby of its own. The closing would not reach that, and the restart may promote it.
     fn check_origin(&self) -> Result<Result<(), Error>, Error> {
+        // An archiver of any name reports what it has written, and no replay.
         let standbys = r"SELECT string_agg(concat_ws(' at ', application_name, host(client_addr)), ', ') FROM pg_stat_replication
-            WHERE state IN ('catchup', 'streaming') AND application_name !~ '^(pg_receivewal|pg_basebackup|synod_\d+)$' AND NOT EXISTS (
+            WHERE state IN ('catchup', 'streaming') AND application_name !~ '^(pg_receivewal|pg_basebackup|synod_\d+)$'
+            AND (write_lsn IS NULL OR replay_lsn IS NOT NULL) AND NOT EXISTS (
                 SELECT FROM pg_replication_slots WHERE active_pid = pid AND (slot_type = 'logical' OR slot_name ~ '^synod_\d+$'))";
         match self.origin.ask(self.programs, standbys)? {
             none if none.is_empty() => self.origin.check(self.programs, self.config),
