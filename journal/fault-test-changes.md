@@ -2711,3 +2711,4 @@ Each check was made by somebody who had not written the change.
 - **`removal-takes-the-last-good-copy.py`** waits until its planted row is durable. A crash within a second took that row, so that no member could apply the payment, and the scene had no good copy. *Check: as strict.*
 - **`postgres-id-tells-the-truth-in-every-shape.py`** demanded `committed` after a volatile function that wrote nothing. It demands `unclear` there, and `committed` after a `STABLE` one. *Check: as exact.* The old answer was true, so this records a cost of the fix.
 - **Three rows of the row store's `session/ids.rs`** demanded `aborted` for a committed payment, and demand `unclear`. *Check: as strict.*
+- **`second-cut-over-founds-a-second-cluster.py`** starts its first cluster after the second is laid out, which would otherwise be refused. *Check: as strict.*

@@ -8,6 +8,8 @@
 
 **Fix.** Such a call only makes the ID doubtful, and a doubtful ID is made `unclear` before it is replaced. Taking the earlier fix back would have had declined payments read `committed` again.
 
+At first the doubt was cast as the function was called. Its second reader showed that this missed an ID drawn later in the same query, and a spent one that was handed out there. It is now cast as the transaction ends, and as such an ID is handed out.
+
 **Cost.** A payment that a function declines before any write, outside `BEGIN`, reads `unclear` once its connection is asked for the next ID. That question then waits for a round of the log.
 
-**Test.** `tests/fixed-bugs/postgres-asking-again-makes-a-payment-read-aborted.py`.
+**Tests.** `tests/fixed-bugs/postgres-asking-again-makes-a-payment-read-aborted.py`, and the two `postgres-id-beside-*.py`.

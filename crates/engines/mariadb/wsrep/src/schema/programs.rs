@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use crate::schema::parsing;
 use crate::server::search;
-use crate::session::{batches, cleared};
+use crate::session::batches;
+use crate::session::cleared::{self, IS_IN_BLOCK};
 use crate::sys::abi::Opaque;
 use crate::sys::hook::Wrapped;
 use crate::sys::methods::{self, RunInstruction};
@@ -36,8 +37,6 @@ thread_local! {
     pub(crate) static HAS_RUN: Cell<bool> = const { Cell::new(false) };
     /// How many programs are running, one inside another.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
-    /// Whether the client's statement is a block. The server shows that only until the first instruction.
-    pub(crate) static IS_IN_BLOCK: Cell<bool> = const { Cell::new(false) };
 }
 
 impl Thread {

@@ -27,6 +27,8 @@ struct Error {
 }
 
 thread_local! {
+    /// Whether the client's statement is a block. The server shows that only until the first instruction.
+    pub(crate) static IS_IN_BLOCK: Cell<bool> = const { Cell::new(false) };
     /// The last error that has failed a statement of the current request, unless a program's handler has taken it.
     static OWED: RefCell<Option<Error>> = const { RefCell::new(None) };
     /// Whether the server has cleaned up the call of a stored function since the client's last statement ended.
@@ -96,7 +98,7 @@ pub(crate) fn may_go_on(thread: &Thread, depth: u32) -> bool {
 /// The provider has heard of the end of a client's own statement.
 pub(crate) fn end_statement(ends_request: bool) {
     HAS_FUNCTION.set(false);
-    crate::schema::programs::IS_IN_BLOCK.set(false);
+    IS_IN_BLOCK.set(false);
     OWED.with_borrow_mut(|owed| owed.take_if(|_| ends_request));
 }
 

@@ -49,6 +49,9 @@ pub fn get() -> Result<TxnId, Refusal> {
         make_unclear()?;
     }
     if let Some(held) = HELD.get().filter(|held| !(held.is_spent && begins_attempt)) {
+        // Whoever gets a spent ID beside a function may take it for that of the next payment.
+        let is_doubtful = held.is_doubtful || (held.is_spent && CALLS_FUNCTION.get());
+        HELD.set(Some(Held { is_doubtful, ..held }));
         return Ok(held.id);
     }
     let epoch = store::memory().epoch().expect("the session is on a primary");
@@ -132,12 +135,16 @@ pub fn note_work() {
 }
 
 /// A function that is neither built in nor Synod's will be called.
-pub fn note_function(may_write: bool) {
-    if let Some(held) = HELD.get().filter(|held| may_write && !held.is_spent) {
-        HELD.set(Some(Held { is_doubtful: true, ..held }));
-    }
+pub fn note_function() {
     note_work();
     CALLS_FUNCTION.set(true);
+}
+
+/// The transaction that is ending has called such a function, which may write.
+pub fn cast_doubt() {
+    if let Some(held) = HELD.get().filter(|held| !held.is_spent) {
+        HELD.set(Some(Held { is_doubtful: true, ..held }));
+    }
 }
 
 fn forget_work() {

@@ -16,6 +16,7 @@ const MOST_BOUND: u32 = 16;
 thread_local! {
     /// Whether it spends the session's ID even if it changes nothing.
     static SPENDS_ID: Cell<bool> = const { Cell::new(false) };
+    static CALLS_WRITER: Cell<bool> = const { Cell::new(false) };
     static HAS_OTHER_EFFECT: Cell<bool> = const { Cell::new(false) };
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
     static BOUND: Cell<u32> = const { Cell::new(0) };
@@ -67,7 +68,8 @@ pub fn note_bound() {
 /// A statement will call a function that is neither built in nor Synod's, and so may be the retry of a payment.
 /// If it `may_write`, it may also be a payment that is declined before its first write.
 pub fn note_function(may_write: bool) {
-    id::note_function(may_write);
+    id::note_function();
+    CALLS_WRITER.set(CALLS_WRITER.get() || may_write);
 }
 
 /// Runs `DISCARD`, with which a pool passes the session on. It may drop temporary tables, and the ID must not speak for that.
@@ -117,6 +119,9 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
 
 /// The transaction has ended. Returns whether that spends the ID.
 pub fn end() -> bool {
+    if CALLS_WRITER.take() {
+        id::cast_doubt();
+    }
     for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
         flag.set(false);
     }
