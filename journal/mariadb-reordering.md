@@ -1,9 +1,11 @@
 # Hot rows on MariaDB: the hottest row goes last
 
+**This was [taken out again](bugs/reordering-shows.md),** because clients could tell. 97bbc832 has the code.
+
 **Problem.** [The lanes](mariadb-hot-rows.md) left the hottest row held for over 400 µs, while the rest of its payment ran. That bounded the cluster at about 10,000 payments a second.
 The profile is flat: the parser has 4% of it, and no other function of the server's has 1%. So the work had to leave the hold, since it could not be made much smaller.
 
-**Decision.** When a transaction comes as one request, [the provider](../crates/engines/mariadb/provider/src/admission/reordering/mod.rs) runs its plain statements coolest first.
+**Decision.** When a transaction comes as one request, the provider runs its plain statements coolest first.
 That nearly doubled the closed loop. **The aims of 20,000 and 30,000 at a p99 of 10 ms are still missed,** and a `CALL` or a payment of round trips gains nothing.
 [Runners](#runners) added almost half again in a trial, and [were built later](mariadb-runners.md).
 

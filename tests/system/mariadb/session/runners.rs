@@ -137,7 +137,6 @@ async fn many_payments_that_share_a_runner_and_a_few_rows_all_count() {
     for payer in 0..48 {
         let mut session = cluster.connect(1).await;
         let (first, second) = (format!("{DEPOSIT} = 0"), format!("{DEPOSIT} = {}", payer % 3 + 1));
-        // A block is never reordered, and so waits for its rows by other rules.
         let plain = format!("START TRANSACTION; {first}; {second}; COMMIT");
         let payment = if payer % 2 == 0 { plain } else { format!("BEGIN NOT ATOMIC {plain}; END") };
         payers.spawn(async move {

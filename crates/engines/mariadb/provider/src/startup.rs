@@ -81,11 +81,6 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
             schema_changes: counter("schema_changes", "Schema changes run"),
             approvals: counter("approvals", "Schema changes that a successor was allowed to finish"),
             aborted: counter("aborted_transactions", "Open transactions aborted by a schema change or KILL"),
-            reordered: counter("reordered_requests", "Requests that were begun with their hot rows last"),
-            withdrawn: counter(
-                "repeated_requests",
-                "Reordered requests that were rolled back, and run as they came",
-            ),
             refused_write_sets: counter(
                 "refused_write_sets",
                 "Transactions rolled back because their write sets were not what InnoDB had changed",

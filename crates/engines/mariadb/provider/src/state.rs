@@ -88,8 +88,6 @@ pub struct Counters {
     pub merged: Histogram,
     pub schema_changes: Counter,
     pub aborted: Counter,
-    pub reordered: Counter,
-    pub withdrawn: Counter,
     pub refused_write_sets: Counter,
     pub evicted: Counter,
     pub restored_settings: Counter,

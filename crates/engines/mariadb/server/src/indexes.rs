@@ -13,22 +13,14 @@ const TYPE_NAMES: usize = 130;
 const SPATIAL: usize = 1024;
 /// The file has its `HA_NOSAME` the other way round.
 const NOT_UNIQUE: usize = 1;
-// The kinds of expression that compute a virtual column, a stored one, and a default.
+/// The kind of an expression that computes a virtual column.
 const VIRTUAL: usize = 0;
-const STORED: usize = 1;
-const DEFAULT: usize = 2;
 // Two of a column's flags.
 const SIGNED: usize = 1;
 const NULLABLE: usize = 1 << 15;
 const BINARY_COLLATION: usize = 63;
 /// The server's `Field::NEXT_NUMBER`.
 const AUTO_INCREMENT: usize = 15;
-/// Its `TIMESTAMP_DN_FIELD`, and the three kinds of column that note the time of an update.
-const DEFAULT_NOW: usize = 21;
-const UPDATE_NOW: [usize; 3] = [18, 22, 23];
-// Two of its `legacy_db_type`.
-const INNODB: usize = 12;
-const PARTITIONS: usize = 20;
 
 /// A table's columns and indexes.
 #[derive(Debug)]
@@ -36,22 +28,6 @@ pub struct Indexes {
     columns: Vec<Column>,
     keys: Vec<Key>,
     has_row_key: bool,
-    is_in_innodb: bool,
-}
-
-/// How a column gets its values.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ColumnTraits {
-    /// Whether its type is one from `TINYINT` to `BIGINT`.
-    pub is_integer: bool,
-    /// Whether it has `AUTO_INCREMENT`.
-    pub is_auto_increment: bool,
-    /// Whether it is computed from other columns, be it stored or virtual.
-    pub is_generated: bool,
-    /// Whether `NULL` or its default may stand for the present time.
-    pub may_take_time: bool,
-    /// Whether it has `ON UPDATE CURRENT_TIMESTAMP`.
-    pub notes_updates: bool,
 }
 
 #[derive(Debug)]
@@ -65,7 +41,7 @@ struct Column {
     telling_bytes: Range<usize>,
     is_nullable: bool,
     is_virtual: bool,
-    traits: ColumnTraits,
+    is_auto_increment: bool,
 }
 
 /// A foreign key can join two columns only if they are of one kind.
@@ -117,11 +93,8 @@ impl Indexes {
         let has_expressions = number(file, 2, 1)? >= 11;
         let mut rest = expressions.get(EXPRESSIONS_GAP..).filter(|_| has_expressions).unwrap_or_default();
         while !rest.is_empty() {
-            if let kind @ (VIRTUAL | STORED | DEFAULT) = number(rest, 0, 1)? {
-                let column = columns.get_mut(number(rest, 1, 2)?)?;
-                column.is_virtual |= kind == VIRTUAL;
-                column.traits.is_generated |= kind != DEFAULT;
-                column.traits.may_take_time |= kind == DEFAULT;
+            if number(rest, 0, 1)? == VIRTUAL {
+                columns.get_mut(number(rest, 1, 2)?)?.is_virtual = true;
             }
             rest = rest.get(6 + number(rest, 5, 1)? + number(rest, 3, 2)?..)?;
         }
@@ -161,23 +134,12 @@ impl Indexes {
             || keys
                 .first()
                 .is_some_and(|key| key.is_unique && key.is_ordered && key.parts.iter().all(is_plain));
-        let engine = number(file, if number(file, 3, 1)? == PARTITIONS { 61 } else { 3 }, 1)?;
-        Some(Self { columns, keys, has_row_key, is_in_innodb: engine == INNODB })
+        Some(Self { columns, keys, has_row_key })
     }
 
     /// Whether it has a primary key, or a unique key that the server takes for one: on whole columns that are `NOT NULL`.
     pub fn has_row_key(&self) -> bool {
         self.has_row_key
-    }
-
-    /// Whether InnoDB has its rows, or those of its partitions.
-    pub fn is_in_innodb(&self) -> bool {
-        self.is_in_innodb
-    }
-
-    /// Those of each column, in their order.
-    pub fn traits(&self) -> impl Iterator<Item = ColumnTraits> {
-        self.columns.iter().map(|column| column.traits)
     }
 
     /// The columns' names in lower case, in their order.
@@ -244,7 +206,7 @@ impl Indexes {
 
     /// The place of the column with `AUTO_INCREMENT`.
     pub fn auto_increment(&self) -> Option<usize> {
-        self.columns.iter().position(|column| column.traits.is_auto_increment)
+        self.columns.iter().position(|column| column.is_auto_increment)
     }
 
     /// The place of each column of a `FULLTEXT` index, with the bytes of a record that leave it no words if they are zero.
@@ -348,7 +310,6 @@ impl Column {
             251 => 4,
             _ => bytes,
         };
-        let source = number(record, 10, 1)?;
         let name = String::from_utf8_lossy(name).to_lowercase();
         Some(Self {
             name,
@@ -357,15 +318,7 @@ impl Column {
             telling_bytes: start..start + telling,
             is_nullable: flags & NULLABLE != 0,
             is_virtual: false,
-            traits: ColumnTraits {
-                is_integer: matches!(code, 1..=3 | 8 | 9),
-                is_auto_increment: source == AUTO_INCREMENT,
-                is_generated: false,
-                may_take_time: matches!(code, 7 | 17)
-                    || source == DEFAULT_NOW
-                    || UPDATE_NOW.contains(&source),
-                notes_updates: UPDATE_NOW.contains(&source),
-            },
+            is_auto_increment: number(record, 10, 1)? == AUTO_INCREMENT,
         })
     }
 }

@@ -57,7 +57,7 @@ pub use footprint::{Footprint, SUM_FOREIGN_KEYS, is_about_tables};
 pub use founding::{Founding, replace_file};
 pub use frm::{Definition, Versioning};
 pub use half_drop::HalfDrop;
-pub use indexes::{ColumnTraits, Indexes};
+pub use indexes::Indexes;
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
 pub use marker::Marker;
 pub use options::Options;

@@ -1,14 +1,12 @@
 //! Decides when a transaction may run, and when it may ask InnoDB for a row.
 //!
 //! [`permits`] keep hundreds from running at once, and [`lanes`] keep them from waiting inside InnoDB for one row. Both work
-//! from what the server asks of InnoDB, and so serve SQL of any shape. [`reordering`] shortens the time for which
-//! a request of plain statements holds a hot row.
+//! from what the server asks of InnoDB, and so serve SQL of any shape.
 //!
 //! All of this is advice. InnoDB still takes every lock, and every wait here ends by itself.
 
 mod lanes;
 mod permits;
-pub mod reordering;
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
@@ -20,9 +18,7 @@ use self::lanes::{Entrant, Lanes};
 use self::permits::{Permit, Permits};
 use crate::runners;
 
-static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS, permits::LIFETIME));
-static REORDERED_PERMITS: LazyLock<Permits> =
-    LazyLock::new(|| Permits::new(permits::PERMITS, permits::REORDERED_LIFETIME));
+static PERMITS: LazyLock<Permits> = LazyLock::new(|| Permits::new(permits::PERMITS));
 static LANES: LazyLock<Lanes> =
     LazyLock::new(|| Lanes::new(std::thread::available_parallelism().map_or(1, usize::from)));
 
@@ -47,7 +43,7 @@ thread_local! {
 
 /// Must run for as long as sessions do.
 pub async fn expire_permits() {
-    tokio::join!(PERMITS.expire(), REORDERED_PERMITS.expire());
+    PERMITS.expire().await;
 }
 
 /// Waits until the session should go on from this step.
@@ -65,19 +61,13 @@ pub fn admit(thread: &Thread, step: Locking) {
                 {
                     *candidate = runners::book();
                 }
-                *permit = Some(if thread.is_reordered() { &REORDERED_PERMITS } else { &PERMITS }.take());
+                *permit = Some(PERMITS.take());
                 runners::board();
-            }
-            // It keeps its permit, which limits how many wait here with their cooler rows.
-            Locking::Wants { index, key } if thread.is_reordered() => {
-                LANES
-                    .enter_without_innodb(entrant, xxh3_64_with_seed(key, index), || !thread.is_interrupted())
             }
             Locking::Wants { index, key } => LANES.enter(entrant, xxh3_64_with_seed(key, index), || {
                 *permit = None;
                 !thread.is_interrupted()
             }),
-            Locking::Probes => reordering::pause(),
             Locking::Searched { has_row } => LANES.note_search(entrant, has_row),
         }
     });
@@ -122,10 +112,7 @@ pub fn observe(thread: &Thread, event: Event) {
         Event::StatementEnded { ends_request: true, .. } | Event::Reset | Event::Disconnected => {
             end_transaction()
         }
-        Event::Connected => {
-            OWN.with_borrow_mut(|own| own.shuns_runners = false);
-            reordering::forget();
-        }
+        Event::Connected => OWN.with_borrow_mut(|own| own.shuns_runners = false),
         _ => {}
     }
 }

@@ -17,22 +17,18 @@ use crate::park::Ticket;
 /// This is about how many a latch can bear, so it does not grow with the number of cores. Fewer would leave cores idle
 /// while the next in line is woken.
 pub const PERMITS: usize = 32;
-pub const LIFETIME: Duration = Duration::from_millis(10);
-
-/// Reordered requests get in each other's way if too many run, so a busy processor must not be enough to expire their permits.
-pub const REORDERED_LIFETIME: Duration = Duration::from_millis(500);
+const LIFETIME: Duration = Duration::from_millis(10);
 
 pub struct Permits {
     limit: usize,
-    lifetime: Duration,
     state: Mutex<State>,
     has_waiters: Notify,
 }
 
 #[derive(Default)]
 struct State {
-    /// The number of each permit in use, when it was given out and for how long, oldest first.
-    taken: VecDeque<(u64, Instant, Duration)>,
+    /// The number of each permit in use and when it was given out, oldest first.
+    taken: VecDeque<(u64, Instant)>,
     last_number: u64,
     waiting: VecDeque<Arc<Ticket<u64>>>,
 }
@@ -44,15 +40,15 @@ pub struct Permit<'a> {
 }
 
 impl Permits {
-    pub fn new(limit: usize, lifetime: Duration) -> Self {
-        Self { limit, lifetime, state: Mutex::default(), has_waiters: Notify::new() }
+    pub fn new(limit: usize) -> Self {
+        Self { limit, state: Mutex::default(), has_waiters: Notify::new() }
     }
 
     /// Waits for a permit, behind all who asked earlier.
     pub fn take(&self) -> Permit<'_> {
         let mut state = self.state.lock();
         if state.taken.len() < self.limit {
-            return Permit { permits: self, number: state.give_out(self.lifetime) };
+            return Permit { permits: self, number: state.give_out() };
         }
         let ticket = Ticket::new();
         state.waiting.push_back(ticket.clone());
@@ -69,26 +65,19 @@ impl Permits {
             self.has_waiters.notified().await;
             while !self.state.lock().waiting.is_empty() {
                 let now = Instant::now();
-                // If holder after holder is stuck, as behind a locked table, the queue soon moves at the usual pace.
-                self.free(|_, since, lifetime| {
-                    (now > since + lifetime).then_some(LIFETIME.max(lifetime / 2))
-                });
+                self.free(|_, since| now > since + LIFETIME);
                 tokio::time::sleep(LIFETIME / 2).await;
             }
         }
     }
 
-    /// Takes back each permit for which `successor` gives the lifetime of the next.
-    fn free(&self, successor: impl Fn(u64, Instant, Duration) -> Option<Duration>) {
+    fn free(&self, is_free: impl Fn(u64, Instant) -> bool) {
         let (mut state, mut admitted) = (self.state.lock(), Vec::new());
-        let mut next = self.lifetime;
-        state.taken.retain(|&(number, since, lifetime)| {
-            successor(number, since, lifetime).map(|it| next = next.min(it)).is_none()
-        });
+        state.taken.retain(|&(number, since)| !is_free(number, since));
         while state.taken.len() < self.limit
             && let Some(ticket) = state.waiting.pop_front()
         {
-            admitted.push(ticket.answer(state.give_out(next)));
+            admitted.push(ticket.answer(state.give_out()));
         }
         drop(state);
         admitted.into_iter().for_each(Waker::wake);
@@ -96,16 +85,16 @@ impl Permits {
 }
 
 impl State {
-    fn give_out(&mut self, lifetime: Duration) -> u64 {
+    fn give_out(&mut self) -> u64 {
         self.last_number += 1;
-        self.taken.push_back((self.last_number, Instant::now(), lifetime));
+        self.taken.push_back((self.last_number, Instant::now()));
         self.last_number
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.permits.free(|number, _, _| (number == self.number).then_some(self.permits.lifetime));
+        self.permits.free(|number, _| number == self.number);
     }
 }
 
@@ -118,7 +107,7 @@ mod tests {
 
     #[test]
     fn no_more_run_than_there_are_permits() {
-        let (permits, running) = (Permits::new(3, LIFETIME), AtomicUsize::new(0));
+        let (permits, running) = (Permits::new(3), AtomicUsize::new(0));
         let work = || {
             let _permit = permits.take();
             assert!(running.fetch_add(1, SeqCst) < 3);
@@ -132,7 +121,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_permit_that_is_kept_does_not_keep_others_out() {
-        let permits: &Permits = Box::leak(Box::new(Permits::new(1, LIFETIME)));
+        let permits: &Permits = Box::leak(Box::new(Permits::new(1)));
         let kept = permits.take();
         tokio::spawn(permits.expire());
         let _next = tokio::task::spawn_blocking(|| permits.take()).await.unwrap();

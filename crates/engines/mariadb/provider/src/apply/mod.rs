@@ -6,7 +6,7 @@ pub mod queue;
 pub mod read_ahead;
 mod regrouping;
 pub mod replay;
-pub mod table_keys;
+mod table_keys;
 mod table_maps;
 
 use std::borrow::Cow;

@@ -47,7 +47,6 @@ pub fn certify(
     rows: &mut WriteSet,
     flags: Flags,
 ) -> Result<Unsettled, ClientError> {
-    assert!(!thread.is_reordered(), "a request that may yet be run again commits nothing");
     if !flags.is_whole() {
         return Err(ClientError::new(
             client_error::NOT_SUPPORTED,

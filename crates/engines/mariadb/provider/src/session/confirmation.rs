@@ -123,8 +123,3 @@ fn confirm_unless(
     });
     Ok(())
 }
-
-/// The client will hear nothing of what the one-shot request has done so far.
-pub fn waive(thread: &Thread) {
-    with(thread, |local| local.unconfirmed = None);
-}

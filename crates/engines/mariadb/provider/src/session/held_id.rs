@@ -63,8 +63,6 @@ pub struct HeldId {
     was_left_open: bool,
     /// Whether a `LOCK TABLES` was in force then.
     had_locked_tables: bool,
-    /// All of this as it was before the current request, while that may be run again.
-    aside: Option<Box<Self>>,
 }
 
 /// How a statement has left its session.
@@ -268,31 +266,6 @@ impl HeldId {
         }
         self.cast_doubt();
         self.has_used_table = false;
-    }
-
-    /// Whether the ID, if there is one, is for a transaction that has yet to begin.
-    pub fn is_for_next_transaction(&self) -> bool {
-        !(self.is_open()
-            || self.is_for_clients_transaction
-            || self.is_outlived
-            || self.is_doubtful
-            || self.is_given_again
-            || self.has_failed)
-    }
-
-    /// Keeps such an ID from being spent by a rollback of which the client does not hear. Nothing may commit meanwhile.
-    pub fn put_aside(&mut self) {
-        self.aside = Some(Box::new(std::mem::take(self)));
-    }
-
-    /// Gives it to the transaction that has begun since.
-    pub fn take_back(&mut self) {
-        self.reservation = self.aside.take().expect("it was put aside").reservation;
-    }
-
-    /// Forgets all that has happened since.
-    pub fn start_over(&mut self) {
-        *self = *self.aside.take().expect("it was put aside");
     }
 
     pub fn use_table(&mut self) {

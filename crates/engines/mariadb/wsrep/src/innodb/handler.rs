@@ -201,7 +201,6 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
                 snapshot::note_position(position);
             }
             skip_locked::note_lock(&thread, wanted);
-            row_locks::note_lock(&thread, wanted);
             crate::session::locking_reads::note_lock(&thread, wanted);
             crate::workarounds::reopening::note_lock();
             rest
@@ -217,9 +216,6 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         // SAFETY: see above.
         let thread = unsafe { Thread::new(thread) };
         if lock != libc::F_UNLCK && crate::schema::sequence_defaults::refuse_use(&thread, table) {
-            return FAILED;
-        }
-        if lock != libc::F_UNLCK && !crate::session::reordering::may_lock_table(&thread) {
             return FAILED;
         }
         if lock != libc::F_UNLCK && !crate::session::locking_reads::is_allowed(&thread) {

@@ -5,7 +5,6 @@
 use std::ffi::{c_int, c_ulong};
 
 use crate::Thread;
-use crate::innodb::transaction::TRANSACTION;
 use crate::server::provider::{Locking, calls, has_provider};
 use crate::session::locking_reads::FIRST_WRITE;
 use crate::sys::abi::{Opaque, slice};
@@ -15,9 +14,6 @@ use crate::workarounds::skip_locked;
 
 /// `HA_READ_KEY_EXACT`.
 pub(crate) const EXACT: c_int = 0;
-
-/// `TL_READ_WITH_SHARED_LOCKS`.
-const SHARED: c_int = 3;
 
 thread_local! {
     /// The last handler that has begun to read by an index, and that index.
@@ -37,18 +33,6 @@ fn is_client(thread: &Thread) -> bool {
 pub(crate) fn note_writing(thread: &Thread) {
     if is_client(thread) {
         (calls().observe_locking)(thread, Locking::Begins);
-    }
-}
-
-/// InnoDB has just been told that the thread's statement wants this lock on a table.
-pub(crate) fn note_lock(thread: &Thread, wanted: c_int) {
-    let has_nowait = || (wanted == SHARED || wanted >= FIRST_WRITE) && !skip_locked::waits_for_rows(thread);
-    if TRANSACTION.with_borrow(|it| it.has_run_statement)
-        && !thread.is_reordered()
-        && (skip_locked::SKIPPING_LOCKS.contains(&wanted) || has_nowait())
-        && is_client(thread)
-    {
-        (calls().observe_locking)(thread, Locking::Probes);
     }
 }
 

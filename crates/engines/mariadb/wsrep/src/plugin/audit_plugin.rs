@@ -77,7 +77,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             }
             (GENERAL, ERROR) => {
                 crate::schema::table_cache::note_error(&thread);
-                crate::session::reordering::note_kill(&thread);
                 // An error's event has its message in place of a command.
                 if event.error != NEEDS_PREPARING {
                     cleared::note(&thread, event.error as u32, command().to_string_lossy().into());
@@ -118,7 +117,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             }
             (CONNECTION, DISCONNECT) => {
                 interruptions::forget(&thread);
-                crate::session::reordering::forget();
                 Event::Disconnected
             }
             (CONNECTION, CHANGE_USER) => {

@@ -59,8 +59,6 @@ pub struct Refusal;
 pub enum Locking<'a> {
     /// Its statement is about to use a table whose rows it will lock so.
     Begins,
-    /// A statement has `NOWAIT` or `SKIP LOCKED`, and is not the first of its transaction.
-    Probes,
     /// It is about to search for a row.
     Wants {
         /// Stands for the table and its index, for as long as the table is in use.

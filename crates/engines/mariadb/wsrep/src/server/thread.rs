@@ -523,12 +523,6 @@ impl Thread {
             && self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"executing")
     }
 
-    /// Whether the transaction must be rolled back, or has been.
-    pub(crate) fn is_aborted(&self) -> bool {
-        let state = self.text(ask!(self, wsrep_thd_transaction_state_str));
-        state.is_some_and(|it| [c"must_abort", c"aborting", c"aborted"].contains(&it))
-    }
-
     /// Whether the transaction is on its way to a commit, and not to a rollback.
     pub fn is_committing(&self) -> bool {
         self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"committing")

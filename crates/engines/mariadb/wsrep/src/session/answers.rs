@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::server::provider::{calls, tell};
 use crate::server::thread::AUTOCOMMIT_OFF;
 use crate::session::cleared;
-use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{
     OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATE, OUTCOME_STATUS, TRANSPORT_WORDS, field,
@@ -32,7 +31,7 @@ const OK_OF_BATCH: u32 = 3;
 
 thread_local! {
     /// Whether the current request's answers wait for its last, and those that do.
-    pub(super) static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
     static COLLECTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
     static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
@@ -60,12 +59,11 @@ pub(crate) fn watch(thread: &Thread) {
     WATCHED.set(transport);
     IS_COLLECTING.set(false);
     COLLECTED.take();
-    reordering::forget();
 }
 
 /// # Safety
 /// `transport` must be the `Vio` of this thread's session.
-pub(crate) unsafe fn replace_function(transport: Opaque, old: Write, new: Write) -> bool {
+unsafe fn replace_function(transport: Opaque, old: Write, new: Write) -> bool {
     // SAFETY: the words are within the `Vio`, and one is replaced only if it holds a function of the same type.
     unsafe {
         let mut words = (0..TRANSPORT_WORDS).map(|place| transport.cast::<usize>().add(place));
@@ -120,21 +118,15 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // SAFETY: the caller vouches for them.
     let answer = unsafe { crate::sys::abi::slice(bytes, length) };
     let mut collected = COLLECTED.take();
-    // A trial needs all of its OKs, however long they are in the session's language.
-    let has_room = collected.len() + length <= MAX_COLLECTED_BYTES || thread.is_reordered();
+    let has_room = collected.len() + length <= MAX_COLLECTED_BYTES;
     if IS_COLLECTING.get() && !is_last && has_room {
         collected.extend(answer);
-        reordering::note_answer(&thread, answer, &mut collected);
         COLLECTED.set(collected);
         return length as isize;
     }
     IS_COLLECTING.set(IS_COLLECTING.get() && !is_last);
     JUDGED_BYTES.set(plain_length(&thread, answer));
-    // SAFETY: this is the session's own `Vio`.
-    let fate = unsafe { reordering::judge(&thread, transport, is_last) };
-    let may_send = fate == Fate::Sent
-        && (calls().may_send)(&thread, is_last)
-        && (!is_last || (calls().may_answer)(&thread));
+    let may_send = (calls().may_send)(&thread, is_last) && (!is_last || (calls().may_answer)(&thread));
     let write_whole = |mut rest: &[u8]| {
         while !rest.is_empty() {
             // SAFETY: the length is that of the bytes.
@@ -147,7 +139,6 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
         Some(length as isize)
     };
     let written = match STAND_IN.take() {
-        _ if fate == Fate::Dropped => Some(length as isize),
         _ if !may_send => None,
         Some(stand_in) => write_whole(&stand_in),
         None if collected.is_empty() => Some(write()),

@@ -7,5 +7,4 @@ pub(crate) mod clock;
 pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;
-pub(crate) mod reordering;
 pub(crate) mod returning;

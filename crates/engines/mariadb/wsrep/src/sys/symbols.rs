@@ -41,7 +41,6 @@ symbols! {
     thd_sql_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_current_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_tx_isolation: unsafe extern "C" fn(Opaque) -> c_int,
-    thd_tx_is_read_only: unsafe extern "C" fn(Opaque) -> c_int,
     thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
     thd_in_lock_tables: unsafe extern "C" fn(Opaque) -> c_int,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
@@ -58,10 +57,6 @@ symbols! {
     net_flush: unsafe extern "C" fn(Opaque) -> c_char,
     vio_write: Write,
     vio_ssl_write: Write,
-    // These three take the same arguments, and fill the bytes.
-    vio_read: Write,
-    vio_read_buff: Write,
-    vio_ssl_read: Write,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_kill_timeout: unsafe extern "C" fn(Opaque),
@@ -193,8 +188,6 @@ symbols! {
     my_thread_end: unsafe extern "C" fn(),
     sql_service_handler: &'static Service,
     // The server reads these without a lock, one whole variable at a time.
-    mqh_used: &'static AtomicU8,
-    opt_log: &'static AtomicU8,
     opt_readonly: &'static AtomicU8,
     read_only: &'static AtomicU8,
     wsrep_cluster_status: &'static AtomicPtr<c_char>,

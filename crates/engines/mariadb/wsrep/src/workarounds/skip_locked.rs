@@ -38,16 +38,11 @@ pub(crate) fn end_statement(thread: &Thread) {
 
 /// Whether the thread's statement would wait for a locked row. `NOWAIT` sets the timeout to 0.
 pub(crate) fn waits_for_rows(thread: &Thread) -> bool {
-    !replace_timeout(thread, 0, 0) || crate::session::reordering::would_wait()
+    !replace_timeout(thread, 0, 0)
 }
 
 /// Returns whether it was `old`, and so has been replaced.
 fn replace_timeout(thread: &Thread, old: u32, new: u32) -> bool {
-    change_timeout(thread, |seconds| if seconds == old { new } else { seconds }) == old
-}
-
-/// Returns what it was.
-pub(crate) fn change_timeout(thread: &Thread, change: impl FnOnce(u32) -> u32) -> u32 {
     const NAME: &str = "innodb_lock_wait_timeout";
     static VARIABLE: OnceLock<usize> = OnceLock::new();
     let no_prefix = Buffer { start: null(), length: 0 };
@@ -59,6 +54,10 @@ pub(crate) fn change_timeout(thread: &Thread, change: impl FnOnce(u32) -> u32) -
         assert_ne!(variable, 0, "MariaDB 10.11 has `{NAME}`");
         let timeout = (symbols().variable_value)(variable as Opaque, thread.0, SESSION, &no_prefix);
         let timeout = timeout.cast::<u32>().cast_mut();
-        timeout.replace(change(*timeout))
+        let is_old = *timeout == old;
+        if is_old {
+            *timeout = new;
+        }
+        is_old
     }
 }

@@ -10,17 +10,14 @@
 //! - A transaction may hold a lock that no lane knows of, such as that of a foreign key or of another index. So it sleeps only
 //!   after it has seen somebody else have the row, which shows that it is not in their way.
 //! - If the row does not change hands, a waiter takes the baton from the slow holder, and waits in InnoDB.
-//!
-//! A [reordered](super::reordering) request cannot wait in InnoDB, and so has [other rules](reordered).
 
-mod reordered;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -32,7 +29,7 @@ use crate::runners;
 const BUCKETS: usize = 4096;
 
 /// A transaction's further rows have no lanes.
-const MAX_ROWS: usize = wsrep::MAX_REORDERED;
+const MAX_ROWS: usize = 32;
 
 /// The longest that a waiter spins. It does not begin if the row is usually held for longer.
 const SPIN: Duration = Duration::from_micros(500);
@@ -87,10 +84,6 @@ struct Handle {
     waker: Waker,
     is_urgent: AtomicBool,
     is_asleep: AtomicBool,
-    /// Whether [reordered] requests queue behind it.
-    is_favoured: AtomicBool,
-    /// The row for which it waits, here or in InnoDB, or 0.
-    wanted: AtomicU64,
 }
 
 /// One thread's part in the lanes.
@@ -105,13 +98,7 @@ pub struct Entrant {
 
 impl Default for Entrant {
     fn default() -> Self {
-        let handle = Handle {
-            waker: runners::waker(),
-            is_urgent: false.into(),
-            is_asleep: false.into(),
-            is_favoured: false.into(),
-            wanted: 0.into(),
-        };
+        let handle = Handle { waker: runners::waker(), is_urgent: false.into(), is_asleep: false.into() };
         Self { handle: handle.into(), rows: Vec::new(), is_searching: false, to_wake: Vec::new() }
     }
 }
@@ -206,8 +193,6 @@ impl Lanes {
         };
         lane.users += 1;
         lane.queue.push_back(me.clone());
-        me.wanted.store(row, SeqCst);
-        super::reordering::note_wait();
         Some(lanes)
     }
 
@@ -277,8 +262,6 @@ impl Lanes {
         let Some(&row) = entrant.rows.last().filter(|_| std::mem::take(&mut entrant.is_searching)) else {
             return;
         };
-        entrant.handle.wanted.store(0, Relaxed);
-        entrant.handle.is_favoured.store(false, Relaxed);
         if has_row {
             let bucket = self.bucket(row);
             let mut lanes = bucket.lock();
