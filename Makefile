@@ -38,13 +38,17 @@ package: ## Build a Debian package in dist/
 demo: build ## Pay, kill the primary, freeze the next one, and show that nothing was lost
 	@scripts/demo
 
-.PHONY: test
-test: ## Run every test
+.PHONY: test-programs
+test-programs:
 	@scripts/packages build test postgres
 	@scripts/s3-server
 	@scripts/debezium >/dev/null
+	cargo test --release --workspace --no-run
 	@# The upgrade tests would build this themselves, and take the cores from the tests beside them.
 	scripts/next-release
+
+.PHONY: test
+test: test-programs ## Run every test
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
 	@$(MAKE) --no-print-directory fixed-bugs
 
@@ -143,7 +147,7 @@ fuzz-sql: build ## Send random SQL through faults, and compare the members (SQL_
 	cargo build --release --package synod-faults
 	target/release/synod-faults sql --engine $(ENGINE) --seeds $(SQL_SEEDS) --jobs $(JOBS) $(FAULTS)
 
-STORIES := target/release/synod-faults stories --engine $(ENGINE) --rounds 1
+STORIES := target/release/synod-faults stories --engine $(ENGINE) --rounds 1 --out run/stories
 
 .PHONY: stories
 stories: build ## Play the faults that have one known right answer, and their control without the faults
