@@ -6,11 +6,11 @@ use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_config::EngineKind;
-use synod_types::{Batch, MemberId, Position, Txn};
+use synod_types::{Batch, Epoch, MemberId, Position, Tip, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -21,6 +21,8 @@ use crate::remote::{ANSWER_WITHIN, Remote};
 /// looked for again.
 const SILENCE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A majority may take this long to say where the log ends, which allows for a failover.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,17 +44,15 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut log, status) = source(&remote, args.member).await?;
     let printed = args.from.map_or(status.history.trimmed, |from| Position(from).previous());
     let end = match (args.follow, args.member) {
-        (true, _) => Position(u64::MAX),
-        (false, Some(_)) => status.chosen,
-        // A follower may not have heard yet of the latest commits. Without a majority there are none.
-        (false, None) => {
-            timeout(ANSWER_WITHIN, log.confirm()).await.ok().and_then(Result::ok).unwrap_or(status.chosen)
-        }
+        (true, _) => Some(Position(u64::MAX)),
+        (false, Some(_)) => Some(status.chosen),
+        (false, None) => timeout(CONFIRM_WITHIN, confirmed_end(&remote, &mut log)).await.ok(),
     };
     let mut tail = Tail {
         start: printed,
         printed,
-        end,
+        last: None,
+        end: end.unwrap_or(status.chosen),
         may_skip: args.from.is_none(),
         voids: BTreeSet::new(),
         describer: Describer::default(),
@@ -62,7 +62,15 @@ pub async fn run(args: Args) -> Result<()> {
             relayed = tail.relay(&log) => relayed,
             never = keep_track_of_members(&remote) => match never {},
         };
-        let Err(error) = relayed else { return Ok(()) };
+        let Err(error) = relayed else {
+            ensure!(
+                end.is_some(),
+                "no majority has confirmed that the log ends at position {}, so later commits may be missing. \
+                 To read only what one member knows, give --member",
+                tail.end
+            );
+            return Ok(());
+        };
         match error.downcast_ref() {
             None if error
                 .downcast_ref::<io::Error>()
@@ -89,6 +97,19 @@ pub async fn run(args: Args) -> Result<()> {
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
+    }
+}
+
+/// A follower may not have heard yet of the latest commits. This moves on to a log node that can ask a majority.
+async fn confirmed_end(remote: &Remote, log: &mut Client) -> Position {
+    loop {
+        if let Ok(Ok(end)) = timeout(ANSWER_WITHIN, log.confirm()).await {
+            return end;
+        }
+        sleep(RETRY_AFTER).await;
+        if let Ok((better, _)) = source(remote, None).await {
+            *log = better;
+        }
     }
 }
 
@@ -119,6 +140,8 @@ struct Tail {
     /// The position before the first that it prints.
     start: Position,
     printed: Position,
+    /// The last transaction that it has printed.
+    last: Option<Tip>,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
@@ -133,6 +156,7 @@ impl Tail {
         if self.printed >= end {
             return Ok(());
         }
+        self.check_history(log, timeout(SILENCE, log.status()).await??.view.epoch).await?;
         let mut subscription = timeout(SILENCE, log.subscribe(self.printed)).await??;
         let mut out = BufWriter::new(io::stdout());
         while self.printed < end {
@@ -147,6 +171,7 @@ impl Tail {
             }
             let Some(batch) = batch else { continue };
             for txn in batch.txns().take_while(|txn| txn.position <= end) {
+                self.check_history(log, txn.id.epoch).await?;
                 let mut line = self.describer.describe(log, txn, subscription.chosen()).await;
                 if self.voids.contains(&txn.position) {
                     line = Ok(Some(as_void(txn, line.ok().flatten())));
@@ -157,9 +182,22 @@ impl Tail {
                     None => return Err(Error::Trimmed { oldest: txn.position }.into()),
                 }
                 self.printed = txn.position;
+                self.last = Some(Tip { position: txn.position, id: txn.id, ..Tip::default() });
             }
             out.flush()?;
         }
+        Ok(())
+    }
+
+    /// Fails if the log of `epoch` does not go on from what has been printed.
+    async fn check_history(&self, log: &Client, epoch: Epoch) -> Result<()> {
+        let Some(last) = self.last.filter(|it| it.id.epoch != epoch) else { return Ok(()) };
+        ensure!(
+            !timeout(SILENCE, log.has_given_up(last, epoch)).await??,
+            "a forced recovery has lost position {}, which was printed above, and later commits reuse its place: \
+             undo all that follows the position at which `synod member force` went on, and go on from there with --from",
+            last.position
+        );
         Ok(())
     }
 }
