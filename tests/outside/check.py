@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """Holds a run's record against PROMISES.md, and prints a verdict for each promise that it checks. usage: check.py OUT"""
 
-import bisect
 import collections
 import glob
 import itertools
@@ -13,8 +12,10 @@ import zlib
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import known
 import workload
-from service import DENIALS, ServiceCheck, denials
+from contention import ContentionCheck
+from service import DENIALS, ServiceCheck, denials, highest_before
 
 CHECKED = dict(
     B1="acknowledged commits last",
@@ -34,6 +35,7 @@ CHECKED = dict(
     B15="lookups tell the truth",
     B16="members catch up under load",
     B17="a majority goes on",
+    B18="one primary in an epoch",
     D1="transactions are whole",
     D2="an ignored rollback commits nothing",
     D3="no lost update",
@@ -75,6 +77,7 @@ CHECKED = dict(
     D47="vouch",
     D50="a wrong row is found, and does not spread",
     D53="status tells of outages",
+    D54="/health/primary passes only there",
     D55="verify passes",
     D60="a restore is exact",
     D64="the archive outlasts faults",
@@ -83,18 +86,29 @@ CHECKED = dict(
     D72="users gain no rights",
     D94="an online build is whole or absent",
     D95="the reader port is fresh",
+    D96="MariaDB shows nothing unchosen",
     D102="a rebuild by a stream",
+    D103="reads after synod_wait on PostgreSQL",
     D113="tables without a primary key",
     D114="events run on the primary alone",
+    D115="requests that may be reordered",
     D117="strong reads on PostgreSQL's replicas",
+    D125="PostgreSQL shows nothing unchosen",
+    D136="what was read is in the log",
+    D137="the row store's snapshots",
+    D138="the row store's locks",
+    D141="a minimum position holds or fails",
+    D144="cascades miss no child",
+    D162="an ID is spent with its attempt",
 )
 
 
 def load(folder):
     history = collections.defaultdict(list)
-    for line in Path(folder, "history.jsonl").read_text().splitlines():
-        event = json.loads(line)
-        history[event["e"]].append(event)
+    for path in Path(folder).glob("*.jsonl"):
+        for line in path.read_text().splitlines():
+            event = json.loads(line)
+            history[event["e"]].append(event)
     entries = {}
     for path in glob.glob(f"{folder}/tail*.txt"):
         for run in Path(path).read_text().split("start\n")[1:]:
@@ -105,8 +119,10 @@ def load(folder):
         dict(pos=pos, t1=pos, txn=txn, time=time, failed=failed == "1", ops=[int(op) for op in ops.split(",") if op])
         for pos, (txn, time, failed, ops) in sorted(entries.items())
     ]
-    if history["meta"][0]["engine"] == "postgres":  # Its log shows IDs, but no rows.
-        ops = {logged_id(w): [w["op"]] for w in history["write"]}
+    if (
+        history["meta"][0]["engine"] == "postgres"
+    ):  # Its log shows IDs, but no rows. A sequel marks no commit: see `sequels`.
+        ops = {w["txn"]: [w["op"]] for w in history["write"]}
         for entry in history["log"]:
             entry["ops"] = ops.get(entry["txn"], [])
     history["skipped"] = [
@@ -120,11 +136,10 @@ def load(folder):
     return history
 
 
-def highest_before(pairs):
-    """From (time, value) pairs, a function that gives the highest value known before a time."""
-    pairs = sorted(pairs)
-    times, best = [t for t, _ in pairs], [0, *itertools.accumulate((v for _, v in pairs), max)]
-    return lambda t: best[bisect.bisect_left(times, t)]
+def uncopied(history):
+    """How many entries every member trimmed before they were copied."""
+    log = history["log"]
+    return log[-1]["pos"] - log[0]["pos"] + 1 - len(log) if log else 0
 
 
 def parse(lists):
@@ -152,7 +167,13 @@ class Check(ServiceCheck):
     def __init__(self, history):
         super().__init__(history)
         if history["final"]:
-            self.rows(), self.order(), self.outcomes(), self.reads(), self.replay(), self.schema()
+            self.rows(), self.order(), self.sequels(), self.outcomes(), self.reads(), self.replay(), self.schema()
+        ContentionCheck(history, self.hold)
+
+    def place_of(self, read):
+        """Keeps the findings of one known issue apart from all others."""
+        is_there = self.engine == "postgres" and read.get("role") == "primary" and read["exact"]
+        return ", in a snapshot of a PostgreSQL primary" * is_there
 
     def rows(self):
         """The final rows of every member. From here on, the first member's lists are the truth."""
@@ -211,6 +232,8 @@ class Check(ServiceCheck):
         self.noted = set(first["failures"])
         for w in self.h["write"]:
             committed = w["op"] in self.places or w["op"] in self.noted
+            if self.engine == "postgres" and w.get("code") == 1180:
+                self.hold("D21 D28", committed, "08007, though nothing was committed", w)
             if w["result"] == "not sent" or w["result"] == "error" and (w["code"] in denials(w) or self.is_cut(w)):
                 self.hold(
                     "B4 D20"
@@ -262,6 +285,18 @@ class Check(ServiceCheck):
         for key, ops in self.lists.items():
             known = [self.position[op] for op in ops if op in self.position]
             self.hold("B7", known == sorted(set(known)), "a list is not in the log's order", key)
+
+    def sequels(self):
+        """PostgreSQL logs an ID's sequel just before the commit of a second try, which has an entry of its own."""
+        logged, self.earliest = {entry["txn"]: entry["pos"] for entry in self.h["log"]}, {}
+        for w in self.h["write"] if self.engine == "postgres" else ():
+            if w["op"] in self.places and failed_first(w):
+                mark = logged.get(logged_id(w))
+                if mark:
+                    self.earliest[w["op"]] = mark + 1
+                    self.hold("D10", mark < (w["pos"] or mark + 1), "a commit is placed before its sequel", mark, w)
+                elif not uncopied(self.h):
+                    self.hold("D23", False, "a second try's sequel is not in the log", w)
 
     def outcomes(self):
         self.known_at = {w["op"]: w["t1"] for w in self.acked}
@@ -330,10 +365,13 @@ class Check(ServiceCheck):
                     self.hold("D8", length >= lengths[r["at"], key](r["t0"]), "rows went back", r)
                     self.hold(
                         "B10",
-                        all(position.get(op, r["pos"] + 1) > r.get("whole_to", r["pos"]) for op in ops[length:]),
-                        "rows older than the position",
+                        all(position.get(op, r["pos"] + 1) > r["pos"] for op in ops[length:]),
+                        "rows older than the position" + self.place_of(r),
                         r,
                     )
+                    if r["min"]:
+                        has_all = all(position.get(op, r["min"] + 1) > r["min"] for op in ops[length:])
+                        self.hold("B12", has_all, "rows older than the minimum", r)
                     if r["exact"]:
                         self.hold(
                             "B10 D7",
@@ -376,7 +414,9 @@ class Check(ServiceCheck):
 
     def replay(self):
         """Runs the committed transactions on SQLite, one after another, and holds counts, snapshots and final rows against that."""
-        if any(op not in self.position or op not in self.writes for op in self.places):
+        position = self.earliest | self.position
+        if any(op not in position or op not in self.writes for op in self.places):
+            self.h["cut short"].append(dict(name="the replay", text="a commit has no known position"))
             return
         model = sqlite3.connect(":memory:", isolation_level=None)
         for sql in [
@@ -386,13 +426,16 @@ class Check(ServiceCheck):
             model.execute(sql)
         views = [(r, "D7") for r in self.h["read"]] + [(r, "D60 D64") for r in self.h["restored"]]
         views += [({**final, "pos": float("inf")}, "B7") for final in self.h["final"]]
-        steps = [(self.position[op], 0, self.writes[op], None) for op in self.places] + [
+        steps = [(position[op], 0, self.writes[op], None) for op in self.places] + [
             (r["pos"], 1, r, promises) for r, promises in views
         ]
         shown = {}  # for each query: the replay's latest answer, and the first member's since then
         for _, is_view, it, promises in sorted(steps, key=lambda step: step[:2]):
             for sql, rows in it["probes"].items() if is_view else ():
                 expected = [list(row) for row in model.execute(sql)]
+                if place := self.place_of(it):
+                    self.hold("D7", rows == expected, "rows differ from the replay" + place, it, expected)
+                    continue
                 if shown.get(sql, [None])[0] != expected:
                     shown[sql] = expected, it.get("at"), rows
                 self.hold(
@@ -419,7 +462,7 @@ class Check(ServiceCheck):
                 expected = {
                     k: kept
                     for k, ops in self.lists.items()
-                    if (kept := [op for op in ops if self.position[op] <= it["pos"]])
+                    if (kept := [op for op in ops if position[op] <= it["pos"]])
                 }
                 self.hold(
                     promises,
@@ -456,16 +499,19 @@ class Check(ServiceCheck):
             set(),
             {self.entries.get(entry["pos"] - 1, entry)["txn"] for entry in self.h["log"] if entry["failed"]},
         )
+        logged = {entry["txn"] for entry in self.h["log"]}
         for change in self.h["schema"]:
             if change["status"] is None:
                 return  # the cluster never said
-            truths = ["committed" if change["took"] else "void" if change["txn"] in failed else "aborted"]
+            is_unanswered = change["result"] == "no answer" or change.get("code") == 1180
+            is_void = change["txn"] in failed or self.mariadb and is_unanswered and change["txn"] in logged
+            truths = ["committed" if change["took"] else "void" if is_void else "aborted"]
             if self.engine == "postgres" and change["sql"].startswith("DROP DATABASE"):
                 # It takes effect before its commit, so its ID is unclear from the moment that it begins.
                 truths = ["unclear"] if change["took"] else ["unclear", "aborted"]
             self.hold(
                 "B15 D22",
-                change["status"] in truths or (change["status"] in ("void", "aborted") and change in self.void),
+                change["status"] in truths,
                 "a schema change's outcome is wrong",
                 change,
             )
@@ -502,6 +548,11 @@ def main(folder):
         f"reads {len(h['read'])}, lookups {dict(count(it['status'] for it in h['lookup']))}, log entries {len(h['log'])}",
         f"schema changes {dict(count(it['result'] + '/' + str(it['status']) for it in h['schema']))}, synod load {[it['committed'] for it in h['load']]}",
     ]
+    lines.append(
+        f"contenders' writes {dict(count(t['result'] for t in h['txn'] if 'op' in t))}, values read {sum(len(t['obs']) for t in h['txn'])}"
+    )
+    if missed := uncopied(h):
+        lines.append(f"log entries that were trimmed before they were copied: {missed}")
     lines.append(f"not played: {[name for name in meta['faults'] if name not in check.faults]}")
     retries = count((w["code"], w["then"]) for w in h["write"] if "then" in w)
     lines.append(f"transactions that went on after a lock wait: {dict(retries)}")
@@ -520,16 +571,19 @@ def main(folder):
         lines.append(f"{promise:4}{verdict:12}{name}" + f" ({check.tried[promise]})" * (verdict == "held"))
         for what, cases in check.broken.get(promise, {}).items():
             lines.append(
-                f"      {what}, {len(cases)} times; first: {json.dumps(cases[0], separators=(',', ':'))[:700]}"
+                f"      {known.label(meta['engine'], what)}: {what}, {len(cases)} times; first: {json.dumps(cases[0], separators=(',', ':'))[:700]}"
             )
     lines.append(
         "BROKEN: " + " ".join(it for it in CHECKED if it in check.broken)
         if check.broken
         else "Every promise that was checked held."
     )
+    new = {what for kinds in check.broken.values() for what in kinds if not known.issue(meta["engine"], what)}
+    if check.broken:
+        lines.append(f"NEW: {sorted(new)}" if new else "Each of them looks like a known issue.")
     print(*lines, sep="\n", flush=True)
     Path(folder, "verdicts.txt").write_text("\n".join(lines) + "\n")
-    return int(bool(check.broken))
+    return 1 if new else 3 if check.broken else 0
 
 
 if __name__ == "__main__":

@@ -162,6 +162,41 @@ def spoil_a_look(promise):
     return spoil
 
 
+def paid(h, wanted=bool):
+    """A contender's acknowledged payment."""
+    return middle(h["txn"], lambda t: t.get("pos") and t.get("txn") and t["keys"][0] >= 100 and wanted(t))
+
+
+def declined(h):
+    return middle(h["txn"], lambda t: t["shape"] == t["result"] == "declined" and t.get("txn"))
+
+
+def misread(wanted, wrong):
+    """Changes a sum that a contender has read, well after the first payments to its key."""
+
+    def spoil(h):
+        t = middle(h["txn"], lambda t: t["obs"] and t["obs"][0]["k"] < 100 and t["obs"][0].get("s") and wanted(t))
+        t["obs"][0]["s"] = wrong(t["obs"][0]["s"])
+
+    return spoil
+
+
+def unpay(h):
+    t = paid(h, lambda t: len(t["keys"]) == 1)
+    for final in h["contended rows"]:
+        final["rows"]["e"].remove([t["keys"][0], t["op"]])
+
+
+def void_change(h):
+    return middle(h["schema"], lambda it: it["status"] == "void")
+
+
+def doubt_for_nothing(h):
+    if h["meta"][0]["engine"] != "postgres":
+        raise IndexError
+    middle(h["write"], lambda w: w["shape"] == "rolled back").update(result="error", code=1180)
+
+
 DIFFERS = dict(health="degraded", differences=[1], disputes=[])
 DISPUTES = dict(health="degraded", differences=[], disputes=[1])
 CASES = [
@@ -320,6 +355,32 @@ CASES = [
     ("D45", "a failed switchover", add("order", words=["switchover"], status=1)),
     ("D53", "healthy through an outage", outage),
     ("D60 D64", "a restore that lacks a commit", lambda h: h["restored"][0]["lists"].popitem()),
+    ("D25", "aborted, for a note", lambda h: lookup(h, noted(h), "aborted")),
+    ("D21 D28", "08007 for a request that committed nothing", doubt_for_nothing),
+    ("B15 D22", "a void change called aborted", lambda h: void_change(h).update(status="aborted")),
+    ("B15 D22", "a void change called committed", lambda h: void_change(h).update(status="committed")),
+    ("D28", "an I/O error at a power cut", cut("write", bool)),
+    ("B1 D23 D162", "a contender's payment is lost", unpay),
+    ("B18", "a second primary in an epoch", lambda h: paid(h, lambda t: t["at"]).update(at=10)),
+    ("B4 D20", "a contender's payment is denied", lambda h: paid(h).update(result="error", code=1213)),
+    (
+        "B15 D22",
+        "a declined payment called committed",
+        lambda h: h["outcome"].append(dict(txn=declined(h)["txn"], status="committed")),
+    ),
+    ("D3 D137", "a payment builds on an old sum", lambda h: paid(h, lambda t: "builds_on" in t).update(builds_on=-1)),
+    ("D16 D115", "a contender's count is wrong", lambda h: paid(h).update(miscount=[0])),
+    ("D144", "a cascade misses a child", lambda h: h["contended rows"][0]["rows"]["c"][0].__setitem__(1, -1)),
+    ("B6 D96 D125 D136", "a sum that was never agreed", misread(lambda t: t["role"] == "primary", lambda s: s + 1)),
+    ("D5 D95", "an old sum at the reader port", misread(lambda t: t["offset"], lambda s: 0)),
+    ("B12 D103 D141", "a sum from below the minimum", misread(lambda t: t.get("min"), lambda s: 0)),
+    ("D3 D138", "a locked row changes", misread(lambda t: t["shape"] == "lock_other" and t.get("pos"), lambda s: 0)),
+    (
+        "D7",
+        "a long snapshot is of two times",
+        misread(lambda t: t["shape"] == "snapshot" and "at_pos" in t, lambda s: 0),
+    ),
+    ("D54", "a replica passes as the primary", lambda h: middle(h["healthy primary"]).update(at=10)),
     ("D66", "a gap in the binlog", lambda h: h["gtid"].pop(9)),
 ]
 

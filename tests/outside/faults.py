@@ -79,7 +79,7 @@ class Episode:
         old.harmed = True  # it may exit once it is out
         if is_out := cluster.order("member", "replace", old.id, "--with", new.id):
             del cluster.members[old.id]
-            self.clients.leave(old.id)
+            self.clients.leave(old.id), self.clients.on_replacement(old.id, new.id)
         return is_out
 
     def storm(self):
@@ -416,6 +416,89 @@ def power_all_in_schema_changes(e):
 def power_in_turn_in_schema_changes(e):
     """The primary first, and the others while they finish its statement."""
     e.storm(), e.cut_power([e.P]), time.sleep(e.dice.uniform(0, 0.3)), e.cut_power(e.others), e.each("boot")
+
+
+# Faults that come close together.
+
+
+@fault
+def freeze(e):
+    e.hurt("freeze " + "+".join(e.parts), lambda: e.P.send(signal.SIGSTOP, *e.parts))
+    if e.dice.random() < 0.6:  # It wakes, but hears nothing yet.
+        e.cut([e.P])
+    e.P.send(signal.SIGCONT), time.sleep(1), e.each("heal")
+
+
+@fault
+def flap(e):
+    """Cuts that end just as the lease does."""
+    for _ in range(3):
+        (
+            e.cut([e.P]),
+            time.sleep(e.cluster.lease * e.dice.uniform(0.4, 0.9)),
+            e.each("heal"),
+            time.sleep(e.dice.uniform(0, 0.6)),
+        )
+        e.P = e.cluster.members.get(e.cluster.status().get("primary"), e.P)
+
+
+@fault
+def unchosen_then_harm(e):
+    """The primary gathers commits that nobody hears of, and is then harmed."""
+    e.each("deafen", e.others, [e.P]), time.sleep(e.cluster.lease * e.dice.uniform(0.1, 0.5))
+    how = e.dice.choice([signal.SIGKILL, signal.SIGTERM, None])
+    e.P.stop(*e.parts, how=how) if how else e.cut_power([e.P])
+    e.each("heal", e.others), time.sleep(e.dice.uniform(0, 1)), e.P.start() if how else e.P.boot()
+
+
+@fault
+def slow_syncs(e):
+    slow = e.dice.choice([e.others, [e.P], e.all])
+    (
+        e.each("set", slow, "slow", True),
+        time.sleep(2.5),
+        e.P.stop(*e.parts),
+        e.each("set", slow, "slow", False),
+        e.P.start(),
+    )
+
+
+@fault
+def switchovers(e):
+    for _ in range(5):
+        e.cluster.synod("switchover", timeout=20), time.sleep(e.dice.uniform(0, 0.5))
+
+
+@fault
+def stutter(e):
+    """Short pauses of single processes."""
+    for _ in range(25):
+        member, part = e.dice.choice(e.all), e.dice.choice(["log", "store"])
+        member.send(signal.SIGSTOP, part), time.sleep(e.dice.expovariate(6)), member.send(signal.SIGCONT)
+
+
+def harm_or_heal(e):
+    (one, other), part = e.dice.sample(e.all, 2), e.dice.choice(["log", "store"])
+    steps = [
+        lambda: one.deafen([other]),
+        lambda: e.cut([one]),
+        lambda: one.send(signal.SIGSTOP, part),
+        lambda: (one.stop(part), one.start()),
+        lambda: (one.stop("log"), one.start()),
+        lambda: e.each("heal"),
+        lambda: e.each("heal"),
+        lambda: e.each("send", None, signal.SIGCONT),
+        lambda: background(lambda: e.cluster.synod("switchover", timeout=5)),
+    ]
+    e.dice.choice(steps)()
+
+
+@fault
+def chaos(e):
+    """Faults that overlap. No disk is harmed."""
+    for _ in range(12):
+        harm_or_heal(e), time.sleep(e.dice.uniform(0, 1.2))
+    e.each("heal"), e.each("send", None, signal.SIGCONT)
 
 
 # The operator.

@@ -325,7 +325,7 @@ def kill_all_in_locked_alters(s, e):
     for _ in range(3):
         is_killed = threading.Event()
         altering = background(alter, now() + 6)
-        together([lambda m=m: pause_at_the_end(m) for m in e.others]), pause_at_the_end(e.P)
+        together([lambda m=m: pause_at_the_end(m) for m in e.others if m.has_store]), pause_at_the_end(e.P)
         is_killed.set(), e.each("stop", e.all, "store"), altering.join(), e.each("start")
         s.recover(e)
         s.look("B1 B3", "rows after the kills", f"SELECT * FROM {parent}", [[[1]]])

@@ -216,7 +216,7 @@ class Cluster:
     def __init__(self, options, emit):
         self.binary, self.out, self.port, self.emit = options.synod, options.out, options.port, emit
         self.dir, self.mariadb = f"{self.out}/data/admin", options.engine == "mariadb"
-        self.postgres = options.engine == "postgres"
+        self.postgres, self.lease = options.engine == "postgres", options.lease
         os.makedirs(f"{self.out}/data")
         sh(
             "mount -t tmpfs none /dev/shm && mount -t tmpfs none /run && ip link set lo up && ip link add br0 type bridge"

@@ -33,7 +33,7 @@ def planted_row_beside_a_rebuild(s, e):
         s.insist(f"ALTER TABLE {table} COMMENT 'compare me'")
         named, end = None, now() + 90
         while now() < (named + 20 if named else end):
-            seen = {member.id: s.read(member.id, balance, seconds=0) for member in e.all}
+            seen = {member.id: s.read(member.id, balance, seconds=0) for member in e.all if member.has_store}
             s.note("B3 D50", "the balance on a member that had it right", {e.P.id: seen[e.P.id]}, [RIGHT])
             if all(it == RIGHT for it in seen.values()) or seen[e.P.id] == WRONG:
                 named = now()

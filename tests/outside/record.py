@@ -53,7 +53,7 @@ class Clients:
         self.keys = (options.seconds + 400) * 600 // WRITES_A_WINDOW * KEYS
         self.writers, self.in_flight, self.doubts, self.schema_pause = {}, None, [], 0.7
         self.questions, self.witnesses, self.core = {}, {}, random.sample(sorted(os.sched_getaffinity(0)), 1)
-        self.gatekeeper, self.tails = 0, {}
+        self.gatekeeper, self.tails, self.on_replacement = 0, {}, lambda old, new: None
         self.dialect.found()
         session = self.connect(timeout=120)
         for sql in [*workload.tables(self.engine), *workload.others(self.engine, self.keys)]:
@@ -129,14 +129,7 @@ class Clients:
                     self.emit(e="session", at=at, role=session.role)
                 step(session)
             except FAILURES as error:
-                self.emit(
-                    e="error",
-                    at=at,
-                    t0=t0,
-                    code=code(error),
-                    text=str(error)[:200],
-                    harmed=any(member.harmed for member in list(self.cluster.members.values())),
-                )
+                self.emit(e="error", at=at, t0=t0, code=code(error), text=str(error)[:200])
                 try:
                     session.role, session.query("ROLLBACK")
                 except (AttributeError, *FAILURES):
@@ -257,7 +250,6 @@ class Clients:
             exact, t0 = random.random() < self.dialect.share_of_snapshots, now()
             if minimum:
                 session.query(self.dialect.minimum.format(minimum))
-            is_whole = not exact or self.dialect.has_whole_snapshots(session)
             if exact:
                 begin, position = self.dialect.begin_snapshot, self.dialect.snapshot_position
                 pos, one, *found, two = session.results(
@@ -278,8 +270,7 @@ class Clients:
                 mode=mode,
                 strong=mode == "reader port" or self.dialect.is_strong(session, mode),
                 lists=[[k, v.count(","), zlib.crc32(v.encode())] for k, v in one + two],
-                probes=dict(zip(probes, found)) if is_whole else {},
-                **({} if is_whole else dict(whole_to=minimum)),
+                probes=dict(zip(probes, found)),
             )
             if mode == "default" and (role := session.value("SELECT synod_role()")) != (
                 session.role if session.at else "primary"
@@ -352,8 +343,7 @@ class Clients:
             try:
                 self.dialect.read_strongly(session, sql)
             except ERRORS as failure:
-                member = self.cluster.members.get(session.at)
-                if code(failure) not in (1054, 1146, 1305) or not member or member.harmed:
+                if code(failure) not in (1054, 1146, 1305):
                     raise
                 error = str(failure)
             self.emit(e="witness", at=session.at, sql=sql, error=error)

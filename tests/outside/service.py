@@ -3,18 +3,38 @@
 import bisect
 import collections
 import itertools
+import re
 
 DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
 DOCUMENTED = DENIALS | {1180, 1412}
 OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
 OTHER_DENIALS = {"retry": {1969}}  # what else may say "no" to a kind of transaction
+TIMED = {"B13", "B14", "D39", "D46", "D53"}  # which a short run does not judge
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion", "PANIC", "terminated by signal 6", "terminated by signal 11"]
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
+SPLIT = "in the middle of a schema change"
+SPLITTABLE = (  # A crash inside any other change must cost no rows.
+    r"SET STATEMENT|GRANT|ANALYZE|DROP TABLE \S+,|ALTER TABLE m |.* PARTITION "
+    r"|(CREATE|DROP)\b[^(]* (VIEW|TRIGGER|FUNCTION|PROCEDURE|EVENT|DATABASE|SEQUENCE) "
+)
+LAG = 2  # seconds by which a member of a well cluster may be behind
 
 
 def epoch(txn):
     return int(txn.split("-")[0])
+
+
+def highest_before(pairs):
+    """From (time, value) pairs, a function that gives the highest value known before a time."""
+    pairs = sorted(pairs)
+    times, best = [t for t, _ in pairs], [0, *itertools.accumulate((v for _, v in pairs), max)]
+    return lambda t: best[bisect.bisect_left(times, t)]
+
+
+def kind_of_error(event):
+    is_io = any(words in event.get("text", "") for words in ("Input/output error", "I/O error"))
+    return "a server passes on an I/O error" if is_io else f"error {event['code']}"
 
 
 def denials(event):
@@ -31,26 +51,21 @@ class ServiceCheck:
         self.engine = self.meta["engine"]
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
-        self.void = self.void_changes()
         self.primaries = {epoch(w["txn"]): w["at"] for w in history["write"] if w["txn"] and w["at"]}
         self.availability(), self.answers(), self.log(), self.looks()
 
     def hold(self, promises, holds, otherwise, *evidence):
         for promise in promises.split():
+            if promise in TIMED and self.meta.get("short"):
+                continue
             self.tried[promise] += 1
             if not holds:
                 self.broken[promise][otherwise].append(evidence)
+        return holds
 
     def after(self, *words):
         """Whether a fault of such a kind was played."""
         return any(word in name for name in self.faults for word in words)
-
-    def void_changes(self):
-        """Schema changes that may be void, since their primary was lost before their result."""
-        logged = {entry["txn"] for entry in self.h["log"]}
-        unanswered = [it for it in self.h["schema"] if it["result"] == "no answer" or it.get("code") == 1180]
-        deposed = [it for it in self.h["schema"] if it.get("code") == 1290 and it["txn"] in logged]
-        return [it for it in unanswered + deposed if self.mariadb and not it["took"]] + self.h["lost change"]
 
     def is_beside(self, event, cause):
         """Whether it came between the cause and the next time that the cluster was well."""
@@ -132,9 +147,23 @@ class ServiceCheck:
             return  # its disk had gone
         if any(word in said["text"] for word in CRASHES):
             self.hold("D36", False, "a process crashed", said)
-        elif not said.get("split"):  # mariadb.md allows a rebuild after a crash in the middle of some schema changes
-            is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said)
-            self.hold("D37", is_due, "rows were set aside, or said to differ", said)
+        else:
+            is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said) or self.is_split(said)
+            self.hold("D37", is_due, "rows were set aside, or said to differ" + self.after_a_void(said), said)
+
+    def is_split(self, said):
+        """Whether it blames a crash in a schema change, and one was under way that D37 does not cover."""
+        if SPLIT not in said["text"]:
+            return False
+        sent = self.h["schema"] + self.h["upkeep"] + self.h["request"]
+        near = [it["sql"] for it in sent if said["t0"] - LAG < it["t1"] and it["t0"] < said["t1"]]
+        return any(re.match(SPLITTABLE, sql) for sql in near)
+
+    def after_a_void(self, said):
+        """Keeps the findings of one known issue apart from all others."""
+        lost = [it for it in self.h["schema"] if it["status"] == "void" and said.get("by") == f"store{it['at']}.out"]
+        is_after = SPLIT in said["text"] and any(said["t0"] < it["t1"] and it["t0"] < said["t1"] for it in lost)
+        return ", on a primary whose change is void" * is_after
 
     def failover(self, hurt, before, after):
         """The gap ends with the first commit of a later epoch, and begins with the last before that."""
@@ -173,19 +202,17 @@ class ServiceCheck:
     def answers(self):
         h = self.h
         for event in h["error"] + h["write"] + h["schema"]:
-            if event.get("code", 2000) < 2000 and not event.get("harmed"):
-                is_due = event["code"] in DOCUMENTED | OURS | denials(event) or self.is_cut(event)
-                self.hold("D28", is_due, f"error {event['code']}", event)
+            if event.get("code", 2000) < 2000:
+                is_due = event["code"] in DOCUMENTED | OURS | denials(event)
+                self.hold("D28", is_due, kind_of_error(event), event)
         for event in h["binary"]:
             self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
         for session in h["session"]:
             self.hold("D6" + " D31" * (session["at"] == 0), True, "")
         for event in h["new role"]:
-            # This change is MariaDB's, and harmless.
-            is_serving_now = event["at"] and {event["was"], event["role"]} == {"recovering", "replica"}
             self.hold(
                 "D6" + " D31" * (event["at"] == 0),
-                is_serving_now,
+                False,
                 f"a session lasted from {event['was']} to {event['role']}",
                 event,
             )

@@ -2,11 +2,14 @@
 
 import decimal
 import os
+import random
+import re
 import select
+import struct
 
 import psycopg
 import pymysql
-from psycopg.pq import DiagnosticField, ExecStatus
+from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus
 
 LOST, UNKNOWN = 2013, 1105
 NUMBERS = {  # for each SQLSTATE of PostgreSQL's, the error that promises the same
@@ -75,7 +78,7 @@ class MySqlSession(Session):
             write_timeout=self.timeout,
             client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
         )
-        self.id = self.link.thread_id()
+        self.id, self.kept = self.link.thread_id(), {}
 
     def answers(self, sql):
         cursor = self.link.cursor()
@@ -88,6 +91,50 @@ class MySqlSession(Session):
             )
             if not cursor.nextset():
                 return
+
+    def prepared(self, sql):
+        """By the binary protocol, with parameters, and at times with a cursor. Statements are kept. Every column must be a number."""
+        link, numbers = self.link, r"(?:(?<== )|(?<=\+ ))\d+"
+        values, sql = [int(it) for it in re.findall(numbers, sql)], re.sub(numbers, "?", sql)
+        kept = self.kept
+        if sql not in kept:
+            if len(kept) > 60:
+                link._execute_command(0x19, struct.pack("<I", kept.pop(random.choice(list(kept)))))
+            link._execute_command(0x16, sql)
+            _, kept[sql], columns, count = struct.unpack_from("<BIHH", link._read_packet().get_all_data())
+            for _ in range(columns + bool(columns) + count + bool(count)):
+                link._read_packet()
+        n, cursor = len(values), sql.startswith("SELECT") and random.random() < 0.3
+        bound = bytes((n + 7) // 8) + b"\1" + b"\x08\0" * n + struct.pack(f"<{n}q", *values)
+        link._execute_command(0x17, struct.pack("<IBI", kept[sql], cursor, 1) + bound * bool(n))
+        first = link._read_packet()
+        if first.is_ok_packet():
+            return first.get_all_data()[1]
+        kinds = [link._read_packet().get_all_data()[-6] for _ in range(first.get_all_data()[0])]
+        if link._read_packet().get_all_data()[3] & 64:
+            link._execute_command(0x1C, struct.pack("<II", kept[sql], 100))
+        rows = []
+        while not (packet := link._read_packet()).is_eof_packet():
+            assert not any(packet.read(1 + (len(kinds) + 9) // 8)), "NULL"
+            cell = lambda size: (
+                int.from_bytes(packet.read(size), "little") if size else int(packet.read_length_coded_string())
+            )
+            rows.append([cell({3: 4, 8: 8}.get(kind)) for kind in kinds])
+        return rows
+
+    def pipelined(self, statements):
+        """Sends all before it reads an answer, and raises the last error."""
+        self.link._write_bytes(b"".join(struct.pack("<I", len(sql) + 1) + b"\3" + sql.encode() for sql in statements))
+        last = None
+        for _ in statements:
+            self.link._next_seq_id = 1
+            try:
+                self.link._read_packet()
+            except ERRORS as error:
+                if code(last := error) >= 2000:
+                    break
+        if last:
+            raise last
 
     def send_empty_command(self, command):
         self.link._sock.sendall(bytes([1, 0, 0, 0, command]))
@@ -124,20 +171,39 @@ class PostgresSession(Session):
         return self.link.pgconn.get_result()
 
     def answers(self, sql):
+        return self.exchange(sql, self.link.pgconn.send_query)
+
+    def prepared(self, sql):
+        """By the extended protocol."""
+        return list(self.exchange(sql, lambda text: self.link.pgconn.send_query_params(text, None)))[-1]
+
+    def pipelined(self, statements):
+        """Sends all before one Sync. Gives each one's answer, or raises the first error."""
+        while self.next_result():
+            pass
+        link, results = self.link.pgconn, []
+        link.enter_pipeline_mode()
+        for sql in statements:
+            link.send_query_params(sql.encode(), None)
+        link.pipeline_sync()
+        while not results or results[-1].status != ExecStatus.PIPELINE_SYNC:
+            if result := self.next_result():
+                results.append(result)
+            elif link.status == ConnStatus.BAD:
+                raise ConnectionError("closed in a pipeline")
+        link.exit_pipeline_mode()
+        return [answer_of(result) for result in results[:-1]]
+
+    def exchange(self, sql, send):
         while self.next_result():  # what followed an error
             pass
-        self.link.pgconn.send_query(sql.encode())
+        send(sql.encode())
         while self.link.pgconn.flush():
             self.wait(select.POLLOUT)
         while result := self.next_result():
-            if result.status == ExecStatus.FATAL_ERROR:
-                state = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode()
-                raise PostgresError(
-                    NUMBERS.get(state, UNKNOWN) if state else LOST, f"{state} {result.error_message.decode()}"
-                )
             if sql == "COMMIT" and result.command_status == b"ROLLBACK":
                 raise PostgresError(NUMBERS["25P02"], "COMMIT was answered with ROLLBACK")
-            yield rows_of(result) if result.status == ExecStatus.TUPLES_OK else result.command_tuples or 0
+            yield answer_of(result)
 
     def send_empty_command(self, command):
         os.write(self.link.pgconn.socket, bytes([command, 0, 0, 0, 4]))
@@ -146,6 +212,13 @@ class PostgresSession(Session):
 
     def drop(self):
         self.link.close()
+
+
+def answer_of(result):
+    if result.status == ExecStatus.FATAL_ERROR:
+        state = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode()
+        raise PostgresError(NUMBERS.get(state, UNKNOWN) if state else LOST, f"{state} {result.error_message.decode()}")
+    return rows_of(result) if result.status == ExecStatus.TUPLES_OK else result.command_tuples or 0
 
 
 def rows_of(result):

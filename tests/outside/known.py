@@ -1,0 +1,30 @@
+"""Tells the findings that look like a known issue from new ones. Both break their promise.
+
+An entry counts only while the README's known issues have its words, so a bug that returns after its fix is new.
+"""
+
+import re
+from pathlib import Path
+
+README = Path(__file__).resolve().parents[2] / "README.md"
+ISSUES = [  # the engines, the finding, and words of the known issue
+    ("mariadb postgres", "passes on an I/O error", "A failing disk gives clients the server's own errors"),
+    ("mariadb", r"acknowledged after BEGIN.*\((read_committed|lock_only)", "read-committed-misses-a-payment"),
+    ("mariadb", r"acknowledged after BEGIN", "first-read-misses-a-commit-since-begin"),
+    ("mariadb", r"a row or a value is missing.*\(snapshot", "snapshot-loses-rows-after-a-rebuild"),
+    ("mariadb", "local session shows a later epoch", "session-outlives-its-primary"),
+    ("mariadb", "from recovering to replica", "recovering-member-denies-a-table-to-a-preparation"),
+    ("postgres", "snapshot of a PostgreSQL primary", "postgres-position-lacks-a-commit"),
+    ("postgres", "older than the position, on a primary|on a primary is no prefix", "postgres-position-lacks-a-commit"),
+    ("postgres", r"missing, on a replica \(snapshot", "postgres-replicas-snapshot-loses-rows-by-a-new-index"),
+]
+
+
+def issue(engine, finding):
+    listed = README.read_text().partition("## Known issues")[2]
+    fitting = (words for engines, pattern, words in ISSUES if engine in engines and re.search(pattern, finding))
+    return next((words for words in fitting if words in listed), None)
+
+
+def label(engine, finding):
+    return f"known ({words})" if (words := issue(engine, finding)) else "NEW"
