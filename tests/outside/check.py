@@ -276,12 +276,10 @@ class Check(ServiceCheck):
         for w in self.acked:
             if w["pos"]:
                 self.hold("D10", w["pos"] > committed_before(w["sent"]), "placed before an earlier commit", w)
-                self.hold(
-                    "B1 D10",
-                    w["op"] in self.entries.get(w["pos"], dict(ops=[w["op"]]))["ops"],
-                    "the log has something else there",
-                    w,
-                )
+            if entry := self.entries.get(w["pos"]):
+                is_unnamed = self.engine == "postgres" and failed_first(w)
+                is_there = not entry["ops"] if is_unnamed else w["op"] in entry["ops"]
+                self.hold("B1 D10", is_there, "the log has something else there", w)
         for key, ops in self.lists.items():
             known = [self.position[op] for op in ops if op in self.position]
             self.hold("B7", known == sorted(set(known)), "a list is not in the log's order", key)

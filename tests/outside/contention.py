@@ -15,6 +15,10 @@ def holds(value, sign, bound):
     return value >= bound if sign == ">=" else value <= bound
 
 
+def kind_of(t):
+    return f"{t['shape']} {t.get('way', '')}".strip()
+
+
 def leader(number):
     """An epoch's last digit names its primary."""
     return number % 10
@@ -39,7 +43,7 @@ class ContentionCheck:
                 self.hold("D1 D7 D28", False, f"a row or a value is missing, on a {t.get('role')} ({t['shape']})", t)
             elif t.get("code", 2000) < 2000:
                 is_due = t["code"] in DOCUMENTED | ASKED_FOR or "serializable mode in a hot standby" in t["text"]
-                self.hold("D28", is_due, kind_of_error(t), t)
+                self.hold("D28", is_due, f"{kind_of_error(t)} ({t['shape']})", t)
             if t.get("code") == 1180 and t.get("txn") and t["result"] == "error" and self.engine != "postgres":
                 self.hold("D21", t["txn"] in t["text"], "1180 lacks the ID", t)
             if "role_now" in t:
@@ -165,7 +169,7 @@ class ContentionCheck:
                 self.hold(
                     "B15 D22" + " D24" * it.get("races", False),
                     it["status"] == truth,
-                    f"{truth}, but reads {it['status']} ({t['shape']})",
+                    f"{truth}, but reads {it['status']} ({kind_of(t)})",
                     it,
                     t,
                 )
