@@ -80,7 +80,7 @@ class Client:
         s.strong = (
             self.mode == "strong" or self.mode in ("default", "hasty") and by_default or self.P and s.role == "primary"
         )
-        self.shared.emit(e="session", at=self.at, offset=self.offset, role=s.role)
+        self.shared.emit(e="login", at=self.at, offset=self.offset, role=s.role)
         return s
 
     def run(self):

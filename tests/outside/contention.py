@@ -48,6 +48,9 @@ class ContentionCheck:
                 self.hold("D21", t["txn"] in t["text"], "1180 lacks the ID", t)
             if "role_now" in t:
                 self.hold("D6", t["role_now"] == t["role"], f"a session went from {t['role']} to {t['role_now']}", t)
+        for it in h["login"]:
+            if not it["at"] and not it["offset"]:
+                self.hold("D31", it["role"] == "primary", f"the router led to a {it['role']}", it)
         acknowledged = highest_before((t["acked"], t["epoch"] or 0) for t in h["txn"] if t["result"] == "ok")
         seen = [(t["t0"], t["epoch"]) for t in h["txn"] if t.get("epoch")]
         seen += [(w["t0"], epoch(w["txn"])) for w in h["write"] if w["txn"]]

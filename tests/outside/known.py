@@ -15,7 +15,6 @@ ISSUES = [  # the engines, the finding, and words of the known issue
     ("mariadb", "local session shows a later epoch", "session-outlives-its-primary"),
     ("mariadb", "from recovering to replica", "recovering-member-denies-a-table-to-a-preparation"),
     ("mariadb", "contenders: error 1146 .(call|special)", "aborted-call-denies-a-table-from-then-on"),
-    ("mariadb", "on a primary whose change is void", "lost-primary-is-rebuilt-after-a-change"),
     ("mariadb", r"aborted, but reads unclear \(\w+ (function|do|set)\)", "deadlocked-function-reads-unclear"),
     (
         "postgres",
@@ -23,6 +22,7 @@ ISSUES = [  # the engines, the finding, and words of the known issue
         "postgres-declined-payment-reads-unclear",
     ),
     ("rowstore mariadb postgres", "/health/primary passes", "late-answers-make-two-members-pass-as-primary"),
+    ("mariadb", "after a void change", "lost-primary-is-rebuilt-after-a-change"),
     ("postgres", "snapshot of a PostgreSQL primary", "postgres-position-lacks-a-commit"),
     ("postgres", "older than the position, on a primary|on a primary is no prefix", "postgres-position-lacks-a-commit"),
     ("postgres", r"missing, on a replica \(snapshot", "postgres-replicas-snapshot-loses-rows-by-a-new-index"),

@@ -13,6 +13,8 @@ TIMED = {"B13", "B14", "D39", "D46", "D53"}  # which a short run does not judge
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion", "PANIC", "terminated by signal 6", "terminated by signal 11"]
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
+VOID = "is void since its primary was lost"
+AFTER_A_VOID = ", after a void change"  # keeps the findings of one known issue apart from all others
 SPLIT = "in the middle of a schema change"
 SPLITTABLE = (  # A crash inside any other change must cost no rows.
     r"SET STATEMENT|GRANT|ANALYZE|DROP TABLE \S+,|ALTER TABLE m |.* PARTITION "
@@ -117,10 +119,11 @@ class ServiceCheck:
                     "no commit since",
                     before[-1],
                 )
+            is_void = not status["differences"] and all(VOID in str(it) for it in status["disputes"] or ())
             self.hold(
                 "B3 D37",
                 not (status["differences"] or status["disputes"]) or self.is_for_a_plant(status),
-                "status names a difference or a dispute",
+                "status names a difference or a dispute" + AFTER_A_VOID * is_void,
                 status,
             )
         for event in h["exit"]:
@@ -129,7 +132,9 @@ class ServiceCheck:
             self.alarm(said)
         for kept in h["kept"]:
             is_due = self.is_for_a_plant(kept, kept["at"])
-            self.hold("D37", is_due, "a member kept rows that differed", kept)
+            own = [it for it in h["said"] if it.get("by") == f"store{kept['at']}.out"]
+            is_void = any(VOID in it["text"] and it["t0"] < kept["t1"] < it["t1"] for it in own)
+            self.hold("D37", is_due, "a member kept rows that differed" + AFTER_A_VOID * is_void, kept)
         self.hold("D36 D37", True, "")
         for order in h["order"]:
             promises = {
@@ -149,7 +154,9 @@ class ServiceCheck:
             self.hold("D36", False, "a process crashed", said)
         else:
             is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said) or self.is_split(said)
-            self.hold("D37", is_due, "rows were set aside, or said to differ" + self.after_a_void(said), said)
+            self.hold(
+                "D37", is_due, "rows were set aside, or said to differ" + AFTER_A_VOID * (VOID in said["text"]), said
+            )
 
     def is_split(self, said):
         """Whether it blames a crash in a schema change, and one was under way that D37 does not cover."""
@@ -158,12 +165,6 @@ class ServiceCheck:
         sent = self.h["schema"] + self.h["upkeep"] + self.h["request"]
         near = [it["sql"] for it in sent if said["t0"] - LAG < it["t1"] and it["t0"] < said["t1"]]
         return any(re.match(SPLITTABLE, sql) for sql in near)
-
-    def after_a_void(self, said):
-        """Keeps the findings of one known issue apart from all others."""
-        lost = [it for it in self.h["schema"] if it["status"] == "void" and said.get("by") == f"store{it['at']}.out"]
-        is_after = SPLIT in said["text"] and any(said["t0"] < it["t1"] and it["t0"] < said["t1"] for it in lost)
-        return ", on a primary whose change is void" * is_after
 
     def failover(self, hurt, before, after):
         """The gap ends with the first commit of a later epoch, and begins with the last before that."""
