@@ -38,7 +38,7 @@ pub enum Proof {
     BorneOut,
     /// It can be restored, and nothing that is dropped can say more.
     Unopposed,
-    /// It has yet to be compared with the log before it, so that stays.
+    /// It has yet to be compared with the log before it, so that stays. Older backups do too, unless it is trusted without them.
     Postponed,
 }
 
@@ -142,10 +142,12 @@ fn is_older(backup: &Backup, other: &Backup) -> bool {
 }
 
 fn drop_before(catalog: &mut Catalog, oldest: &Backup, proof: Proof) {
+    if proof != Proof::Postponed || oldest.is_trusted_at(oldest.position) {
+        catalog.backups.retain(|it| !is_older(it, oldest));
+    }
     if proof == Proof::Postponed {
         return;
     }
-    catalog.backups.retain(|it| !is_older(it, oldest));
     if let Some(kept) = catalog.backups.iter_mut().find(|it| it.name() == oldest.name()) {
         kept.is_borne_out |= proof == Proof::BorneOut;
     }

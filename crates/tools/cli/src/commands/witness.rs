@@ -4,7 +4,7 @@
 //! `backup verify` and `backup prune` all ask for one here, and all go by [`Backup::accepted_from`] if there is none.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use synod_backup::{Backup, Proof, RestorePlan, Standing};
+use synod_backup::{Backup, Error, Proof, RestorePlan, Standing};
 use synod_config::Config;
 use synod_runtime::{Moment, RowSums};
 use synod_types::Position;
@@ -131,8 +131,8 @@ impl Replayer<'_> {
         let is_compared = !witnesses.is_empty() || self.can_ask_the_log(backup);
         let copied = self.try_out(backup, position, is_compared.then_some(Moment::Start).as_slice()).await?;
         let (trial, mut objection) = self.ask_the_log(backup, copied).await?;
-        let is_in_the_log =
-            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(synod_backup::Error::Damaged { .. }));
+        let is_damaged = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
+        let is_log_unheard = self.can_ask_the_log(backup) && matches!(objection, Testimony::Silent);
         let (mut uncompared, mut is_one_unheard) = (None, false);
         // The log knows nothing of accounts, so these have a say even if it agrees.
         for older in witnesses {
@@ -143,6 +143,9 @@ impl Replayer<'_> {
             }
             match self.try_out(older, backup.position, &[Moment::End]).await {
                 Ok(replayed) => match replayed.trial.testify(older, backup, &trial) {
+                    Testimony::Agrees if is_log_unheard && older.member == backup.member => {
+                        (uncompared, is_one_unheard) = (None, true);
+                    }
                     Testimony::Agrees if is_sure => return Ok(Proof::BorneOut),
                     Testimony::Agrees => {
                         uncompared = None;
@@ -153,13 +156,16 @@ impl Replayer<'_> {
                 },
                 Err(error) if error.is::<Unusable>() => {
                     tracing::warn!("{error:#}");
+                    if is_damaged(&error) || matches!(error.downcast_ref(), Some(Error::Missing(_))) {
+                        continue;
+                    }
                     // If its own files are sound, the replay may have lacked only room or memory.
                     if !self.has_ample_room(older)? || self.try_out(older, older.position, &[]).await.is_ok()
                     {
                         (uncompared, is_one_unheard) = (Some(older), true);
                     }
                 }
-                Err(error) if is_in_the_log(&error) => {
+                Err(error) if is_damaged(&error) => {
                     tracing::warn!("{error:#}");
                     uncompared = uncompared.or((older.standing > backup.standing).then_some(older));
                 }
@@ -176,8 +182,11 @@ impl Replayer<'_> {
         ensure!(backup.is_borne_out || backup.standing != Standing::Suspect, "{}", Backup::SUSPECT);
         match uncompared {
             Some(older) => bail!("it could not be compared with backup {}", older.name()),
-            None if self.can_ask_the_log(backup) && self.inventory.backups().last() == Some(&backup) => {
-                tracing::warn!("the log before backup {} stays, as its only witness", backup.name());
+            None if is_log_unheard => {
+                tracing::warn!(
+                    "the log before backup {} stays until it can be replayed, or two members' confirmed backups agree",
+                    backup.name()
+                );
                 Ok(Proof::Postponed)
             }
             None => Ok(Proof::Unopposed),
