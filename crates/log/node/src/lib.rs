@@ -26,5 +26,6 @@ mod node;
 mod process;
 mod revocations;
 mod serve;
+mod served;
 
 pub use process::{create, create_at, must_restart, run};

@@ -2,10 +2,12 @@
 
 Steps: members 2 and 3 lose power. `synod member force` loses its terminal (SIGHUP) while member 1's slow disk syncs, and never reports success.
 A client pays. Members 2 and 3 come back after all, and the operator follows the last paragraph of force.md, "A lost majority".
-Expected: "the kept members take no writes until it has succeeded", so no payment is lost.
+Expected: a member that has taken writes refuses to go back, and the steps that it names keep the payment.
 With `control` the command ends before it has changed anything. The engine is a case: `rowstore`, `postgres`, or else MariaDB.
 It is played on request.
 """
+
+import shutil
 
 from toolskit import *
 
@@ -43,6 +45,16 @@ for part in ("log", "store"):
     os.rename(f"{cluster.dir}/m1/{part}", f"{WORK}/aside-{part}")
 cluster.must("down")
 cluster.synod("up")
+if "abandoning that would lose its commits" in cluster.output(1, "log"):
+    need(not CONTROL, "a member that was never forced refuses to start")
+    cluster.must("down")
+    for part in ("log", "store"):
+        shutil.rmtree(f"{cluster.dir}/m1/{part}", ignore_errors=True)
+        os.rename(f"{WORK}/aside-{part}", f"{cluster.dir}/m1/{part}")
+    cluster.start(1)
+    shutil.copy(wait_for("the generation", lambda: glob.glob(f"{cluster.dir}/m1/generation-*"))[0], cluster.dir)
+    wait_for("the force", lambda: cluster.must("member", "force", "--fenced", "2,3", "--yes"))
+    cluster.must("up")
 rows = wait_for("the old majority", lambda: cluster.sql("SELECT id FROM paid"))
 verdict(
     is_paid and (2,) not in rows,
