@@ -1,7 +1,7 @@
 //! The cluster's time of day, from which the primary takes commit times, and whose clock is far from it.
 //!
 //! Each log node asks the others for the time now and then, and carries their answers forward by its monotonic
-//! clock. The cluster's time is the median, so no minority of the clocks can move it. Nothing waits for these
+//! clock. The cluster's time is the voters' median, so no minority of them can move it. Nothing waits for these
 //! answers, and no decision about safety rests on them.
 
 use std::collections::BTreeMap;
@@ -37,8 +37,11 @@ pub struct Clocks {
     peer_connected: Rc<Notify>,
 }
 
-/// The time of day at one moment, by each clock that is known. The earliest comes first.
-pub struct Readings(Vec<(Timestamp, MemberId)>);
+/// The time of day at one moment, by each clock that is known.
+pub struct Readings {
+    times: Vec<(Timestamp, MemberId)>,
+    agreed: Timestamp,
+}
 
 impl Clocks {
     /// Has the peers asked now, so that the answer of one that has just connected is in before an election ends.
@@ -47,7 +50,13 @@ impl Clocks {
     }
 
     /// The clocks of `peers`, and that of this member, which says `own`.
-    pub fn read(&self, now: Time, own: (Timestamp, MemberId), peers: &[MemberId]) -> Readings {
+    pub fn read(
+        &self,
+        now: Time,
+        own: (Timestamp, MemberId),
+        peers: &[MemberId],
+        votes: impl Fn(MemberId) -> bool,
+    ) -> Readings {
         let carried_forward = peers.iter().filter_map(|&peer| {
             let &(time, heard_at) = self.answers.get(&peer)?;
             let age = now.saturating_sub(heard_at);
@@ -55,14 +64,19 @@ impl Clocks {
         });
         let mut times: Vec<_> = carried_forward.chain([own]).collect();
         times.sort();
-        Readings(times)
+        let voters = Vec::from_iter(times.iter().filter(|it| votes(it.1)).map(|it| it.0));
+        let agreed = match voters.len() {
+            0 => own.0,
+            count => own.0.clamp(voters[(count - 1) / 2], voters[count / 2]),
+        };
+        Readings { times, agreed }
     }
 }
 
 impl Readings {
-    /// The median. Of two it is the earlier, because commit times recover at once from a clock that was behind.
+    /// This member's own time, unless a majority of the voters' clocks lies to one side of it.
     pub fn cluster_time(&self) -> Timestamp {
-        self.0[(self.0.len() - 1) / 2].0
+        self.agreed
     }
 
     /// The members whose clocks are far from the cluster's time, and by how many seconds they are ahead.
@@ -70,7 +84,7 @@ impl Readings {
         let agreed = self.cluster_time();
         let seconds_ahead =
             |time: Timestamp| ((i128::from(time.0) - i128::from(agreed.0)) / 1_000_000) as i64;
-        let far = self.0.iter().filter(|(time, _)| time.distance(agreed) > Timestamp::TOLERANCE);
+        let far = self.times.iter().filter(|(time, _)| time.distance(agreed) > Timestamp::TOLERANCE);
         far.map(|&(time, member)| (member, seconds_ahead(time))).collect()
     }
 }
@@ -106,12 +120,13 @@ mod tests {
     const DAY: u64 = 24 * 3600;
 
     /// What member 1 makes of it, if its clock says `own` and its peers' said these a minute ago. All are seconds.
+    /// The first three members vote.
     fn judge(own: u64, peers: &[u64]) -> (u64, Vec<(u8, i64)>) {
         let time = |seconds| Timestamp(seconds * 1_000_000);
         let answers = (2..).zip(peers).map(|(peer, &said)| (MemberId::new(peer), (time(said), Time::ZERO)));
         let clocks = Clocks { answers: answers.collect(), ..Clocks::default() };
-        let (own, peers) = ((time(own), MemberId::new(1)), [2, 3].map(MemberId::new));
-        let readings = clocks.read(Duration::from_secs(60), own, &peers);
+        let (own, peers) = ((time(own), MemberId::new(1)), [2, 3, 4, 5, 6, 7].map(MemberId::new));
+        let readings = clocks.read(Duration::from_secs(60), own, &peers, |it| it.get() <= 3);
         let wrong = readings.wrong().into_iter().map(|(member, ahead)| (member.get(), ahead));
         (readings.cluster_time().0 / 1_000_000, wrong.collect())
     }
@@ -124,8 +139,9 @@ mod tests {
     }
 
     #[test]
-    fn of_two_clocks_that_disagree_the_earlier_is_used() {
-        assert_eq!(judge(1060 + DAY, &[1000]).0, 1060);
+    fn only_a_majority_of_the_voters_overrules_a_clock() {
+        assert_eq!(judge(1060, &[0]), (1060, vec![(2, -1000)]));
         assert_eq!(judge(1060, &[1000 + DAY]).0, 1060);
+        assert_eq!(judge(1060, &[1000, 1000, 0, 0, 0, 0]).0, 1060);
     }
 }

@@ -147,7 +147,8 @@ impl Node {
     fn read_clocks(&self, now: Time) -> Readings {
         let me = self.core.node().member;
         let members = self.core.membership().members().iter().map(|member| member.id);
-        self.clocks.read(now, (Timestamp::now(), me), &Vec::from_iter(members.filter(|&id| id != me)))
+        let peers = Vec::from_iter(members.filter(|&id| id != me));
+        self.clocks.read(now, (Timestamp::now(), me), &peers, |id| self.core.membership().kind(id).may_vote())
     }
 
     fn is_voter(&self) -> bool {
