@@ -39,7 +39,7 @@ def pay(run, acknowledged):
 
 
 def insist(sql):
-    return old.sql("SET default_transaction_read_only = off", sql, user="app")
+    return old.sql("SET default_transaction_read_only = off", sql, user="app", options=old.PAST_THE_CLOSING)
 
 
 def is_closed():

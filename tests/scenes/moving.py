@@ -110,6 +110,7 @@ class OldPostgres:
     """A stock server without checksums. It has the database `d`, which the ordinary role `app` owns."""
 
     URL = f"postgresql://postgres@127.0.0.1:{OLD_PORT}/postgres"
+    PAST_THE_CLOSING = "-c local_preload_libraries="
 
     def __init__(self, *settings, initdb=(), before_start=lambda self: None):
         os.chmod(WORK, 0o755)
@@ -139,6 +140,8 @@ class OldPostgres:
 
     def connect(self, user="postgres", dbname="d", password="secret", **options):
         where = dict(host="127.0.0.1", port=OLD_PORT, connect_timeout=10)
+        if user == "postgres":
+            options.setdefault("options", self.PAST_THE_CLOSING)
         return psycopg.connect(user=user, password=password, dbname=dbname, autocommit=True, **where, **options)
 
     def sql(self, *statements, **how):

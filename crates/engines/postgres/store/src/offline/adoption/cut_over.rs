@@ -7,7 +7,7 @@ use synod_config::Config;
 use synod_types::MemberId;
 
 use super::Beginning;
-use super::origin::{Origin, State, ready_suffix, slot_of};
+use super::origin::{Origin, State, ready_suffix, slot_of, stream_suffix};
 use crate::offline::standby::{LOOK_EVERY, STUCK_AFTER};
 use crate::{Error, Programs};
 
@@ -124,7 +124,9 @@ impl CutOver<'_> {
     fn wait_for_members(&self, lsn: &str) -> Result<(), Error> {
         let ready = format!(
             "SELECT slot_name FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
-             WHERE replay_lsn >= {lsn} AND slot_name || '{}' IN (SELECT application_name FROM pg_stat_activity)",
+             WHERE replay_lsn >= {lsn} AND application_name = slot_name || '{}'
+                AND slot_name || '{}' IN (SELECT application_name FROM pg_stat_activity)",
+            stream_suffix(self.config),
             ready_suffix(self.config)
         );
         let full = self.config.founders.iter().filter(|it| it.kind.is_full());
@@ -153,12 +155,12 @@ impl CutOver<'_> {
 
     /// Fails unless the log goes on from all that the origin has acknowledged.
     fn confirm(&self, beginning: Beginning, state: &State) -> Result<(), Error> {
+        // An earlier run may have been interrupted amid the closing.
+        let close = |lsn| self.origin.close(self.programs, self.config, lsn);
         match (beginning, state.closed_at) {
-            (Beginning::Trimmed, Some(_)) => Ok(()),
-            (Beginning::At(point), Some(closed_at)) if point.lsn >= closed_at => Ok(()),
-            (Beginning::At(point), None) if state.end == Some(point) => {
-                self.origin.close(self.programs, self.config, point.lsn)
-            }
+            (Beginning::Trimmed, Some(closed_at)) => close(closed_at),
+            (Beginning::At(point), Some(closed_at)) if point.lsn >= closed_at => close(closed_at),
+            (Beginning::At(point), None) if state.end == Some(point) => close(point.lsn),
             _ => Err(Error::Refused(
                 "the cluster has begun, but not where this server's WAL ends, so it may lack this server's commits. \
                  Keep both, and compare them"

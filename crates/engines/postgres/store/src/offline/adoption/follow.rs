@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use synod_config::Config;
 use synod_postgres_shared::Lsn;
 
-use super::origin::{FILE, Origin, ready_suffix, slot_of};
+use super::origin::{FILE, Origin, ready_suffix, slot_of, stream_suffix};
 use super::{Beginning, Point};
 use crate::folder::major_version;
 use crate::folder::pg_wal::PgWal;
@@ -116,7 +116,9 @@ fn start(origin: &Origin, programs: &Programs, dir: &Path, config: &Config) -> R
     Standby::start(programs, dir, config, &|server| {
         server.arg(format!("--primary_conninfo={}", origin.url)).env("PGPASSWORD", &origin.password);
         // The default name may be that of one of the origin's synchronous standbys.
-        server.arg(format!("--primary_slot_name={slot}")).env("PGAPPNAME", &slot);
+        server
+            .arg(format!("--primary_slot_name={slot}"))
+            .env("PGAPPNAME", slot.clone() + &stream_suffix(config));
         server.arg("--wal_retrieve_retry_interval=500ms");
     })
 }

@@ -24,6 +24,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const COUNTS_MEMBERS: &str = r"current_setting('synchronous_standby_names') ~* '\*|\msynod_\d+\M'";
 /// The values of `synchronous_commit` with which a closed origin holds a commit.
 const WAITS: &str = "(on|true|yes|1|remote_write|remote_apply)";
+/// Matches the [`closing_prefix`] of any cluster.
+const ANY_CLOSING: &str = "synod_cluster_.*_took_over_at_";
 
 /// How to log in to the origin as a superuser.
 #[derive(Serialize, Deserialize)]
@@ -44,9 +46,14 @@ pub struct State {
     pub counts_members: bool,
 }
 
-/// Also the name under which that member streams.
+/// Clusters that are laid out from one server share their slots.
 pub fn slot_of(member: MemberId) -> String {
     format!("synod_{member}")
+}
+
+/// What follows the slot's name in the name under which a member streams.
+pub fn stream_suffix(config: &Config) -> String {
+    format!(" of {}", config.cluster)
 }
 
 /// What follows the slot's name in the name of a member's session, while that member could take over.
@@ -80,7 +87,7 @@ impl Origin {
                 (current_setting('primary_conninfo', true) || current_setting('restore_command', true) <> '',
                     '`primary_conninfo` or `restore_command` is set'),
                 ({COUNTS_MEMBERS}, 'its `synchronous_standby_names` would count the members: list its own standbys by name'),
-                (substring(current_setting('synchronous_standby_names') FROM 'synod_cluster_.*_took_over_at_') <> '{closing}',
+                (substring(current_setting('synchronous_standby_names') FROM '{ANY_CLOSING}') <> '{closing}',
                     'it has been closed for another cluster, which has taken over from it'),
                 (current_setting('allow_alter_system', true) = 'off', '`allow_alter_system` is off'),
                 ((SELECT count(*) > 2 FROM pg_tablespace), 'it has tablespaces: move their tables, and drop them'),
@@ -90,11 +97,12 @@ impl Origin {
              ) AS obstacles (applies, why) WHERE applies
              UNION ALL SELECT format('`%s` is on its command line: move that to a file', name) FROM pg_settings
                 WHERE source = 'command line'
-                    AND (name = 'synchronous_standby_names' OR name = 'synchronous_commit' AND setting !~ '^{WAITS}$')
+                    AND (name IN ('synchronous_standby_names', 'local_preload_libraries')
+                        OR name = 'synchronous_commit' AND setting !~ '^{WAITS}$')
              UNION ALL SELECT format('a setting would let commits through once it is closed: run ALTER ROLE %s%s RESET \
-                synchronous_commit', coalesce(nullif(setrole, 0)::regrole::text, 'ALL'), ' IN DATABASE ' || quote_ident(datname))
+                %s', coalesce(nullif(setrole, 0)::regrole::text, 'ALL'), ' IN DATABASE ' || quote_ident(datname), split_part(setting, '=', 1))
                 FROM pg_db_role_setting LEFT JOIN pg_database ON pg_database.oid = setdatabase, unnest(setconfig) AS setting
-                WHERE setting ~* '^synchronous_commit=(?!{WAITS}$)'
+                WHERE setting ~* '^synchronous_commit=(?!{WAITS}$)|^local_preload_libraries='
              UNION ALL SELECT format('the database %I has unlogged tables or sequences, such as the one in base/%s/%s, whose \
                 contents would be lost: drop them, or alter them with SET LOGGED', datname, oid, min(split_part(file, '_', 1)))
                 FROM pg_database, pg_ls_dir('base/' || oid, true, false) AS file WHERE file ~ '_init$' GROUP BY datname, oid",
@@ -127,12 +135,17 @@ impl Origin {
         })
     }
 
-    /// Lets the members take over. If it is made a primary again, it refuses writes, and holds the commit of whoever insists.
+    /// Lets the members take over. From then on each login fails, for want of a library. Whoever overrides that after a promotion
+    /// finds the server read-only, and commits held. Those two alone would not do: a cancel or a trigger can end the wait.
     pub(super) fn close(&self, programs: &Programs, config: &Config, end: Lsn) -> Result<(), Error> {
         let sql = format!(
-            "ALTER SYSTEM SET default_transaction_read_only = on;
+            "SELECT pg_advisory_lock(hashtextextended('synod cut-over', 0));
+             DO $$BEGIN IF EXISTS (SELECT FROM pg_file_settings WHERE substring(setting FROM '{ANY_CLOSING}') <> '{0}')
+                THEN RAISE 'the old server has just been closed for another cluster'; END IF; END$$;
+             ALTER SYSTEM SET default_transaction_read_only = on;
              ALTER SYSTEM SET synchronous_commit = on;
-             ALTER SYSTEM SET synchronous_standby_names = '\"{}{end}\"';
+             ALTER SYSTEM SET synchronous_standby_names = '\"{0}{end}\"';
+             ALTER SYSTEM SET local_preload_libraries = 'closed by synod cut-over';
              SELECT pg_reload_conf()",
             closing_prefix(config)
         );
@@ -145,7 +158,10 @@ impl Origin {
                 ));
             }
         }
-        Ok(())
+        // A session outlives a promotion.
+        let end_sessions = r"SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND application_name !~ '^synod_\d+\M'";
+        self.ask(programs, end_sessions).map(drop)
     }
 
     /// Gives the rows of `sql` as lines.
@@ -186,7 +202,9 @@ impl Origin {
 
     pub(super) fn client(&self, programs: &Programs, program: &str) -> Command {
         let mut command = programs.command(program);
-        command.args(["--no-password", "--dbname", &self.url]);
+        // Options in the URL replace ours, and this one must pass the closing.
+        let url = self.url.replace("options=", "options=-c%20local_preload_libraries%3D%20");
+        command.args(["--no-password", "--dbname", &url]);
         command.env("PGPASSWORD", &self.password).env("PGCONNECT_TIMEOUT", "10");
         command
     }

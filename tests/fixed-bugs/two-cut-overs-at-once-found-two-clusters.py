@@ -5,7 +5,7 @@ The command has been started for each. Both ask for the restart, since each
 takes the progress of the shared slot for its own. The second one's link stalls for three seconds after its last check, and it
 then overwrites the first one's closing.
 
-Expected: at most one cluster takes writes. With `control` the second run begins once the first has ended.
+Expected: the cluster that has followed, and no other, takes writes. With `control` the second run begins once the first has ended.
 
 It is played on request.
 """
@@ -40,4 +40,4 @@ status, _ = old.hand_over()
 one = wait(lambda: as_app(first, "INSERT INTO payment VALUES (1)", "TABLE payment"), 15)
 other = wait(lambda: as_app(second, "INSERT INTO payment VALUES (2)", "TABLE payment"), 20)
 wait(lambda: command.poll() is not None, 5)
-verdict(one and other, f"one cluster has {one} and the other {other}; the runs end with {status} and {command.poll()}")
+verdict(not one or other, f"one cluster has {one} and the other {other}; the runs end with {status} and {command.poll()}")

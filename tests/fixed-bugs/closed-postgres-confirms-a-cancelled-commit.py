@@ -3,12 +3,14 @@
 After the cut-over, a failover manager promotes the old server. An application begins with `BEGIN READ WRITE`, and its time limit
 cancels the commit that is held. The server then acknowledges that with a warning.
 
-Expected: only the cluster takes writes. With `control` the client does not cancel.
+Expected: only the cluster takes writes. With `control` the client does not cancel. In the case `early` its pool has
+connected before the closing.
 
-It is played on request.
+More cases: early
 """
 
 import contextlib
+import sys
 import threading
 
 import psycopg
@@ -21,6 +23,10 @@ cluster, result = old.lay_out()
 succeed(result)
 old.start_members(cluster)
 need(old.has_caught_up(), "the members do not follow")
+pooled = None
+if "early" in sys.argv:
+    succeed(old.restart_as_standby())
+    pooled = wait_for("a login", lambda: old.connect("app"))
 succeed(old.hand_over())
 wait_for("the cluster", lambda: as_app(cluster, "INSERT INTO payment VALUES (1) RETURNING id"))
 succeed(old.pg_ctl("promote"))
@@ -28,7 +34,7 @@ acknowledged = threading.Event()
 
 
 def pay():
-    with contextlib.suppress(psycopg.Error), old.connect("app") as session:
+    with contextlib.suppress(psycopg.Error), pooled or old.connect("app") as session:
         session.read_only = False
         if not CONTROL:
             threading.Timer(3, session.cancel).start()
