@@ -36,6 +36,6 @@ status, said = command(
     f"u@127.0.0.1:{new.port}",
     env={**os.environ, "FROM_PASSWORD": "p", "TO_PASSWORD": "p"},
 )
-need("can't open" not in said, said)
+need(not status, said)
 answers = [it.ask("SELECT COUNT(*) FROM account WHERE mail = 'ada@x'") for it in (old, new)]
-verdict(not status and answers[0] != answers[1], f"it says `{last_line(said)}`, and the query gives {answers}")
+verdict(answers[0] != answers[1], f"it says `{last_line(said)}`, and the query gives {answers}")
