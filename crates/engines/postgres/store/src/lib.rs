@@ -40,7 +40,7 @@ pub use folder::copies::refuse_copy;
 pub use folder::founding::{Role, found};
 pub use folder::holds_rows;
 pub use offline::adoption::{Beginning, LogState, Origin, Point, cut_over, follow_origin};
-pub use offline::restore::{refuse_unfinished_drop, replay, settle};
+pub use offline::restore::{replay, settle, unfinished_drops};
 pub use server::Programs;
 pub use server::session_options;
 pub use sessions::serve;

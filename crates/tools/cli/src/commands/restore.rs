@@ -78,9 +78,10 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(draft.template.engine == engine, Usage(format!("the archive can be restored only on {engine}")));
 
     let replayer = Replayer::new(&inventory, folder.clone(), draft.template.clone());
-    let (position, replayed) = replay(&args, &inventory, &replayer).await?;
+    let (backup, replayed) = replay(&args, &inventory, &replayer).await?;
+    let position = replayed.trial.position;
     if args.is_a_limit() {
-        driver(engine).check_no_early_effect(&replayed.rows.dir, &replayed.template).with_context(|| {
+        check_no_early_effect(&replayer, backup, &replayed).await.with_context(|| {
             format!("restore an earlier point, or take this one as it is with --position {position}")
         })?;
     }
@@ -142,8 +143,28 @@ fn check_apart(args: &Args, inventory: &Inventory) -> Result<()> {
     Ok(())
 }
 
-/// Makes the rows from the closest backup that turns out to be sound. Returns them with their position.
-async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> Result<(Position, Replayed)> {
+/// Fails if the rows show an effect of the transaction that follows them. Only a replay of that tells its effect from one that
+/// another statement has left, which the cluster had at that point too.
+async fn check_no_early_effect(replayer: &Replayer<'_>, backup: &Backup, replayed: &Replayed) -> Result<()> {
+    let effects_in = |it: &Replayed| driver(it.template.engine).early_effects(&it.rows.dir, &it.template);
+    let effects = effects_in(replayed)?;
+    if effects.is_empty() {
+        return Ok(());
+    }
+    let begun = format!("{} had begun by then", effects.join(" and "));
+    let next = replayer.try_out(backup, replayed.trial.position.next(), &[]).await.context(begun.clone())?;
+    let left = effects_in(&next)?;
+    ensure!(effects.iter().all(|it| left.contains(it)), begun);
+    tracing::warn!("{begun}, and is as unfinished here as it was in the cluster");
+    Ok(())
+}
+
+/// Makes the rows from the closest backup that turns out to be sound. Returns that with them.
+async fn replay<'a>(
+    args: &Args,
+    inventory: &'a Inventory,
+    replayer: &Replayer<'_>,
+) -> Result<(&'a Backup, Replayed)> {
     let position = inventory.locate(args.point()).await?;
     let backups = match &args.backup {
         Some(name) => vec![inventory.backup(name)?],
@@ -156,7 +177,7 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
             None => replayer.run_witnessed(&plan).await?,
         };
         tell_standing(backup, plan.position);
-        Ok::<_, anyhow::Error>((plan.position, replayed))
+        Ok::<_, anyhow::Error>((backup, replayed))
     };
     let (last, better) = backups.split_last().expect("there is at least one");
     for backup in better {

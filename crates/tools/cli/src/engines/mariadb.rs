@@ -176,6 +176,10 @@ impl Driver for MariaDbDriver {
         }
     }
 
+    fn may_fold_case(&self) -> bool {
+        true
+    }
+
     fn effects(&self, schema: &serde_json::Value, next: Option<&[u8]>) -> Vec<Effect> {
         effects::of(schema, next)
     }

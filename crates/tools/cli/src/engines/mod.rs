@@ -113,9 +113,14 @@ pub trait Driver: Sync {
         batches: mpsc::Receiver<Batch>,
     ) -> Result<Tip>;
 
-    /// Fails if the replayed rows in `dir` show an effect of a statement that has yet to commit.
-    fn check_no_early_effect(&self, _dir: &Path, _config: &Config) -> Result<()> {
-        Ok(())
+    /// Whether a setting can make the server ignore the case of tables' names.
+    fn may_fold_case(&self) -> bool {
+        false
+    }
+
+    /// The statements that have not committed in the replayed rows in `dir`, but have had an effect on them.
+    fn early_effects(&self, _dir: &Path, _config: &Config) -> Result<Vec<String>> {
+        Ok(Vec::new())
     }
 
     /// Fails if the rows in another cluster's `store_folder` cannot be trusted to be whole.
@@ -233,6 +238,24 @@ pub enum Effect {
     Drops(String),
     /// It gives the first table the second name.
     Renames(String, String),
+}
+
+impl Effect {
+    /// Names the tables as a server does that ignores their case.
+    pub fn fold_case(&mut self) {
+        use Effect::{Alters, Drops, Empties, Refers, Renames, Replaces, Uses};
+        if let Renames(_, to) = self {
+            *to = to.to_lowercase();
+        }
+        let (Uses(it)
+        | Refers(it, _)
+        | Alters(it, _)
+        | Empties(it)
+        | Replaces(it)
+        | Drops(it)
+        | Renames(it, _)) = self;
+        *it = it.to_lowercase();
+    }
 }
 
 /// Turns consecutive transactions of one engine into JSON.

@@ -90,8 +90,8 @@ impl Driver for PostgresDriver {
         Ok(synod_postgres::replay(store.rows(), store.config.clone(), voids.clone(), batches).await?)
     }
 
-    fn check_no_early_effect(&self, dir: &Path, config: &Config) -> Result<()> {
-        Ok(synod_postgres::refuse_unfinished_drop(dir, config)?)
+    fn early_effects(&self, dir: &Path, config: &Config) -> Result<Vec<String>> {
+        Ok(synod_postgres::unfinished_drops(dir, config)?)
     }
 
     fn check_origin(&self, store_folder: &Path) -> Result<()> {

@@ -72,12 +72,19 @@ pub fn settle(dir: &Path, config: &Config) -> Result<Tip, Error> {
     Ok(saved.mark.tip)
 }
 
-/// Fails if the settled rows in `dir` have a database whose `DROP` has begun. The server gives it up before it commits. Blocks.
-pub fn refuse_unfinished_drop(dir: &Path, config: &Config) -> Result<(), Error> {
-    const CHECK: &str = "DO $$DECLARE gone name; BEGIN FOR gone IN SELECT datname FROM pg_database WHERE datconnlimit = -2 LOOP \
-        RAISE 'a DROP DATABASE % had begun by then', gone; END LOOP; END$$;\n";
+/// Each `DROP DATABASE` that has begun in the settled rows in `dir`. The server gives the database up before it commits. Blocks.
+pub fn unfinished_drops(dir: &Path, config: &Config) -> Result<Vec<String>, Error> {
+    const LIST: &str = "synod-drops";
     let programs = Programs::find(config, Some(major_version(dir)?))?;
-    tools::run_alone_in(&programs, dir, Some(config), "template0", CHECK)
+    let copy = format!(
+        "COPY (SELECT 'DROP DATABASE ' || quote_ident(datname) FROM pg_database WHERE datconnlimit = -2) \
+         TO '/proc/self/cwd/{LIST}';\n"
+    );
+    tools::run_alone_in(&programs, dir, Some(config), "template0", &copy)?;
+    let file = dir.join(DATA).join(LIST);
+    let drops = String::from_utf8_lossy(&std::fs::read(&file)?).lines().map(String::from).collect();
+    std::fs::remove_file(file)?;
+    Ok(drops)
 }
 
 /// Only recovered rows can always be summed. Before that, an open transaction can hold a lock, or keep a standby from admitting sessions.

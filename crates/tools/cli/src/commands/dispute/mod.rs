@@ -70,6 +70,9 @@ pub struct Record {
     /// The record's position, as `synod status` names it
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     position: u64,
+    /// MariaDB's setting of this name. It is asked for if the log does not show whether two names are one table's
+    #[arg(long, value_name = "0|1", value_parser = clap::value_parser!(u8).range(0..=1))]
+    lower_case_table_names: Option<u8>,
     #[command(flatten)]
     target: Target,
 }
@@ -89,7 +92,7 @@ pub async fn run(command: Command) -> Result<()> {
             _ => Ok(()),
         };
     }
-    let stakes = Stakes::read(&poll, position).await?;
+    let stakes = Stakes::read(&poll, position, record.lower_case_table_names.map(|it| it == 1)).await?;
     if let Some(dispute) = dispute_at(&poll, position) {
         say!("In dispute: {dispute}.\nThe reason: {}.\n", dispute.mismatch.why);
     }
@@ -245,6 +248,11 @@ fn check_void(poll: &ClusterPoll, stakes: &Stakes, without_dispute: bool) -> Res
          `--before {}`",
         engine.title(),
         stakes.id
+    );
+    ensure!(
+        !stakes.is_ambiguous,
+        "what rests on the record depends on whether names that differ only in case are one table's. Repeat with \
+         --lower-case-table-names 0, or with 1 if the members' options set that"
     );
     if dispute_at(poll, position).is_some_and(|dispute| dispute.verdict != Verdict::Outvoted) {
         return Ok(());

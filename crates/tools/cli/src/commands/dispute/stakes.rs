@@ -9,7 +9,7 @@ use synod_types::{Epoch, Position, Rulings, Timestamp, TxnId, Voids};
 
 use super::undone::Undone;
 use crate::commands::tail::Describer;
-use crate::engines::{self, RecordKind, driver};
+use crate::engines::{self, Effect, RecordKind, driver};
 use crate::remote::ClusterPoll;
 
 const SILENCE: Duration = Duration::from_secs(10);
@@ -33,6 +33,12 @@ pub struct Stakes {
     change: Json,
     /// Whether every store that has stopped at it has ended that change with the primary's code.
     has_ended_alike: bool,
+    /// Whether the statements were read as a server does that ignores the case of tables' names.
+    folds_case: bool,
+    /// Whether a row's table has had a capital. Such a server logs none.
+    has_seen_a_capital: bool,
+    /// Whether the dependents turn on that setting, and it is not known.
+    pub is_ambiguous: bool,
     /// How many transactions were chosen after it.
     later: u64,
     /// Those of them that rest on a row or a table which it, or an earlier one of these, has changed. The search ends once
@@ -46,21 +52,35 @@ pub struct Stakes {
 }
 
 impl Stakes {
-    /// Reads the log from `position` to its end.
-    pub async fn read(poll: &ClusterPoll, position: Position) -> Result<Self> {
+    /// Reads the log from `position` to its end. Unless it is told whether the server `folds_case`, it tries both.
+    pub async fn read(poll: &ClusterPoll, position: Position, folds_case: Option<bool>) -> Result<Self> {
         let voids = poll.best_log_node()?.1.view.membership.rulings().voids.clone();
         let mismatches = poll.stores().filter_map(|(_, seen)| seen.store.as_ref().ok()?.mismatch.as_ref());
         let here = Vec::from_iter(mismatches.filter(|it| it.position == position));
         let has_ended_alike = !here.is_empty() && here.iter().all(|it| it.why.ends_with(ENDED_ALIKE));
-        Self::read_without(poll, position, voids, has_ended_alike).await
+        let read =
+            |folds_case| Self::read_without(poll, position, voids.clone(), has_ended_alike, folds_case);
+        let mut stakes = read(folds_case == Some(true)).await?;
+        if folds_case.is_none() && driver(stakes.engine).may_fold_case() && !stakes.has_seen_a_capital {
+            let mut others = read(true).await?.dependents;
+            others.retain(|(at, _)| at.since(position) <= stakes.later);
+            let most = Rulings::MAX_RECORDS;
+            stakes.is_ambiguous = others.iter().take(most).ne(stakes.dependents.iter().take(most));
+        }
+        Ok(stakes)
     }
 
     /// The dependents that have been chosen since it was read.
     pub async fn latecomers(&self, poll: &ClusterPoll) -> Result<Vec<(Position, TxnId)>> {
-        let mut dependents =
-            Self::read_without(poll, self.position, self.voids.clone(), self.has_ended_alike)
-                .await?
-                .dependents;
+        let mut dependents = Self::read_without(
+            poll,
+            self.position,
+            self.voids.clone(),
+            self.has_ended_alike,
+            self.folds_case,
+        )
+        .await?
+        .dependents;
         dependents.retain(|(position, _)| position.since(self.position) > self.later);
         Ok(dependents)
     }
@@ -70,6 +90,7 @@ impl Stakes {
         position: Position,
         voids: Voids,
         has_ended_alike: bool,
+        folds_case: bool,
     ) -> Result<Self> {
         let (log, status) = poll.best_log_node()?;
         let head = status.chosen;
@@ -113,6 +134,9 @@ impl Stakes {
                         Json::Null
                     },
                     has_ended_alike,
+                    folds_case,
+                    has_seen_a_capital: false,
+                    is_ambiguous: false,
                     later: 0,
                     dependents: Vec::new(),
                     undone: Undone::default(),
@@ -129,13 +153,22 @@ impl Stakes {
 
     fn judge(&mut self, (position, id, record): (Position, TxnId, Json), next: Option<&[u8]>) {
         let (changes, engine) = (changes_of(&record), driver(self.engine));
-        let effects = engine.effects(&record["schema"], next);
+        let effects_of = |schema, next| {
+            let mut effects = engine.effects(schema, next);
+            if self.folds_case && engine.may_fold_case() {
+                effects.iter_mut().for_each(Effect::fold_case);
+            }
+            effects
+        };
+        let effects = effects_of(&record["schema"], next);
+        let mut tables = changes.iter().filter_map(|it| it["table"].as_str());
+        self.has_seen_a_capital |= tables.any(|it| it.bytes().any(|it| it.is_ascii_uppercase()));
         self.epoch = id.epoch;
         if position == self.position {
             self.undone.add(changes, effects);
             // The members that go on keep their own outcome, so a change that has succeeded everywhere stays.
             if !(self.has_ended_alike && record["schema"]["error"] == 0) {
-                self.undone.add(&[], engine.effects(&self.change, None));
+                self.undone.add(&[], effects_of(&self.change, None));
             }
         } else if self.undone.is_under(changes, &effects) {
             self.dependents.push((position, id));

@@ -35,7 +35,7 @@ impl Undone {
         };
         changes.iter().any(|change| {
             let table = table_of(change);
-            tables().any(|it| may_mean(it, table))
+            tables().any(|it| overlap(it, table))
                 || self.rows.get(table).is_some_and(|it| it.are_under(change))
         }) || effects.iter().any(|effect| match effect {
             Uses(name) | Alters(name, _) | Replaces(name) => differs(name),
@@ -67,9 +67,8 @@ impl Undone {
         for effect in effects {
             match effect {
                 Refers(..) => {}
-                Uses(name) | Alters(name, _) => {
-                    self.rows.entry(name).and_modify(|rows| rows.may_be_reshaped = true);
-                }
+                Uses(name) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&[])),
+                Alters(name, words) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&words)),
                 Empties(name) => {
                     self.rows.remove(&name);
                     self.emptied.remove(&name);
@@ -88,53 +87,71 @@ impl Undone {
     }
 }
 
-/// Those of one table.
+/// Those of one table. A change counts only if it is sure to meet one of them. One that is missed finds another row than it
+/// expects, and stops the members.
 #[derive(Default)]
 struct Rows {
-    /// Their keys. A row without a key is named by all of its values.
+    /// Their keys, with the columns' names. A row without a key is named by all of its values.
     names: HashSet<String>,
-    keyless: Vec<Json>,
-    /// Whether the table may have got other columns or a key since, so that those rows have other names.
-    may_be_reshaped: bool,
+    /// The columns of those keys, in lower case.
+    key: HashSet<String>,
+    /// The rows as they were left.
+    images: Vec<Json>,
+    /// All of their columns, in lower case.
+    columns: HashSet<String>,
+    /// How many of the images are from before a change of the table, which may have given them other names.
+    reshaped: usize,
 }
 
 impl Rows {
     fn add(&mut self, change: &Json) {
         self.names.extend(rows_of(change, "after"));
-        if change["key"].as_object().is_none_or(|key| key.is_empty()) {
-            self.keyless.push(change["after"].clone());
+        self.key.extend(columns_of(&change["key"]));
+        self.columns.extend(columns_of(&change["after"]));
+        self.images.push(change["after"].clone());
+    }
+
+    /// Takes note of a clause with these `words`. A column that it names may have other values now, and one of two the other's.
+    fn alter(&mut self, words: &[String]) {
+        if self.columns.iter().filter(|it| words.contains(it)).count() > 1 {
+            *self = Self::default();
+        } else if self.key.iter().any(|it| words.contains(it)) {
+            self.names.clear();
         }
+        self.reshaped = self.images.len();
     }
 
     fn are_under(&self, change: &Json) -> bool {
         rows_of(change, "before").any(|it| self.names.contains(&it))
-            || (self.may_be_reshaped && self.keyless.iter().any(|row| agree(row, &change["before"])))
+            || self.images[..self.reshaped].iter().any(|row| agree(row, &change["before"]))
     }
 }
 
-/// Whether two rows have columns in common, and the same values in them.
-fn agree(one: &Json, other: &Json) -> bool {
-    let columns = one.as_object().into_iter().flatten();
-    let mut shared = columns.filter_map(|(name, value)| Some(other.get(name)? == value)).peekable();
-    shared.peek().is_some() && shared.all(|is_same| is_same)
+fn columns_of(row: &Json) -> impl Iterator<Item = String> {
+    row.as_object().into_iter().flatten().map(|(name, _)| name.to_lowercase())
 }
 
-/// Whether a statement's `name` may cover a logged row's `table`. A server that ignores case logs no capitals.
-fn may_mean(name: &str, table: &str) -> bool {
-    let ascii = |name: &str| name.replace(|it: char| !it.is_ascii(), "");
-    overlap(name, table)
-        && (!table.contains(|it: char| it.is_ascii_uppercase()) || covers(&ascii(name), &ascii(table)))
+/// Whether two rows have the same values in the columns that they share, and in those that may have been renamed.
+fn agree(old: &Json, new: &Json) -> bool {
+    let Some((old, new)) = old.as_object().zip(new.as_object()) else { return false };
+    if old.iter().any(|(name, value)| new.get(name).is_some_and(|it| it != value)) {
+        return false;
+    }
+    let [gone, come] = [(old, new), (new, old)].map(|(one, other)| {
+        Vec::from_iter(one.iter().filter(|(name, _)| !other.contains_key(*name)).map(|(_, value)| value))
+    });
+    // Of several columns, it is not known which has become which.
+    (gone.len() < old.len() || !come.is_empty()) && gone.iter().all(|value| come.iter().all(|it| it == value))
 }
 
 fn covers(name: &str, table: &str) -> bool {
     name == table || (name.ends_with('.') && table.starts_with(name))
 }
 
-/// Whether two names may share a table. A server can be set to ignore their case, and a statement need not be in UTF-8.
+/// Whether two names may share a table. A statement need not be in UTF-8.
 fn overlap(one: &str, other: &str) -> bool {
     let is_garbled = [one, other].iter().any(|name| name.contains(char::REPLACEMENT_CHARACTER));
-    let [one, other] =
-        [one, other].map(|name| name.replace(|it: char| is_garbled && !it.is_ascii(), "").to_lowercase());
+    let [one, other] = [one, other].map(|name| name.replace(|it: char| is_garbled && !it.is_ascii(), ""));
     covers(&one, &other) || covers(&other, &one)
 }
 
@@ -149,7 +166,7 @@ fn rows_of<'a>(change: &'a Json, keyless_image: &'a str) -> impl Iterator<Item =
     ["before", "after"].into_iter().filter(move |&image| change[image].is_object()).filter_map(move |image| {
         match key {
             Some(key) => {
-                Some(Json::from_iter(key.keys().map(|column| change[image][column].clone())).to_string())
+                Some(Json::from_iter(key.keys().map(|it| (it, change[image][it].clone()))).to_string())
             }
             None => (image == keyless_image).then(|| change[image].to_string()),
         }

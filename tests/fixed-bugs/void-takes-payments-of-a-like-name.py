@@ -3,7 +3,8 @@
 Steps, on MariaDB: one row is wrong on the primary, so a statement that adds a column and a unique key succeeds there alone. Five
 payments are acknowledged before the replicas report that. The operator voids the result with its dependents.
 
-Expected: the five payments stay. With `control` they are in `refund`.
+Expected: the command changes nothing until it is told that the server heeds case, and the five payments stay.
+With `control` they are in `refund`.
 
 It is played on request.
 """
@@ -26,6 +27,9 @@ with cluster.lagging(replicas):
     cluster.sql(*[f"INSERT INTO {table} VALUES ({it + 10}, {it}, 500)" for it in range(3, 8)])
 dispute = wait_for("the dispute", lambda: [it for it in cluster.status()["disputes"] if len(it["stopped"]) == 2])[0]
 void = ("dispute", "void", dispute["mismatch"]["position"], "--with-dependents", "--yes")
+if not CONTROL and "Repeat with --lower-case-table-names" in cluster.synod(*void):
+    need("is void already" not in cluster.must("dispute", "show", void[2]), "the refusal has had an effect")
+    void += ("--lower-case-table-names", 0)
 said = wait_for("the ruling", lambda: cluster.must(*void))
 need(cluster.settle(90), "writes do not resume")
 has_table = (table,) in wait_for("a read", lambda: cluster.sql("SHOW TABLES"))
