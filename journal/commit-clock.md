@@ -20,7 +20,8 @@ and then every second. A commit still reads one clock, now the monotonic one.
 The primary keeps its own time of day if that is within two seconds of the median. The median arrives late by a message or two, and
 with good clocks a commit that follows a moment should not be dated before it.
 
-Of two clocks the earlier counts, because the two errors are not alike. Times that are behind are right again as soon as the clock is.
+Of two clocks the earlier counted, because the two errors are not alike. Times that are behind are right again as soon as the clock is.
+That [misled a restore](bugs/minority-of-clocks-misleads-a-restore.md), so the primary's now counts.
 
 On real processes, a member whose clock was an hour ahead was made the primary, and its clock then leapt by another hour. The last commit had the
 true time. With the median ignored, the same test fails.

@@ -25,6 +25,6 @@ One more command, and a few more round trips while writes stand still. That paus
 
 ## Left open
 
-- A session on a closed and then promoted server can still commit if it turns off both `transaction_read_only` and `synchronous_commit`. SQL offers no stronger fence.
+- A session on a closed and then promoted server can still commit if it overrides `local_preload_libraries`, and turns off both `transaction_read_only` and `synchronous_commit`. SQL offers no stronger fence.
 - If the old server is lost for good after its closing, and before any member has seen that, the cluster does not begin. That takes a fraction of a second.
 - The restart destroys an unlogged table that was made in the last second before it, or after step 1 if the command is not running yet. The command then refuses, and names the database.

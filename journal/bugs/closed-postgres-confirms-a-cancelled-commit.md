@@ -1,4 +1,4 @@
-# Open: a closed PostgreSQL confirms a cancelled commit
+# A closed PostgreSQL confirms a cancelled commit
 
 **Found by** an independent test of the fixes to PostgreSQL's cut-over.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A stock server has committed before it waits for a synchronous standby, and a cancel only ends that wait.
 
-**Left to try.** No fix has been built. The closing could also name a missing library in `session_preload_libraries`, which bars logins. The members' and the operator's own sessions would have to override that.
+**Fix.** The closing names a missing library in `local_preload_libraries`, which fails each login, and ends the open sessions. Synod's own sessions already override that setting, and any account can do so on purpose, unlike `session_preload_libraries`.
+A login that is under way throughout the closing still gets in, since SQL cannot see it: `tests/known-bugs/slow-login-passes-the-closing-of-postgres.py`.
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** Reading the closed server takes an option.
+
+**Test.** The script of this name in `tests/fixed-bugs`.

@@ -1,4 +1,4 @@
-# Open: a closed PostgreSQL takes a write that does not wait
+# A closed PostgreSQL takes a write that does not wait
 
 **Found by** an independent test of the fixes to PostgreSQL's cut-over.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A connection's option or a trigger outranks the closing. The superuser's own setting hides one on the command line from `pg_settings`.
 
-**Left to try.** No fix has been built. It needs [a fence on logins](closed-postgres-confirms-a-cancelled-commit.md). The command line can be read from `postmaster.opts`.
+**Fix.** The closing now [bars logins](closed-postgres-confirms-a-cancelled-commit.md).
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** See there.
+
+**Test.** The script of this name in `tests/fixed-bugs`.

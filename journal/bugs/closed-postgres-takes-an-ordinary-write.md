@@ -10,6 +10,6 @@
 
 **Cost.** The operator must reset them first.
 
-**Still open.** See [a cancelled commit](closed-postgres-confirms-a-cancelled-commit.md).
+**Mended later.** See [a cancelled commit](closed-postgres-confirms-a-cancelled-commit.md).
 
 **Test.** The script of this name in `tests/fixed-bugs`.

@@ -8,6 +8,6 @@
 
 **Fix.** The layout is refused while such a slot is active, before it changes that server.
 
-**Still open.** Clusters [still share the slots](two-cut-overs-at-once-found-two-clusters.md) if the first is down while the second is laid out, and is started later.
+**Mended later.** Clusters [still share the slots](two-cut-overs-at-once-found-two-clusters.md) if the first is down while the second is laid out, and is started later.
 
 **Test.** The script of this name in `tests/fixed-bugs`.

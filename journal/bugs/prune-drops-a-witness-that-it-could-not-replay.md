@@ -13,7 +13,7 @@ Failing for every such log was proposed. But a sound log can be impossible to re
 A test of that fix found two siblings. A later copy of the same member's files stood in for the witness that had failed, and now only another member's may.
 And the trial without a log could lack room too, so it excuses a backup only if `store.memory` is free beside its size.
 
-**Still so.** `verify` and `restore` only warn if they cannot replay the log from the founding. Once the first backup goes, so does that log.
+**Still so.** `verify` and `restore` only warn if they cannot replay the log from the founding.
 
 **Cost.** One more trial restore, and only after a failure.
 

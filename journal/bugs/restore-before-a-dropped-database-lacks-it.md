@@ -12,7 +12,7 @@ Ending the WAL at the last commit before the point was proposed. But the stateme
 That helped only a client that had taken an ID, as an independent test of the fix showed. So `--before` and `--time` now also look for an invalid database after the replay, and refuse.
 Making it valid again was rejected: the primary throws its dirty pages away, so a backup from that time can lack rows.
 
-**Cost.** The commits that others made during the `DROP` are left out too. A `DROP` that was cancelled long ago leaves the same mark, so such a restore then needs the `--position` that its refusal names.
+**Cost.** The commits that others made during the `DROP` are left out too. A `DROP` that was cancelled long ago leaves the same mark, which [a later fix](old-invalid-database-refuses-every-restore-to-a-time.md) tells apart.
 After recovery the server reports that transaction as aborted in both cases.
 
 **Test.** `tests/fixed-bugs/restore-before-a-dropped-database-lacks-it.py` and `restore-to-before-a-drop-without-an-id-lacks-the-database.py`.

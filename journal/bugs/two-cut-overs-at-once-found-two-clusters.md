@@ -1,4 +1,4 @@
-# Open: two cut-overs at once found two clusters
+# Two cut-overs at once found two clusters
 
 **Found by** an independent test of the fixes to PostgreSQL's cut-over.
 
@@ -8,6 +8,8 @@
 
 **Tried.** The layout is refused while a slot is active. That stopped the script as it was written, which now starts both clusters after both layouts.
 
-**Left to try.** Put the cluster's ID in the streams' names, and check and close in one session under an advisory lock.
+**Fix.** A member streams under a name with its cluster's ID, and only such a stream counts. The closing takes an advisory lock, and looks in `pg_file_settings` for another's in the same session.
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** None was found.
+
+**Test.** The script of this name in `tests/fixed-bugs`.

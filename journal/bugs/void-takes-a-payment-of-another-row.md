@@ -1,4 +1,4 @@
-# Open: a void takes a payment of another row
+# A void takes a payment of another row
 
 **Found by** an independent test of the fixes to `dispute void`.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Rows without a key are compared without the renamed column. A key is a list of values without their columns' names.
 
-**Left to try.** No fix has been built. Keep the whole images of rows with keys too, and follow the renaming of columns. To add only the names would miss true dependents after a renaming.
+**Fix.** A key now has its columns' names, and is forgotten once a clause names one of them. After a change of the table, whole rows are compared, including the columns that may have been renamed.
+Where that proves nothing, the transaction is left out. A true dependent then finds another row than it expects, and stops the members.
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** Such a dependent needs a void of its own.
+
+**Test.** The script of this name in `tests/fixed-bugs`.

@@ -10,6 +10,6 @@
 
 **Options that lost.** To list the clauses that change columns would let an unknown one put values in the wrong place. An unknown option takes too much, but names it first.
 
-**Still open.** See [the other order of names](void-takes-payments-of-a-like-name.md).
+**Mended later.** See [the other order of names](void-takes-payments-of-a-like-name.md).
 
 **Tests.** The script of this name and `void-takes-the-wrong-dependents`, in `tests/fixed-bugs`.

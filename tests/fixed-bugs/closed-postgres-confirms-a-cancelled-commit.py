@@ -19,7 +19,8 @@ from moving import OldPostgres, as_app
 
 old = OldPostgres()
 old.sql("CREATE TABLE payment (id int)", user="app")
-cluster, result = old.lay_out()
+# The members must pass the closing even if their URL has options.
+cluster, result = old.lay_out(url=old.URL + "?options=-c%20work_mem%3D8MB" * ("early" in sys.argv))
 succeed(result)
 old.start_members(cluster)
 need(old.has_caught_up(), "the members do not follow")

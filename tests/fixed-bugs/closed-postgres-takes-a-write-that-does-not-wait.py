@@ -9,8 +9,6 @@ The cut-over refuses that setting only where it sees it. The cases:
 Expected: the cut-over refuses, or only the cluster takes writes. The control has no such setting.
 
 More cases: local, masked
-
-It is played on request.
 """
 
 import contextlib

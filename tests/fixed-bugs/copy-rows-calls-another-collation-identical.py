@@ -10,6 +10,7 @@ script = os.path.abspath(os.environ.get("COPY_ROWS", "scripts/copy-rows"))
 old = Cluster("old").create(engine="rowstore", members=1)
 old.sql(
     f"CREATE TABLE account (id INT PRIMARY KEY, mail VARCHAR(40)) {'' if CONTROL else 'DEFAULT CHARSET=utf8mb4'}",
+    "CREATE TABLE unused (id VARCHAR(9) PRIMARY KEY, code CHAR(9) COLLATE utf8mb4_bin, note TEXT, scan BLOB)",
     "INSERT INTO account VALUES (1, 'Ada@x')",
 )
 new = Cluster("new", PORT + 50)

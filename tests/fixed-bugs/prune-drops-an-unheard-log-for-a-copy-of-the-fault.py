@@ -1,6 +1,5 @@
 """`backup prune` drops the log from the founding, the only right copy, if its replay runs out of room and two backups share a fault.
 
-It is played on request.
 Steps, on MariaDB with the archiver running: fill a work table and drop it. Pay, and let the disk of the replica that backups come
 from lose that write. Back up twice. Run `prune --keep 1` with room for more than any backup.
 Expected: a copy of the same member's files does not stand in for a witness that lacked room, as it does not for an older backup.

@@ -1,6 +1,5 @@
 """One rotten byte in an old backup stops every `backup prune`, unless the scratch disk has `store.memory` to spare.
 
-It is played on request.
 Steps, on MariaDB with the archiver running: back up, prune, and back up twice more. A byte of the oldest rots. Run `prune --keep 1`
 with the room that operating/backups.md asks for: one copy of the rows, and a quarter of `store.memory`.
 Expected: the oldest goes, since its checksum shows that it is damaged, and the other two agree.

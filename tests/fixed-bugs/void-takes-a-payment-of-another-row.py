@@ -10,8 +10,6 @@ updates its own, older line. The cases:
 Expected: account 2 keeps its payment. With `control` a column is added instead.
 
 More cases: pair, key
-
-It is played on request.
 """
 
 import re

@@ -5,8 +5,6 @@ payments are acknowledged before the replicas report that. The operator voids th
 
 Expected: the command changes nothing until it is told that the server heeds case, and the five payments stay.
 With `control` they are in `refund`.
-
-It is played on request.
 """
 
 import re

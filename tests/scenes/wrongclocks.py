@@ -27,7 +27,9 @@ def restore_to_a_time(shape):
     """All clocks are `ahead` for a while, or one replica's of two members is `behind`, or those of three `standbys` are."""
     place, clock = f"{WORK}/place", preloading(CLOCK, OFFSET=25 if shape == "ahead" else -25)
     layout = ["--standbys", 3] if shape == "standbys" else []
-    cluster = Cluster().create("--lease", "3s", *layout, members=2 if shape == "behind" else 3, engine="rowstore", env=clock)
+    cluster = Cluster().create(
+        "--lease", "3s", *layout, members=2 if shape == "behind" else 3, engine="rowstore", env=clock
+    )
     cluster.follow(place)
     cluster.sql(*ACCOUNTS.split("; "))
     cluster.backup(place)
