@@ -101,5 +101,21 @@ async fn a_running_server_is_adopted_with_every_row_that_it_has_acknowledged() {
         read_everywhere(&cluster, &format!("SELECT count(*) - 1 FROM t WHERE id <= {acknowledged}")).await;
     assert_eq!(rows, [acknowledged.to_string()]);
     assert_eq!(read_everywhere(&cluster, "SHOW data_checksums").await, ["on"]);
-    assert_eq!(open().await.error_of("INSERT INTO t VALUES (-1)").await, "25006");
+    let insert = async |options| {
+        let sql = "--command=INSERT INTO t VALUES (-1)";
+        run(
+            "env",
+            &[
+                "PGPASSWORD=secret",
+                options,
+                "psql",
+                "--set=VERBOSITY=verbose",
+                sql,
+                &format!("postgresql://postgres@{address}/{DATABASE}"),
+            ],
+        )
+        .await
+    };
+    insert("PGOPTIONS=").await.fails(2, "closed by synod cut-over");
+    insert("PGOPTIONS=-c local_preload_libraries=").await.fails(1, "25006");
 }

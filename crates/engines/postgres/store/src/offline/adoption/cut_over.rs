@@ -122,10 +122,14 @@ impl CutOver<'_> {
     }
 
     fn wait_for_members(&self, lsn: &str) -> Result<(), Error> {
+        // Another cluster's member may have taken the slot, as at the restart. That stream is ended, so that ours gets a turn.
         let ready = format!(
-            "SELECT slot_name FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
-             WHERE replay_lsn >= {lsn} AND application_name = slot_name || '{}'
-                AND slot_name || '{}' IN (SELECT application_name FROM pg_stat_activity)",
+            "WITH wanted AS MATERIALIZED (
+                SELECT slot_name, pid, replay_lsn, application_name = slot_name || '{}' AS is_ours
+                FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
+                WHERE slot_name || '{}' IN (SELECT application_name FROM pg_stat_activity))
+             SELECT slot_name FROM wanted
+             WHERE CASE WHEN is_ours THEN replay_lsn >= {lsn} ELSE pg_terminate_backend(pid) IS NULL END",
             stream_suffix(self.config),
             ready_suffix(self.config)
         );
