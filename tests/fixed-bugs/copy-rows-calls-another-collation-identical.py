@@ -10,6 +10,7 @@ script = os.path.abspath(os.environ.get("COPY_ROWS", "scripts/copy-rows"))
 old = Cluster("old").create(engine="rowstore", members=1)
 old.sql(
     f"CREATE TABLE account (id INT PRIMARY KEY, mail VARCHAR(40)) {'' if CONTROL else 'DEFAULT CHARSET=utf8mb4'}",
+    "CREATE TABLE unused (id VARCHAR(9) PRIMARY KEY, code CHAR(9) COLLATE utf8mb4_bin, note TEXT, scan BLOB)",
     "INSERT INTO account VALUES (1, 'Ada@x')",
 )
 new = Cluster("new", PORT + 50)
@@ -36,6 +37,6 @@ status, said = command(
     f"u@127.0.0.1:{new.port}",
     env={**os.environ, "FROM_PASSWORD": "p", "TO_PASSWORD": "p"},
 )
-need("can't open" not in said, said)
+need(not status, said)
 answers = [it.ask("SELECT COUNT(*) FROM account WHERE mail = 'ada@x'") for it in (old, new)]
-verdict(not status and answers[0] != answers[1], f"it says `{last_line(said)}`, and the query gives {answers}")
+verdict(answers[0] != answers[1], f"it says `{last_line(said)}`, and the query gives {answers}")
