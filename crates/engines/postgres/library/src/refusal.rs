@@ -16,6 +16,7 @@ impl SqlState {
     pub const NOT_SUPPORTED: Self = Self(b"0A000");
     pub const BAD_ARGUMENT: Self = Self(b"22023");
     pub const READ_ONLY: Self = Self(b"25006");
+    pub const SERIALIZATION_FAILURE: Self = Self(b"40001");
     pub const OUT_OF_RESOURCES: Self = Self(b"53000");
     pub const DISK_FULL: Self = Self(b"53100");
     pub const NOT_READY: Self = Self(b"55000");

@@ -163,6 +163,7 @@ unsafe extern "C" fn on_utility(
         // It reads a table without the executor.
         if (*node).type_ == pg::T_CopyStmt {
             or_raise(session::functions::check_not_behind());
+            super::replaced::before_copy(&*node.cast());
         }
         effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
         let utility = match (*node).type_ {
@@ -222,6 +223,7 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
     or_raise(session::functions::check_not_behind());
     // SAFETY: the arguments are passed on as they came.
     unsafe {
+        super::replaced::before_query(&*query, flags);
         effects::before_query(&*query, flags);
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
     }

@@ -2,6 +2,8 @@
 see all 1,000 accounts, or be cancelled. There is no fault.
 
 The cases `concurrently`, `reindex` and `vacuum_full` run other upkeep in its place. The control leaves the upkeep out.
+
+More cases: concurrently, reindex, vacuum_full
 """
 
 import re

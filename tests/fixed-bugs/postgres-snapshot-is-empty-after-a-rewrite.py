@@ -4,6 +4,8 @@ With the case `truncate` the change is a `TRUNCATE` and a reload in one transact
 
 Expected: the rows at that position, or an error. Happens: no rows, on every member, which is the state at no position.
 The control changes a default, which rewrites nothing.
+
+More cases: truncate
 """
 
 import psycopg

@@ -1,0 +1,222 @@
+//! Keeps a snapshot from a table whose rows a schema change has replaced since.
+//!
+//! The server finds a table, its file, its partitions and its indexes in the newest catalogs, and reads only the rows from the
+//! snapshot. A new file may lack the versions that the snapshot needs. So may a new index on a standby, whose snapshots the
+//! primary knows nothing of. This module reads the catalogs from the snapshot too, and fails a statement for which they differ.
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, c_int};
+use std::mem::zeroed;
+use std::ptr::null_mut;
+
+use super::pg;
+use super::server::or_raise;
+use crate::refusal::{Refusal, SqlState};
+
+/// A column of a catalog, the function that compares it, and the value that it must have.
+type Condition = (u32, pg::Oid, pg::Datum);
+
+/// The executor is about to start a query, whose tables are locked. Can raise an error.
+pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
+    if flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+        return;
+    }
+    // SAFETY: the plan is alive. It lists its tables, and the places among those of the ones that it writes.
+    unsafe {
+        let plan = &*query.plannedstmt;
+        let targets = plan
+            .resultRelations
+            .as_ref()
+            .filter(|_| query.operation == pg::CMD_INSERT && !plan.hasModifyingCTE);
+        let unread = targets.map(|list| (*list.elements).int_value);
+        for (place, entry) in (1..).zip(pg::items::<pg::RangeTblEntry>(plan.rtable)) {
+            if (*entry).rtekind == pg::RTE_RELATION && unread != Some(place) {
+                check((*entry).relid, query.snapshot);
+            }
+        }
+    }
+}
+
+/// `COPY` reads a table without the executor. Can raise an error.
+pub(super) unsafe fn before_copy(copy: &pg::CopyStmt) {
+    if !copy.is_from && !copy.relation.is_null() {
+        // SAFETY: the statement has a snapshot, and is about to take the same lock.
+        unsafe {
+            let lock = pg::AccessShareLock as c_int;
+            check(
+                pg::RangeVarGetRelidExtended(copy.relation, lock, 0, None, null_mut()),
+                pg::GetActiveSnapshot(),
+            );
+        }
+    }
+}
+
+unsafe fn check(table: pg::Oid, snapshot: pg::Snapshot) {
+    // SAFETY: the caller has locked the table, and the snapshot is its statement's.
+    unsafe {
+        if table >= pg::FirstNormalObjectId
+            && snapshot.as_ref().is_some_and(|it| it.snapshot_type == pg::SNAPSHOT_MVCC)
+            && let past = Past(snapshot)
+            && let Some((class, is_newer)) = past.newest::<pg::FormData_pg_class>(pg::RELOID, table)
+            && matches!(
+                class.relkind as u8,
+                pg::RELKIND_RELATION | pg::RELKIND_MATVIEW | pg::RELKIND_PARTITIONED_TABLE
+            )
+            && ((is_newer && (past.has_other_file(&class) || past.has_namesake(&class)))
+                || past.has_other_schema(class.relnamespace)
+                || past.has_other_children(&class)
+                || past.lacks_index(table))
+        {
+            let name = CStr::from_ptr(class.relname.data.as_ptr()).to_string_lossy();
+            let why = format!(
+                "table \"{name}\" has been changed since this snapshot was taken; try the transaction again"
+            );
+            or_raise(Err(Refusal::error(SqlState::SERIALIZATION_FAILURE, why)))
+        }
+    }
+}
+
+/// The catalogs as a living snapshot shows them. A null one stands for the newest.
+struct Past(pg::Snapshot);
+
+impl Past {
+    /// The newest row of a catalog, and whether another transaction has written that since the snapshot.
+    ///
+    /// # Safety
+    /// `Row` must be the fixed part of that cache's rows.
+    unsafe fn newest<Row>(&self, cache: pg::SysCacheIdentifier, key: pg::Oid) -> Option<(Row, bool)> {
+        // SAFETY: the row stays in the cache until it is released.
+        unsafe {
+            let row = pg::SearchSysCache1(cache as c_int, key as pg::Datum).as_mut()?;
+            let (found, writer) = (fixed_part(row), (*row.t_data).t_choice.t_heap.t_xmin);
+            pg::ReleaseSysCache(row);
+            Some((
+                found,
+                pg::XidInMVCCSnapshot(writer, self.0) && !pg::TransactionIdIsCurrentTransactionId(writer),
+            ))
+        }
+    }
+
+    /// # Safety
+    /// `Row` must be the fixed part of that catalog's rows, and the conditions must be on the first columns of its `index`.
+    unsafe fn rows<Row>(&self, catalog: pg::Oid, index: pg::Oid, conditions: &[Condition]) -> Vec<Row> {
+        // SAFETY: this is how the server searches a catalog. Each row is alive until the next is fetched.
+        unsafe {
+            let mut keys = vec![zeroed(); conditions.len()];
+            for (key, &(column, equals, value)) in keys.iter_mut().zip(conditions) {
+                pg::ScanKeyInit(key, column as _, pg::BTEqualStrategyNumber as _, equals, value);
+            }
+            let catalog = pg::relation_open(catalog, pg::AccessShareLock as c_int);
+            let scan =
+                pg::systable_beginscan(catalog, index, true, self.0, keys.len() as c_int, keys.as_mut_ptr());
+            let rows =
+                std::iter::from_fn(|| pg::systable_getnext(scan).as_ref().map(|it| fixed_part(it))).collect();
+            pg::systable_endscan(scan);
+            pg::relation_close(catalog, pg::AccessShareLock as c_int);
+            rows
+        }
+    }
+
+    fn class(&self, oid: pg::Oid) -> Option<pg::FormData_pg_class> {
+        // SAFETY: the types and the index are this catalog's. So it is with each search below.
+        unsafe { self.rows(pg::RelationRelationId, pg::ClassOidIndexId, &[is(pg::Anum_pg_class_oid, oid)]) }
+            .pop()
+    }
+
+    /// Whether a table or an index has been rewritten.
+    fn has_other_file(&self, now: &pg::FormData_pg_class) -> bool {
+        self.class(now.oid).is_some_and(|then| then.relfilenode != now.relfilenode)
+    }
+
+    /// Whether a table has taken another's name.
+    fn has_namesake(&self, now: &pg::FormData_pg_class) -> bool {
+        let name = [
+            is_named(pg::Anum_pg_class_relname, &now.relname),
+            is(pg::Anum_pg_class_relnamespace, now.relnamespace),
+        ];
+        // SAFETY: see above.
+        let then = unsafe {
+            self.rows::<pg::FormData_pg_class>(pg::RelationRelationId, pg::ClassNameNspIndexId, &name)
+        };
+        then.iter().any(|it| it.oid != now.oid)
+    }
+
+    /// Whether a schema has.
+    fn has_other_schema(&self, schema: pg::Oid) -> bool {
+        // SAFETY: see above.
+        unsafe {
+            let Some((now, true)) = self.newest::<pg::FormData_pg_namespace>(pg::NAMESPACEOID, schema) else {
+                return false;
+            };
+            let name = [is_named(pg::Anum_pg_namespace_nspname, &now.nspname)];
+            let then = self.rows::<pg::FormData_pg_namespace>(
+                pg::NamespaceRelationId,
+                pg::NamespaceNameIndexId,
+                &name,
+            );
+            then.iter().any(|it| it.oid != schema)
+        }
+    }
+
+    /// Whether a table has lost a partition or a child, or gained one that is older than the snapshot.
+    fn has_other_children(&self, parent: &pg::FormData_pg_class) -> bool {
+        if !parent.relhassubclass && parent.relkind as u8 != pg::RELKIND_PARTITIONED_TABLE {
+            return false;
+        }
+        // SAFETY: it is a plain variable. At a lower level, a statement takes its snapshot once it has locked the parent.
+        if unsafe { pg::XactIsoLevel } < pg::XACT_REPEATABLE_READ as c_int {
+            return false;
+        }
+        let [then, now] = [self, &Self(null_mut())].map(|it| {
+            let parent = [is(pg::Anum_pg_inherits_inhparent, parent.oid)];
+            // SAFETY: see above. Each row begins with the child.
+            BTreeSet::from_iter(unsafe {
+                it.rows::<pg::Oid>(pg::InheritsRelationId, pg::InheritsParentIndexId, &parent)
+            })
+        });
+        then.symmetric_difference(&now).any(|&child| self.class(child).is_some())
+    }
+
+    /// Whether this is a standby's snapshot, and one of the table's indexes was filled after it.
+    fn lacks_index(&self, table: pg::Oid) -> bool {
+        // SAFETY: see above. The table is locked, and the list of its indexes is a copy.
+        unsafe {
+            if !(*self.0).takenDuringRecovery {
+                return false;
+            }
+            let was_valid = |index| {
+                let key = [is(pg::Anum_pg_index_indexrelid, index)];
+                self.rows::<pg::FormData_pg_index>(pg::IndexRelationId, pg::IndexRelidIndexId, &key)
+                    .iter()
+                    .any(|it| it.indisvalid)
+            };
+            let is_new = |index| {
+                let entry = self.newest::<pg::FormData_pg_index>(pg::INDEXRELID, index);
+                entry.is_some_and(|(now, is_newer)| is_newer && now.indisvalid && !was_valid(index))
+                    || self
+                        .newest(pg::RELOID, index)
+                        .is_some_and(|(now, is_newer)| is_newer && self.has_other_file(&now))
+            };
+            let table = pg::relation_open(table, pg::NoLock as c_int);
+            let list = pg::RelationGetIndexList(table);
+            pg::relation_close(table, pg::NoLock as c_int);
+            let count = list.as_ref().map_or(0, |it| it.length as usize);
+            let has_new = (0..count).any(|at| is_new((*(*list).elements.add(at)).oid_value));
+            pg::list_free(list);
+            has_new
+        }
+    }
+}
+
+fn is(column: u32, oid: pg::Oid) -> Condition {
+    (column, pg::F_OIDEQ, oid as pg::Datum)
+}
+
+fn is_named(column: u32, name: &pg::NameData) -> Condition {
+    (column, pg::F_NAMEEQ, std::ptr::from_ref(name) as pg::Datum)
+}
+
+unsafe fn fixed_part<Row>(row: &pg::HeapTupleData) -> Row {
+    // SAFETY: the caller vouches for the type. The columns follow the header.
+    unsafe { row.t_data.byte_add((*row.t_data).t_hoff.into()).cast::<Row>().read() }
+}
