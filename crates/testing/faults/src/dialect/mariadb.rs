@@ -149,6 +149,13 @@ impl Dialect for MariaDb {
             include_str!("../fuzz/grammars/denser.txt"),
         ][..3 + (seed % 3) as usize]
             .concat();
+        if (3_000_000..4_000_000).contains(&seed) {
+            return Some(
+                rules
+                    + include_str!("../fuzz/grammars/online.txt")
+                    + include_str!("../fuzz/grammars/batches.txt"),
+            );
+        }
         let is_keyless = (1_000_000..2_000_000).contains(&seed);
         Some(rules + if is_keyless { include_str!("../fuzz/grammars/keyless.txt") } else { "" })
     }

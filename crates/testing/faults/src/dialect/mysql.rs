@@ -54,6 +54,10 @@ impl Connection for MySql {
         Ok(self.0.exec(sql, parameters.to_vec())?.into_iter().map(values_of).collect())
     }
 
+    fn execute_batch(&mut self, sql: &str, rows: Vec<Vec<i64>>) -> Result<(), Failure> {
+        Ok(self.0.exec_batch(sql, rows)?)
+    }
+
     fn reset(&mut self) -> Result<(), Failure> {
         Ok(self.0.reset()?)
     }

@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use synod_cluster::Member;
 use synod_cluster::target::Target;
 
+use super::batches;
 use super::model::{Claim, Model};
 use super::script::{Role, Step};
 use crate::dialect::{self, Dialect};
@@ -124,7 +125,7 @@ impl<'a> Client<'a> {
     fn batch_length(&self, steps: &[Step]) -> usize {
         let mut model = self.model.clone();
         for (index, step) in steps.iter().enumerate() {
-            if matches!(step.role, Role::Id | Role::Reset) {
+            if matches!(step.role, Role::Id | Role::Reset) || batches::parse(&step.text()).is_some() {
                 return index.max(1);
             }
             if model.is_ended_by(step) {
@@ -199,6 +200,9 @@ impl<'a> Client<'a> {
             return self.note("-- COM_RESET_CONNECTION", Session::reset);
         }
         let sql = self.text(request);
+        if let Some((statement, rows)) = batches::parse(&sql) {
+            return self.note(&sql, |session| session.execute_batch(statement, rows));
+        }
         // The protocol can prepare neither of these.
         let is_only_text =
             sql.starts_with("LOAD DATA") || sql.contains("PREPARE") || sql.starts_with("EXECUTE");

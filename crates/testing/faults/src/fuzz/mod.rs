@@ -8,12 +8,14 @@
 //! - All members have the same rows and definitions, and on MariaDB each index agrees with its rows.
 //! - What was acknowledged is everywhere, what was rolled back is nowhere, and the rest is whole or absent.
 //!   `synod_txn_status` agrees, and no value of a sequence came twice.
+//! - No snapshot broke a rule that the grammar's writes keep.
 //! - No process ended, and no store warned, unless a fault explains it. So a rebuild is a finding even if the
 //!   members end up equal.
 //!
 //! A seed also needs a quarter of its requests to succeed.
 
 pub mod alarms;
+mod batches;
 mod blame;
 pub mod check;
 mod client;
@@ -55,6 +57,8 @@ use crate::workload::session::Failure;
 const WORK: Duration = Duration::from_millis(1500);
 /// How many findings are shown. The later ones tend to follow from the first.
 const SHOWN: usize = 12;
+/// The error of a grammar's `insist`, whose condition every snapshot must meet.
+const BROKEN_RULE: u16 = 30999;
 /// With these the log is trimmed as soon as all members have it, so a rebuild needs a peer's rows.
 const TRIMMING: [&str; 2] = ["log.segment_size=64KiB", "log.retention_minimum=64KiB"];
 
@@ -263,6 +267,10 @@ impl<'a> Run<'a> {
         }
 
         let code = |exchange: &Exchange| exchange.failure.as_ref()?.code();
+        let broken = new.iter().flat_map(|it| &it.exchanges).find(|it| code(it) == Some(BROKEN_RULE));
+        findings.extend(
+            broken.map(|it| Finding::new(format!("a snapshot is wrong: {}", it.sql)).about([&it.sql])),
+        );
         let has_bad_file = new.iter().flat_map(|it| &it.exchanges).any(|it| code(it) == Some(BAD_DEFINITION));
         let mut alarms = Vec::new();
         for member in self.cluster.target.member_list() {

@@ -131,6 +131,10 @@ pub trait Connection: Send {
     fn query_into(&mut self, sql: &str, results: &mut Results) -> Result<(), Failure>;
     /// Runs a prepared statement, in which each `?` stands for a parameter.
     fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure>;
+    /// Runs it for each row of parameters, in one request if the protocol has one for that.
+    fn execute_batch(&mut self, sql: &str, rows: Vec<Vec<i64>>) -> Result<(), Failure> {
+        rows.iter().try_for_each(|row| self.execute(sql, row).map(drop))
+    }
     /// Resets it as a pool does.
     fn reset(&mut self) -> Result<(), Failure>;
     /// How many rows the last statement changed.
@@ -200,6 +204,11 @@ impl Session {
     /// Runs a prepared statement.
     pub fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure> {
         self.connection.execute(sql, parameters)
+    }
+
+    /// Runs a prepared statement for each row of parameters.
+    pub fn execute_batch(&mut self, sql: &str, rows: Vec<Vec<i64>>) -> Result<(), Failure> {
+        self.connection.execute_batch(sql, rows)
     }
 
     /// How many rows the last statement changed.
