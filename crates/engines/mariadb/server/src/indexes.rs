@@ -77,7 +77,7 @@ enum Kind {
     Other(usize),
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 struct Key {
     name: String,
     /// The place of each column, and whether the index has all of it.
@@ -199,6 +199,11 @@ impl Indexes {
             .enumerate()
             .filter(move |(_, key)| names_one(key))
             .map(|(at, key)| (at, key.is_unique))
+    }
+
+    /// Whether it has such a key that `former` lacks, which has the same columns.
+    pub fn gains_key_on_virtual_column(&self, former: &Self) -> bool {
+        self.keys_on_virtual_columns().any(|(at, _)| !former.keys.contains(&self.keys[at]))
     }
 
     /// The parts of each ordered index. InnoDB ends each with the rest of the primary key.

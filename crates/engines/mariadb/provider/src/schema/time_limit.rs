@@ -4,7 +4,7 @@
 //! about to go through the rows, and only if there are so many that a quick machine would need about that long.
 //! Few rows can take long too, as with a costly expression, and a failover would wait as long again. So work counts there.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,6 +29,13 @@ const LARGE_ROWS: u64 = 200_000;
 thread_local! {
     /// The last statement and table that were measured, and whether that is large. Each of its partitions would ask again.
     static MEASURED: RefCell<Option<(u64, PathBuf, bool)>> = const { RefCell::new(None) };
+    /// The last statement that would have been built if it had said `FORCE`.
+    static LACKS_FORCE: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// The thread's statement would have been built if it had said `FORCE`. An overrun is to say so.
+pub fn advise_force(thread: &Thread) {
+    LACKS_FORCE.set(Some(thread.statement()));
 }
 
 /// The thread's schema change is about to go through the rows of the table at `path`. A session's own limit counts from
@@ -90,6 +97,11 @@ pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
     let is_interruption = [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT].contains(&code);
     if !is_interruption || !thread.has_overrun_limit() {
         return None;
+    }
+    if LACKS_FORCE.get() == Some(thread.statement()) {
+        let advice = "this held up writes for too long, and was undone. An index on a virtual column, or beside a change of a \
+                      column, is built beside writes only with the whole table: send ALTER TABLE ..., FORCE";
+        return Some(ClientError::new(client_error::STATEMENT_TIMEOUT, advice));
     }
     if is_capped(ProviderState::get(), thread) {
         let advice = "this change cannot be built beside the log, and was undone since a failover would wait too long for it. \

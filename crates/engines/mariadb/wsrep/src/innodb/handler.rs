@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use crate::innodb::changing::Change;
 use crate::innodb::snapshot::{self, ensure_snapshot, under_guard};
 use crate::innodb::{
-    cascades, changes, children, footprint, generated, old_rows, row_locks, sight, transaction,
+    cascades, changes, children, footprint, generated, old_rows, replaced, row_locks, sight, transaction,
 };
 use crate::schema::table_cache::release;
 use crate::schema::{alarm, build};
@@ -35,6 +35,8 @@ const READ_HIGH_PRIORITY: c_int = 4;
 const READ_NO_INSERT: c_int = 5;
 
 const END_OF_FILE: c_int = 137;
+/// The client gets 1412 for this.
+const TABLE_HAS_CHANGED: c_int = 159;
 
 /// How an open table is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -80,6 +82,7 @@ const OURS: Methods = Methods {
     delete_row,
     create,
     rename,
+    delete,
     hint,
     list_children,
     release,
@@ -229,6 +232,13 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         if lock != libc::F_UNLCK && unsafe { crate::workarounds::hazards::refuse_lock(&thread, table) } {
             return FAILED;
         }
+        // This cannot wait for the first read. A search of a dropped partition makes none.
+        let is_plain =
+            lock == libc::F_RDLCK && (Table(table).mode() == Mode::Plain || thread.is_reading_handler());
+        // SAFETY: see above.
+        if is_plain && unsafe { replaced::is_after_snapshot(&thread, table) } {
+            return TABLE_HAS_CHANGED;
+        }
         if lock != libc::F_UNLCK {
             // SAFETY: see above.
             unsafe { crate::fulltext::numbering::raise(table) };
@@ -271,6 +281,12 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         if crate::schema::sequence_defaults::refuse_use(&thread, table) {
             return FAILED;
         }
+        let is_plain =
+            thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
+        // SAFETY: see above.
+        if is_plain && unsafe { replaced::is_after_snapshot(&thread, table) } {
+            return TABLE_HAS_CHANGED;
+        }
         let table = Table(table);
         // InnoDB takes a snapshot here if a write to a temporary table follows a plain `SELECT` from it.
         let error =
@@ -278,8 +294,6 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         snapshot::may_be_dropped();
         sight::note(&thread, false);
         if table.mode() != Mode::Plain {
-            let is_plain =
-                thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
             table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::locking(wanted) });
             // A stored function's caller unlocks the table as it ends.
             if is_plain && !thread.has_locked_tables() {
@@ -305,6 +319,14 @@ unsafe extern "C" fn rename(table: Opaque, from: *const c_char, to: *const c_cha
     guarded(|| unsafe {
         let paths = [from, to].map(|it| std::ffi::CStr::from_ptr(it));
         crate::schema::definition::rename(paths, || (subclass().own.rename)(table, from, to))
+    })
+}
+
+/// A statement drops a table or a partition.
+unsafe extern "C" fn delete(table: Opaque, path: *const c_char) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        replaced::removing(std::ffi::CStr::from_ptr(path).to_bytes(), || (subclass().own.delete)(table, path))
     })
 }
 
@@ -366,6 +388,8 @@ unsafe extern "C" fn scan_next(table: Opaque, record: Opaque) -> c_int {
 unsafe extern "C" fn hint(table: Opaque, what: c_int) -> c_int {
     if what == build::PREPARE_FOR_RENAME {
         guarded(|| alarm::end_pass(Pass::Rebuild));
+        // SAFETY: see above.
+        guarded(|| unsafe { replaced::note_swap(&Thread::current(), table) });
     }
     // SAFETY: see above.
     guarded(|| build::hint(table, what, || unsafe { (subclass().own.hint)(table, what) }))

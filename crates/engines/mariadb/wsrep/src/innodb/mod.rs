@@ -15,6 +15,7 @@ pub(crate) mod history;
 pub(crate) mod images;
 pub(crate) mod old_rows;
 pub(crate) mod progress;
+pub(crate) mod replaced;
 pub(crate) mod retry;
 pub(crate) mod row_locks;
 pub(crate) mod sight;

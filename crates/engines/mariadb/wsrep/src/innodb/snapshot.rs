@@ -10,6 +10,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::innodb::replaced;
 use crate::server::ARE_SNAPSHOTS_PROVEN;
 use crate::server::provider::calls;
 use crate::server::thread::Isolation;
@@ -24,6 +25,9 @@ thread_local! {
     static HAS_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
     /// The position of the snapshot that the thread has now.
     static POSITION: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The [count of replaced tables](replaced::count) just before that snapshot, and just before the thread last asked for one.
+    static REPLACEMENTS: Cell<u64> = const { Cell::new(0) };
+    static NEWEST_REPLACEMENTS: Cell<u64> = const { Cell::new(0) };
     /// No snapshot that the thread has ever had is beyond this position.
     static NEWEST: Cell<u64> = const { Cell::new(0) };
     /// Whether the thread has locked a table for plain reads, and unlocked none since.
@@ -72,7 +76,15 @@ pub(crate) fn newest(thread: &Thread) -> u64 {
 
 /// InnoDB may have taken a snapshot that includes `position`. An earlier one stands.
 pub(crate) fn note_position(position: u64) {
-    POSITION.set(POSITION.get().or(Some(position)));
+    if POSITION.get().is_none() {
+        POSITION.set(Some(position));
+        REPLACEMENTS.set(NEWEST_REPLACEMENTS.get());
+    }
+}
+
+/// The [count of replaced tables](replaced::count) just before the thread's snapshot, if it has one.
+pub(crate) fn replacements_seen() -> Option<u64> {
+    POSITION.get().map(|_| REPLACEMENTS.get())
 }
 
 /// The thread has locked or unlocked a table, or begun a statement.
@@ -109,7 +121,10 @@ pub(crate) fn note_end(thread: &Thread, is_whole: bool) {
 /// Returns the result of `call`, and a position that any snapshot which that has taken includes.
 pub(crate) fn under_guard<T>(call: impl Fn() -> T) -> (T, u64) {
     let mut result = None;
-    let position = (calls().take_snapshot)(&Thread::current(), &mut || result = Some(call()));
+    let position = (calls().take_snapshot)(&Thread::current(), &mut || {
+        NEWEST_REPLACEMENTS.set(replaced::count());
+        result = Some(call());
+    });
     NEWEST.set(position);
     (result.expect("the provider runs what it is given"), position)
 }

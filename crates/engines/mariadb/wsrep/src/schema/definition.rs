@@ -9,6 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::OnceLock;
 
+use crate::innodb::replaced;
 use crate::server::provider::{allows, has_provider};
 use crate::sys::abi::{Buffer, DropTable, Opaque, StorageEngine};
 use crate::sys::engines::FAILED;
@@ -33,6 +34,12 @@ const CASCADE: u32 = 3;
 const RECREATE: u64 = 1 << 10;
 /// The operations that add an index, unique or not, other than the primary key.
 const ADD_INDEX: u64 = 1 << 35 | 1 << 37;
+/// Those, and the ones that drop, rename, describe, reorder or ignore such an index.
+const ABOUT_INDEXES: u64 = ADD_INDEX | 1 << 36 | 1 << 38 | 1 << 12 | 1 << 23 | 1 << 61 | 1 << 62;
+/// The operations on the table's name, its options and its foreign keys.
+const ABOUT_TABLE: u64 = 1 << 5 | 1 << 7 | 1 << 21 | 1 << 22;
+/// Those that drop or rename a column, or give a virtual one another type or expression.
+const REPLACE_COLUMN: u64 = 1 << 44 | 1 << 45 | 1 << 46 | 1 << 47 | 1 << 54;
 // Some of the answers of `check_if_supported_inplace_alter`.
 const ALTER_ERROR: c_int = 0;
 const ALTER_REBUILD: c_int = 1;
@@ -153,7 +160,9 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
             return FAILED;
         }
         // SAFETY: the server's own function gets the server's arguments.
-        unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
+        replaced::removing(name, || unsafe {
+            DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path)
+        })
     })
 }
 
@@ -193,9 +202,14 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl F
         WANTS_REBUILD.set(false);
         let method = match answer {
             ALTER_REBUILD | ALTER_REBUILD_WITH_LOCK => Some(Method::Rebuild),
-            ALTER_NO_REBUILD | ALTER_NO_REBUILD_WITH_LOCK if asked & ADD_INDEX != 0 => Some(Method::Index),
+            ALTER_NO_REBUILD | ALTER_NO_REBUILD_WITH_LOCK if asked & ADD_INDEX != 0 => {
+                Some(Method::Index { keeps_columns: asked & !(ABOUT_INDEXES | ABOUT_TABLE) == 0 })
+            }
             _ => None,
         };
+        if method.is_some() || asked & REPLACE_COLUMN != 0 {
+            replaced::expect_swap(&Thread::current());
+        }
         if !may_define(table, field(inplace_info, INPLACE_INFO_CREATE_INFO), Some(answer), method) {
             return ALTER_ERROR;
         }
@@ -214,14 +228,16 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, own: impl F
 
 /// Stands in for InnoDB's `rename_table`, which `own` calls.
 pub(crate) fn rename(paths: [&CStr; 2], own: impl FnOnce() -> c_int) -> c_int {
-    let paths = paths.map(|it| Path::new(OsStr::from_bytes(it.to_bytes())));
+    let [from, to] = paths.map(CStr::to_bytes);
+    let paths = [from, to].map(|it| Path::new(OsStr::from_bytes(it)));
     // The server puts a table aside under such a name, and takes it back after a failure.
     let is_aside = paths.iter().any(|it| it.to_string_lossy().contains("/#sql-backup"));
-    if is_aside || Thread::current_if_any().is_none() || allows(Step::Renaming(paths)) {
-        own()
-    } else {
-        FAILED
+    let is_allowed = is_aside || Thread::current_if_any().is_none() || allows(Step::Renaming(paths));
+    let error = if is_allowed { replaced::removing(from, own) } else { FAILED };
+    if error == 0 {
+        replaced::note(to);
     }
+    error
 }
 
 /// The path of a table's files within the data directory, from the names of its database and of itself in UTF-8.

@@ -84,7 +84,10 @@ pub struct Build<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Method {
     /// InnoDB adds indexes to the table. Once they are full, writers keep them up to date.
-    Index,
+    Index {
+        /// Whether the statement leaves every column as it is.
+        keeps_columns: bool,
+    },
     /// InnoDB makes the table anew. What is written afterwards is collected, and applied at the swap.
     Rebuild,
     /// The server copies the rows into a new table.

@@ -55,6 +55,7 @@ methods! {
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
     create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
     rename = "_ZN8ha_maria12rename_tableEPKcS1_": fn(*const c_char, *const c_char) -> c_int,
+    delete = "_ZN8ha_maria12delete_tableEPKc": fn(*const c_char) -> c_int,
     hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
     list_children = "_ZN8ha_maria20indexes_are_disabledEv" + 7: fn(Opaque, Opaque) -> c_int,
     release = "_ZN7handler10unbind_psiEv": fn() -> (),

@@ -130,10 +130,15 @@ impl Builds {
     }
 }
 
+/// The table as it is, and as it will be.
+fn definitions(table: &NewTable) -> Option<(Indexes, Indexes)> {
+    let present = Indexes::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)?;
+    Some((present, Indexes::parse(&table.definition)?))
+}
+
 /// Whether each unique key that the table will have covers the columns of one that it has.
 fn keeps_unique_keys(table: &NewTable) -> Option<bool> {
-    let present = Indexes::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)?;
-    let planned = Indexes::parse(&table.definition)?;
+    let (present, planned) = definitions(table)?;
     let is_implied = |key: Vec<usize>| {
         let names =
             Vec::from_iter(key.iter().filter_map(|&it| Some(table.former_names.get(it)?.to_lowercase())));

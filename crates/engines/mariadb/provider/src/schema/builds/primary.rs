@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use synod_types::Position;
-use wsrep::{Build, Pass, Thread, Yielding};
+use wsrep::{Build, Method, Pass, Thread, Yielding};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::Sequencer;
 use crate::rules::table_rules::{has_rows, must_be_empty};
 use crate::schema::builds::readiness::Readiness;
-use crate::schema::builds::{LEVEL, Stage, Verdict, parents};
+use crate::schema::builds::{LEVEL, Stage, Verdict, definitions, parents};
 use crate::schema::{primary, time_limit};
 use crate::state::ProviderState;
 
@@ -43,7 +43,11 @@ pub fn begin(provider: &'static ProviderState, thread: &Thread, build: Build) ->
     let is_wanted = is_possible(provider, thread, build) && time_limit::may_take_long(provider, thread, path)
         // A replica that has purged the last deleted row would keep the table to itself, and so could not build.
         && has_rows(provider.catalog(), build.table, EMPTY_WAIT);
-    if !is_wanted || !parents::lock(provider, thread, build)? {
+    let is_unsound = is_wanted && may_spoil_index(build);
+    if is_unsound {
+        time_limit::advise_force(thread);
+    }
+    if !is_wanted || is_unsound || !parents::lock(provider, thread, build)? {
         time_limit::start(provider, thread, path, Pass::Rebuild);
         return Ok(());
     }
@@ -89,6 +93,17 @@ fn is_possible(provider: &ProviderState, thread: &Thread, build: Build) -> bool 
         && provider.catalog().has_level(LEVEL)
         // A lookup would call the first record committed, whatever became of the build.
         && !primary::running(&provider.schema, |it| it.is_id_known)
+}
+
+/// A writer makes the entries of a new index by the table's present definition. They are wrong for a column that changes, and
+/// for a virtual one, which it computes under its own settings until that has an index.
+fn may_spoil_index(build: Build) -> bool {
+    let Method::Index { keeps_columns } = build.method else { return false };
+    let is_on_stored_columns = || {
+        definitions(build.table)
+            .is_some_and(|(present, planned)| !planned.gains_key_on_virtual_column(&present))
+    };
+    build.allows_writes && !(keeps_columns && is_on_stored_columns())
 }
 
 /// Looks for a reason to stop a build, from another thread.

@@ -7,6 +7,8 @@ A transaction takes its snapshot on each member, and first reads `account` after
 
 Expected: the rows at the snapshot's position, or an error such as 1412. Happens: a sum that the table never had at that position.
 In the control the snapshot is taken after the change.
+
+More cases: rename, exchange, drop
 """
 
 from lib import *

@@ -4,8 +4,7 @@ Payments move money between 300,000 accounts while `ALTER TABLE account ADD INDE
 A reader on each member takes its snapshot during the build, and sums the accounts after it. The server picks the new index by itself.
 
 Expected: all accounts and all the money, or error 1412.
-What happens: accounts are missing, with no error. With `control` no index is built. It depends on timing.
-It is played on request.
+What happens: accounts are missing, with no error. With `control` no index is built.
 """
 
 import itertools
