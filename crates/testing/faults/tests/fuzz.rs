@@ -254,7 +254,7 @@ fn the_grammars_are_sound_and_a_seed_decides_what_they_draw() {
         steps.map(|step| step.prepared()).collect::<Vec<_>>()
     };
     for engine in [Engine::Rowstore, Engine::MariaDb] {
-        for seed in 0..100 {
+        for seed in (0..100).chain(synod_faults::fuzz::accounts::SEEDS.take(20)) {
             assert_eq!(draw(engine, seed), draw(engine, seed));
         }
         assert_ne!(draw(engine, 1), draw(engine, 2));

@@ -10,6 +10,7 @@ use synod_cluster::Setup;
 use synod_cluster::command::finish;
 
 use super::{Behaviour, Dialect, LongSchemaChange, logged_rows, mysql};
+use crate::fuzz::accounts;
 use crate::fuzz::contents::{Contents, lines, rows};
 use crate::fuzz::grammar::Grammar;
 use crate::history::{Change, Position};
@@ -150,6 +151,13 @@ impl Dialect for MariaDb {
         ][..3 + (seed % 3) as usize]
             .concat();
         let is_keyless = (1_000_000..2_000_000).contains(&seed);
+        if accounts::SEEDS.contains(&seed) {
+            return Some(
+                rules
+                    + include_str!("../fuzz/grammars/accounts.txt")
+                    + include_str!("../fuzz/grammars/events.txt"),
+            );
+        }
         Some(rules + if is_keyless { include_str!("../fuzz/grammars/keyless.txt") } else { "" })
     }
 
@@ -181,6 +189,7 @@ impl Dialect for MariaDb {
         for (name, columns) in CATALOGS {
             contents.define(name.into(), lines(rows(session, &catalog(name, columns))?));
         }
+        accounts::read(session, contents)?;
         let tables = catalog("tables", "table_schema, table_name, table_type") + " AND table_type <> 'VIEW'";
         for row in rows(session, &tables)? {
             let table = format!("{}.{}", row[0], row[1]);

@@ -20,8 +20,8 @@ pub(super) fn connect(
     let options = OptsBuilder::new()
         .ip_or_hostname(Some(address.ip().to_string()))
         .tcp_port(address.port())
-        .user(Some(&target.user))
-        .pass(Some(&target.password))
+        .user(Some(extras.account.unwrap_or(&target.user)))
+        .pass(Some(extras.account.unwrap_or(&target.password)))
         .db_name(extras.is_in_database.then_some(&target.database))
         .local_infile_handler(
             extras.sends_files.then(|| LocalInfileHandler::new(|name, file| file.write_all(name))),

@@ -89,8 +89,13 @@ pub struct Client<'a> {
 
 impl<'a> Client<'a> {
     /// Connects to a member, or else to the router.
-    pub fn connect(target: &Target, member: Option<Member>, victim: &'a AtomicU32) -> Result<Self, Failure> {
-        let extras = Extras { is_in_database: true, sends_files: true, ..Extras::default() };
+    pub fn connect(
+        target: &Target,
+        member: Option<Member>,
+        account: Option<&'static str>,
+        victim: &'a AtomicU32,
+    ) -> Result<Self, Failure> {
+        let extras = Extras { is_in_database: true, sends_files: true, account, ..Extras::default() };
         let session = Session::open_with(target, member, PATIENCE, extras)?;
         victim.store(session.id(), Ordering::Relaxed);
         Ok(Client {

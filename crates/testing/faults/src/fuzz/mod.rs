@@ -13,6 +13,7 @@
 //!
 //! A seed also needs a quarter of its requests to succeed.
 
+pub mod accounts;
 pub mod alarms;
 mod blame;
 pub mod check;
@@ -39,7 +40,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Member, Process, Rig, Setup, Verdicts, wait_until};
+use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait_until};
 
 use self::alarms::{BAD_DEFINITION, Causes};
 use self::check::Finding;
@@ -90,6 +91,9 @@ impl Fuzz {
         let rig = Rig { setup, packets: false, images: self.images, reboots: false };
         let cluster = Cluster::create(&rig, &dir, noted_in(exits.clone()))?;
         inspect::prepare(&cluster.target)?;
+        if cluster.target.engine == Engine::MariaDb && accounts::SEEDS.contains(&self.seed) {
+            accounts::prepare(&cluster)?;
+        }
 
         let mut run = Run::new(&cluster, &dir, grammar);
         let mut findings = run.play(self, &mut rng)?;
@@ -167,8 +171,9 @@ impl<'a> Run<'a> {
 
     /// Puts back what the last round dropped, and then lets the clients loose.
     fn work(&mut self, round: usize, clients: usize, harm: Option<Harm>, rng: &mut StdRng) -> Result<Cuts> {
-        let script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
-        if let Ok(client) = Client::connect(&self.cluster.target, None, &self.victim) {
+        let mut script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
+        let account = script::take_login(&mut script);
+        if let Ok(client) = Client::connect(&self.cluster.target, None, account, &self.victim) {
             self.transcripts.push(client.run(
                 format!("round {round}, furnishing"),
                 &script,
@@ -210,14 +215,16 @@ impl<'a> Run<'a> {
         let target: &Target = &self.cluster.target;
         let mut transcripts = Vec::new();
         while !is_over.load(Ordering::Relaxed) {
-            let script = self.draw("session", &mut rng);
+            let mut script = self.draw("session", &mut rng);
+            let account = script::take_login(&mut script);
             let delivery = Delivery::draw(&mut rng);
-            let hangs_up = rng.random_ratio(1, 10);
+            // Only the sessions of the clients' own user can be seen to end.
+            let hangs_up = rng.random_ratio(1, 10) && account.is_none();
             // A few go straight to a member, whatever its role.
             let member = target.member_list().choose(&mut rng).copied().filter(|_| rng.random_ratio(1, 10));
             let route = member.map_or("the router".into(), |member| format!("member {member}"));
             let name = format!("{client}, connection {}: {delivery:?} to {route}", transcripts.len() + 1);
-            match Client::connect(target, member, &self.victim) {
+            match Client::connect(target, member, account, &self.victim) {
                 Ok(client) => transcripts.push(client.run(name, &script, delivery, hangs_up)),
                 Err(_) => sleep(Duration::from_millis(20)),
             }

@@ -58,7 +58,7 @@ impl Model {
             Role::Begin => self.is_in_transaction(),
             Role::Automatic => self.is_manual,
             Role::Manual | Role::Id => false,
-            Role::Do | Role::Mark | Role::Call | Role::Savepoint | Role::RollbackTo => {
+            Role::Login | Role::Do | Role::Mark | Role::Call | Role::Savepoint | Role::RollbackTo => {
                 !self.is_in_transaction()
             }
         }

@@ -46,9 +46,11 @@ pub enum Role {
     Id,
     /// Is not sent, but stands for the protocol's `COM_RESET_CONNECTION`.
     Reset,
+    /// Is not sent. It comes first, and names the account of the connection, for which `$login` then stands.
+    Login,
 }
 
-const ROLES: [(&str, Role); 14] = [
+const ROLES: [(&str, Role); 15] = [
     ("do", Role::Do),
     ("mark", Role::Mark),
     ("call", Role::Call),
@@ -63,6 +65,7 @@ const ROLES: [(&str, Role); 14] = [
     ("automatic", Role::Automatic),
     ("id", Role::Id),
     ("reset", Role::Reset),
+    ("login", Role::Login),
 ];
 
 /// One statement.
@@ -109,6 +112,13 @@ impl Step {
 /// The SQL that an engine speaks, with one seed's weights, if the fuzzer has a grammar for it.
 pub fn grammar(engine: Engine, seed: u64, rng: &mut StdRng) -> Option<Grammar> {
     Some(Grammar::new(&crate::dialect::of(engine).grammar(seed)?, rng))
+}
+
+/// Takes the [login](Role::Login) off a script, if it has one, and returns its account.
+pub fn take_login(script: &mut Vec<Step>) -> Option<&'static str> {
+    let name = (script.first()?.role == Role::Login).then(|| script.remove(0))?.template;
+    script.iter_mut().for_each(|step| step.template = step.template.replace("$login", &name));
+    Some(super::accounts::LOGINS.into_iter().find(|it| *it == name).expect("a login names a known account"))
 }
 
 /// Splits what a grammar drew into its statements, and gives each its marks.

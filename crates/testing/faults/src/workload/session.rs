@@ -121,6 +121,8 @@ pub struct Extras {
     pub sends_files: bool,
     /// It asks for [positions in the protocol](dialect::Behaviour::tracks_positions).
     pub tracks_positions: bool,
+    /// It logs in as this account of MariaDB's, whose password is its name.
+    pub account: Option<&'static str>,
 }
 
 /// What a client library does for a [`Session`], whose methods of the same names say more.
