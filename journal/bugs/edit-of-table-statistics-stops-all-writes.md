@@ -1,11 +1,13 @@
-# Open: an edit of InnoDB's statistics stops all writes
+# An edit of InnoDB's statistics stops all writes
 
-**Found by** an independent test of the fixes to `dispute void`.
+**Found by** an independent test.
 
-**How it shows.** Both replicas stop at an `UPDATE` of `mysql.innodb_table_stats`.
+**Problem.** Both replicas stopped at an `UPDATE` of `mysql.innodb_table_stats`.
 
-**Cause.** Each member writes those rows by itself, with its own time, but a user's change of them is logged.
+**Cause.** InnoDB writes those rows on each member by itself, so the before image did not fit.
 
-**Left to try.** No fix has been built. The primary could refuse a write set with those tables, though dumps of `mysql` write to them.
+**Fix.** A transaction that has written either table of statistics is refused at its commit. Keeping the edit on the primary would have lost it in silence at a failover.
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** Plans cannot be pinned in this way.
+
+**Tests.** `tests/fixed-bugs/edit-of-table-statistics-stops-all-writes.py`.

@@ -1,11 +1,13 @@
-# Open: `binlog_row_metadata = MINIMAL` stops all writes
+# binlog_row_metadata = MINIMAL stops all writes
 
-**Found by** an independent test of the fixes to `dispute void`.
+**Found by** an independent test.
 
-**How it shows.** A privileged account sets it on the primary, and both replicas stop at the next update.
+**Problem.** Both replicas stopped at the next update.
 
-**Cause.** It is a guess that before images are compared by names, which such a write set lacks.
+**Cause.** Without the full metadata a table seems to have no key, so the check of before images had none to compare.
 
-**Left to try.** No fix has been built. Among the required settings it would be put back only after a moment, so the primary must also refuse a write set without names.
+**Fix.** The setting is required, and is put back within a second. A write set that was made meanwhile is rolled back with 1213.
 
-**Test.** The script of this name in `tests/known-bugs`.
+**Cost.** The check of each write set also walks the fields of its table maps. That was not measured.
+
+**Tests.** `tests/fixed-bugs/minimal-row-metadata-stops-all-writes.py`.

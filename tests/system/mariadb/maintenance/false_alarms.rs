@@ -58,11 +58,17 @@ async fn rows_are_compared_though_their_index_sorts_otherwise_than_sql() {
     ];
     for (kind, value) in keys {
         for key in ["a", "b, a DESC", "a(5)"].into_iter().take(if value == tabs { 3 } else { 2 }) {
-            cluster
-                .write(&format!(
-                    "DROP TABLE IF EXISTS t; CREATE TABLE t (a {kind}, b INT, n INT, PRIMARY KEY ({key}))"
-                ))
-                .await;
+            let create = format!("CREATE TABLE t (a {kind}, b INT, n INT, PRIMARY KEY ({key}))");
+            cluster.write("DROP TABLE IF EXISTS t").await;
+            if key == "a(5)" && kind.starts_with("CHAR") && kind.contains("nopad") {
+                // Only an earlier release would make such a table.
+                cluster.wait_until_settled().await;
+                for member in cluster.members() {
+                    behind_the_logs_back(&cluster, member, &create).await;
+                }
+            } else {
+                cluster.write(&create).await;
+            }
             cluster.write(&format!("INSERT t SELECT {value}, 0, seq FROM seq_1_to_255")).await;
             let said = cluster.synod("verify").await.ok();
             assert!(said.contains("the same 255 rows"), "{kind}, {key}: {said}");

@@ -237,6 +237,12 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
             "a foreign key's SET NULL would take rows out of its FULLTEXT indexes; do without that action, or keep its column out of them",
         );
     }
+    for table in tables_with_cut_nopad_chars(sql)? {
+        note(
+            table.join("."),
+            "an index on a prefix of a CHAR in a NOPAD collation misses rows; use VARCHAR, or index the whole column",
+        );
+    }
     for table in tables_with_wide_keys(sql)? {
         note(
             table.join("."),
@@ -344,21 +350,36 @@ fn tables_with_wide_keys(sql: &mut dyn Session) -> io::Result<BTreeSet<[String; 
     Ok(tables.into_keys().collect())
 }
 
+/// The tables that have an index on a prefix of a `CHAR` in a `NOPAD` collation.
+fn tables_with_cut_nopad_chars(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let chars = "data_type = 'char' AND collation_name LIKE '%nopad%'";
+    let mut found = tables_with_indexed(sql, chars, "sub_part IS NOT NULL AND index_type = 'BTREE'")?;
+    found.dedup();
+    Ok(found)
+}
+
 /// The tables that have an index on a virtual column, as a hashed key is.
 fn tables_with_virtual_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let mut found = tables(sql, "FROM information_schema.statistics WHERE index_type = 'HASH'")?;
+    found.extend(tables_with_indexed(sql, "extra LIKE 'VIRTUAL%'", "TRUE")?);
+    Ok(found)
+}
+
+/// The table of each column that meets the condition `column`, and is such a `part` of an index.
+fn tables_with_indexed(sql: &mut dyn Session, column: &str, part: &str) -> io::Result<Vec<[String; 2]>> {
     let is_users_table = is_users_table(sql)?;
     let columns = |source: &str| {
         format!(
             "SELECT table_schema, table_name, column_name FROM information_schema.{source} AND {is_users_table}"
         )
     };
-    let computed: Vec<[String; 3]> = texts(sql, &columns("columns WHERE extra LIKE 'VIRTUAL%'"))?;
-    let indexed: Vec<[String; 3]> = texts(sql, &columns("statistics WHERE TRUE"))?;
-    let mut found = tables(sql, "FROM information_schema.statistics WHERE index_type = 'HASH'")?;
-    found.extend(
-        computed.into_iter().filter(|it| indexed.contains(it)).map(|[database, name, _]| [database, name]),
-    );
-    Ok(found)
+    let chosen: Vec<[String; 3]> = texts(sql, &columns(&format!("columns WHERE {column}")))?;
+    let indexed: Vec<[String; 3]> = texts(sql, &columns(&format!("statistics WHERE {part}")))?;
+    Ok(chosen
+        .into_iter()
+        .filter(|it| indexed.contains(it))
+        .map(|[database, name, _]| [database, name])
+        .collect())
 }
 
 /// The database, the table and the name of each foreign key for which InnoDB has found no index in a parent that exists.

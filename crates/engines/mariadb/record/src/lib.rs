@@ -15,8 +15,8 @@ pub use binlog::{
     BeforeImage, BeforeImages, ChangedRow, ChangedRows, ColumnDifference, Malformed, RowValues,
 };
 pub use binlog::{
-    Digest, Event, NetChanges, Summary, Version, events, sequence_step, spell_out_zone, statements, tables,
-    with_clock, with_text, without_foreign_key_checks,
+    Digest, Event, NetChanges, Summary, Version, collations, events, has_sender, sequence_step,
+    spell_out_zone, statements, tables, with_clock, with_text, without_foreign_key_checks,
 };
 pub use binlog::{Footprint, KeyColumns, KeyEnd, Regrouped, TableKeys};
 pub use binlog::{LoggedColumn, TableMap};

@@ -63,6 +63,8 @@ struct Column {
     length: Option<usize>,
     /// The bytes of a record that make a string empty, or wordless, if they are zero.
     telling_bytes: Range<usize>,
+    /// Whether it is a `CHAR` or a `BINARY`.
+    is_padded: bool,
     is_nullable: bool,
     is_virtual: bool,
     traits: ColumnTraits,
@@ -237,6 +239,15 @@ impl Indexes {
         self.keys.iter().filter(|key| key.is_unique).flat_map(|key| &key.parts).all(|it| it.1)
     }
 
+    /// The collation of each `CHAR` of which an ordered index has only a prefix.
+    pub fn collations_of_cut_chars(&self) -> impl Iterator<Item = usize> {
+        let parts = self.keys.iter().filter(|key| key.is_ordered).flat_map(|key| &key.parts);
+        parts.filter_map(|&(place, is_whole)| match self.columns[place] {
+            Column { kind: Kind::Text { collation }, is_padded: true, .. } if !is_whole => Some(collation),
+            _ => None,
+        })
+    }
+
     /// Whether no index is hashed, `SPATIAL` or `FULLTEXT`.
     pub fn are_all_ordered(&self) -> bool {
         self.keys.iter().all(|key| key.is_ordered)
@@ -355,6 +366,7 @@ impl Column {
             kind,
             length,
             telling_bytes: start..start + telling,
+            is_padded: code == 254,
             is_nullable: flags & NULLABLE != 0,
             is_virtual: false,
             traits: ColumnTraits {

@@ -30,7 +30,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 19] = [
+pub const REQUIRED: [Required; 20] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
@@ -50,6 +50,8 @@ pub const REQUIRED: [Required; 19] = [
     required("binlog_format", "ROW", DIVERGE),
     // With less, a `REPLACE` that leaves columns out resets them on the primary, and keeps them on the replicas.
     required("binlog_row_image", "FULL", DIVERGE),
+    // It also gives `synod tail` the names of the columns, for about 76 bytes a payment.
+    required("binlog_row_metadata", "FULL", "replicas could then not check the rows that they change"),
     required("log_bin_compress", "0", "write sets could then not be checked, and would be refused"),
     required("binlog_checksum", "CRC32", "binlog readers take it for a description of their stream"),
     required("slave_exec_mode", "STRICT", DIVERGE),
@@ -208,8 +210,6 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("wsrep_slave_threads", &store.thread_count().clamp(2, 8));
     // Such a change fails if more than this is written to its table meanwhile. It is collected on disk.
     set("innodb_online_alter_log_max_size", &store.memory.max(1 << 30));
-    // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
-    set("binlog_row_metadata", &"FULL");
     // Nothing needs a statement's text beside its rows, and it may hold a key, as `AES_ENCRYPT` does.
     set("binlog_annotate_row_events", &0);
     set("log_bin_trust_function_creators", &1);

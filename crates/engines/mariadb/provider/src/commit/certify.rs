@@ -9,11 +9,14 @@ use wsrep::{Flags, Thread};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::cascade_conflicts::{self, Claim, Work};
-use crate::commit::conflicts::Keys;
+use crate::commit::conflicts::{Keys, table_hash};
 use crate::commit::sequencer::{Offer, Unsettled};
 use crate::commit::write_sets;
 use crate::schema::rehearsal;
 use crate::standing::Standing;
+
+/// InnoDB writes these tables outside the log, so members have other rows in them.
+const STATISTICS: [&str; 2] = ["innodb_index_stats", "innodb_table_stats"];
 
 #[derive(Default)]
 pub struct WriteSet {
@@ -77,6 +80,11 @@ pub fn certify(
     };
     if rows.keys.has_written_rehearsal {
         return Err(rehearsal::reserved_name());
+    }
+    if STATISTICS.iter().any(|table| rows.keys.written.contains(&table_hash(["mysql", table]))) {
+        return Err(ClientError::unrepeatable(
+            "each member keeps InnoDB's statistics by itself; use ANALYZE TABLE, or an index hint",
+        ));
     }
     if rows.claim.is_none() {
         cascade_conflicts::give_way(thread, &work);

@@ -44,6 +44,9 @@ pub fn check(refused: &Counter, thread: &Thread, draft: &mut Draft) -> Result<Su
             "the server's record of its changes is malformed, or lacks columns",
         ));
     };
+    if summary.lacks_names {
+        return Err(refusal(refused, thread, "binlog_row_metadata was not FULL"));
+    }
     if summary.digest != changed {
         let why = format!("the server has recorded {}, and InnoDB has {changed}", summary.digest);
         return Err(refusal(refused, thread, &why));

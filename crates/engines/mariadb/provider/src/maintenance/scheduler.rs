@@ -9,6 +9,7 @@ use synod_mariadb_audit::{QueryError, Session};
 use synod_mariadb_server::tokens;
 use synod_runtime::{Role, Runtime};
 use tokio::time::{sleep, timeout};
+use wsrep::Server;
 
 use crate::engine::MariaDb;
 use crate::maintenance::inspect::in_session;
@@ -17,6 +18,9 @@ use crate::state::ProviderState;
 
 /// Events are due at whole seconds. A new primary lets that pass in which its predecessor may have run one.
 const DELAY: Duration = Duration::from_secs(2);
+
+/// The server can say OK to a `KILL` and yet drop it. So that is sent up to so many times, this far apart.
+const KILLS: (usize, Duration) = (100, Duration::from_millis(50));
 
 /// Gives a statement for each event that is to run once, and was due before `@since`.
 const OVERDUE: &str =
@@ -45,7 +49,7 @@ pub async fn follow_role(provider: &'static ProviderState, runtime: &Runtime<Mar
             is_running = attempt(provider, move |sql| start(sql, began.elapsed())).await;
         }
         term.ended().await;
-        while !provider.closed.initialized() && !attempt(provider, stop).await {
+        while !provider.closed.initialized() && !attempt(provider, |sql| stop(sql, &provider.server)).await {
             sleep(DELAY).await;
         }
     }
@@ -65,8 +69,23 @@ fn start(sql: &mut dyn Session, tenure: Duration) -> Result<(), QueryError> {
     sql.query("SET GLOBAL event_scheduler = ON").map(drop)
 }
 
-fn stop(sql: &mut dyn Session) -> Result<(), QueryError> {
-    sql.query("SET GLOBAL event_scheduler = OFF").map(drop)
+/// Also ends the events that still run. They can commit nothing more, and their locks would hold up the log.
+fn stop(sql: &mut dyn Session, server: &Server) -> Result<(), QueryError> {
+    sql.query("SET GLOBAL event_scheduler = OFF")?;
+    for _ in 0..KILLS.0 {
+        let all = sql.query("SELECT id FROM information_schema.processlist")?.into_iter().flatten().flatten();
+        let all = all.filter_map(|id| String::from_utf8_lossy(&id).parse().ok());
+        let events = Vec::from_iter(all.filter(|&id| server.runs_event(id)));
+        if events.is_empty() {
+            break;
+        }
+        for id in events {
+            // It may have ended by itself.
+            let _ = sql.query(&format!("KILL CONNECTION {id}"));
+        }
+        std::thread::sleep(KILLS.1);
+    }
+    Ok(())
 }
 
 /// Returns whether `work` has succeeded.

@@ -21,7 +21,10 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
 
     let is_view = thread.subject() == Some(Subject::ViewOrTrigger);
     // The server's own words are in UTF-8, and replicas read them in the client's character set.
-    let is_misread = |token: &&[u8]| !token.is_ascii() && !typed.contains(token);
+    // It puts two statements in the place of what was typed.
+    let is_servers = (thread.is_setting() && has(&logged, "set default role"))
+        || (thread.is_event() && thread.is_dropping_event());
+    let is_misread = |token: &&[u8]| !token.is_ascii() && (is_servers || !typed.contains(token));
     let why = if let Some(why) = statements.iter().find_map(|(_, text)| ambiguity(thread, text)) {
         why
     } else if logged != typed && !thread.with_query(are_comments_set_apart) {

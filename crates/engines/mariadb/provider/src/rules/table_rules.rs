@@ -73,6 +73,14 @@ fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> 
             "a search in an index of 32 columns, counting the primary key's, crashes the server; use fewer",
         ));
     }
+    // InnoDB pads the stored prefix and the one that it looks for differently.
+    if Indexes::parse(&table.definition)
+        .is_some_and(|it| it.collations_of_cut_chars().any(wsrep::is_nopad_collation))
+    {
+        return Err(ClientError::unrepeatable(
+            "an index on a prefix of a CHAR in a NOPAD collation misses rows; use VARCHAR, or index the whole column",
+        ));
+    }
     if may_vary_by_default(&definition)
         && Indexes::parse(&table.definition).is_some_and(|it| it.has_virtual_key())
     {

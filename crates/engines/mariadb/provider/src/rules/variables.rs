@@ -92,7 +92,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     let sets = |name: &str| settings.iter().any(|[it, _]| it.eq_ignore_ascii_case(name.as_bytes()));
     // `old_alter_table` is another name for `alter_algorithm`.
     for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
-        if !is_known(&name) && !sets(&name) {
+        // None bears on dropping an event, which the server does under those that the event has set.
+        if !is_known(&name) && !sets(&name) && !thread.is_dropping_event() {
             let advice =
                 match is_listed(SETTABLE, name.as_bytes()) && thread.subject() == Some(Subject::Tables) {
                     true => format!("use SET STATEMENT {name} = ... FOR"),

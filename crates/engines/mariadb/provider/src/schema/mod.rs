@@ -23,6 +23,7 @@ pub mod builds;
 pub mod checks;
 pub mod collations;
 pub mod entry_gate;
+mod event_status;
 pub mod home;
 mod many_tables;
 pub mod orphaned;

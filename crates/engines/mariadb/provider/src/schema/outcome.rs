@@ -15,8 +15,13 @@ use crate::client_error;
 use crate::state::ProviderState;
 
 /// The server's own tables that hold accounts and stored programs.
-const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.event, mysql.func, mysql.global_priv, \
+const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.func, mysql.global_priv, \
     mysql.plugin, mysql.proc, mysql.procs_priv, mysql.proxies_priv, mysql.roles_mapping, mysql.servers, mysql.tables_priv";
+
+/// All that the log decides of each event. The scheduler writes `last_executed` and `status` at any time.
+const EVENTS: &str = "SELECT MD5(CONCAT_WS(x'00', body, db, name, definer, execute_at, interval_value, interval_field, modified, \
+    starts, ends, on_completion, sql_mode, comment, time_zone, character_set_client, collation_connection, db_collation)) \
+    FROM mysql.event ORDER BY db, name LIMIT 1000000000";
 
 /// Foreign keys are in InnoDB's dictionary, and in no file of the server's. Their columns change only with such a file.
 /// A copy that has been built beside the log has its own already.
@@ -283,7 +288,8 @@ fn digest(provider: &ProviderState, changes: &Changes) -> u64 {
 }
 
 fn sum_system_tables(provider: &ProviderState) -> Option<Vec<String>> {
-    read(provider, SYSTEM_TABLES).filter(|cells| !cells.iter().any(String::is_empty))
+    Some([read(provider, SYSTEM_TABLES)?, read(provider, EVENTS)?].concat())
+        .filter(|cells| !cells.iter().any(String::is_empty))
 }
 
 fn read(provider: &ProviderState, query: &'static str) -> Option<Vec<String>> {

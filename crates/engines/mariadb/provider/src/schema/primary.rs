@@ -20,8 +20,8 @@ use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
 use crate::schema::{
-    Schema, builds, collations, entry_gate, many_tables, recovery, rehearsal, statement_of, system_tables,
-    takeover,
+    Schema, builds, collations, entry_gate, event_status, many_tables, recovery, rehearsal, statement_of,
+    system_tables, takeover,
 };
 use crate::session;
 use crate::state::ProviderState;
@@ -84,7 +84,8 @@ pub fn begin(
     }
     let no_copy = keep_copies_off(provider, thread)?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
-    let exact = exact.expect("the server's own events are well formed").to_vec();
+    let exact = exact.expect("the server's own events are well formed");
+    let exact = event_status::spell_out(provider.catalog(), thread, exact)?;
     let is_id_known = session::with(thread, |local| local.id.get().is_some());
     let tip = log(provider, thread, &sequencer, &exact)?;
     // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would

@@ -99,7 +99,8 @@ fn apply_change(
         let errors = builds::replica::swap(provider).filter(is_right).unwrap_or_else(|| {
             // A restored cluster must not run the old one's events unasked.
             let is_event = !provider.is_replaying && scheduler::defines_event(&statement_of(events));
-            if is_event { applier.keeping_event_status(run) } else { run() }
+            let collations = synod_mariadb_record::collations(events).unwrap_or_default();
+            if is_event { applier.keeping_event_status(collations, run) } else { run() }
         });
         provider.schema.first_statement_after.store(provider.server.next_statement(), SeqCst);
         errors

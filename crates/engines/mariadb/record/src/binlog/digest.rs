@@ -5,7 +5,7 @@ use std::fmt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cursor::{Cursor, bit};
-use super::table::Kind;
+use super::table::{Kind, NAMES};
 use super::{
     ANNOTATION, DELETE_ROWS, ENDS_STATEMENT, Event, HEADER_BYTES, SKIPS_FOREIGN_KEYS, TABLE_ID_BYTES,
     TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, events, value,
@@ -79,6 +79,8 @@ pub struct Summary {
     pub digest: Digest,
     /// Whether any statement runs with `foreign_key_checks` off.
     pub skips_foreign_keys: bool,
+    /// Whether a table map lacks the names of its columns, and so its primary key too.
+    pub lacks_names: bool,
     /// Where its last statement ends. Only table maps follow, which the server writes for a sequence that it has locked.
     pub(crate) bytes: usize,
 }
@@ -88,6 +90,7 @@ struct Layout<'a> {
     /// As [`Version::new`] takes it.
     name: Vec<u8>,
     columns: Vec<Kind>,
+    has_names: bool,
 }
 
 /// Gives `None` unless `write_set` is a series of statements as an applier needs them: each has table maps, and then
@@ -111,6 +114,7 @@ pub(crate) fn summarize(write_set: &[u8]) -> Option<Summary> {
                 let table = tables.iter().find(|table| table.id == id)?;
                 let is_checked = *checks_foreign_keys.get_or_insert(flags & SKIPS_FOREIGN_KEYS == 0);
                 summary.skips_foreign_keys |= !is_checked;
+                summary.lacks_names |= !table.has_names;
                 table.add_rows(kind, body, is_checked, &mut summary.digest)?;
                 if flags & ENDS_STATEMENT != 0 {
                     tables.clear();
@@ -141,7 +145,10 @@ impl<'a> Layout<'a> {
             12 => Some(Kind::Integer(8)),
             _ => Kind::decode(code, &mut parameters),
         });
-        Some(Self { id, name, columns: columns.collect::<Option<_>>()? })
+        let _nullable = body.take(codes.len().div_ceil(8));
+        let has_names =
+            std::iter::from_fn(|| body.byte().zip(body.string())).any(|(field, _)| field == NAMES);
+        Some(Self { id, name, columns: columns.collect::<Option<_>>()?, has_names })
     }
 
     fn add_rows(&self, kind: u8, mut body: Cursor<'_>, is_checked: bool, digest: &mut Digest) -> Option<()> {

@@ -1,4 +1,4 @@
-//! Changes the session's settings that are logged with a statement.
+//! Reads and changes the session's settings that are logged with a statement.
 
 use super::cursor::Cursor;
 use super::{CHECKSUM_BYTES, FORMAT_DESCRIPTION, HEADER_BYTES, QUERY};
@@ -18,6 +18,45 @@ const SQL_MODE: u8 = 1;
 const AUTO_INCREMENT: u8 = 3;
 const CHARACTER_SETS: u8 = 4;
 const CATALOG: u8 = 6;
+/// Those that follow the time zone, up to the sender's account.
+const LOCALE: u8 = 7;
+const DATABASE_COLLATION: u8 = 8;
+const UPDATED_TABLES: u8 = 9;
+const SENDER: u8 = 11;
+
+/// The length of the first of these settings, if it is one that comes before the sender.
+fn first_length(settings: &[u8]) -> Option<usize> {
+    match *settings {
+        [LOCALE | DATABASE_COLLATION, ..] => Some(3),
+        [MICROSECONDS, ..] => Some(4),
+        [OPTIONS | AUTO_INCREMENT, ..] => Some(5),
+        [CHARACTER_SETS, ..] => Some(7),
+        [SQL_MODE | UPDATED_TABLES, ..] => Some(9),
+        [CATALOG | TIME_ZONE, length, ..] => Some(2 + usize::from(length)),
+        _ => None,
+    }
+}
+
+/// What follows `code` among the settings of the last statement.
+fn find_setting(events: &[u8], code: u8) -> Option<Cursor<'_>> {
+    let body = super::events(events).flatten().filter(|event| event.kind == QUERY).last()?.body;
+    let mut settings = Cursor(body.get(SETTINGS_LENGTH.start - HEADER_BYTES..)?).counted(2)?;
+    while *settings.first()? != code {
+        settings = settings.get(first_length(settings)?..)?;
+    }
+    Some(Cursor(&settings[1..]))
+}
+
+/// Whether the last statement is logged with the account that has sent it.
+pub fn has_sender(events: &[u8]) -> bool {
+    find_setting(events, SENDER).is_some()
+}
+
+/// The server's numbers for the last statement's `character_set_client`, `collation_connection` and `collation_server`.
+pub fn collations(events: &[u8]) -> Option<[u32; 3]> {
+    let mut numbers = find_setting(events, CHARACTER_SETS)?;
+    Some([numbers.little(2)?, numbers.little(2)?, numbers.little(2)?].map(|it| it as u32))
+}
 
 /// The same events, with `microseconds` and `zone` added to each statement's time. The server logs those only for a
 /// statement that has used them, and it logs a schema change before it has run. `NOW(6)` and the meaning of a
@@ -36,14 +75,7 @@ pub fn spell_out_zone(body: &mut [u8]) -> Option<()> {
     let length = Cursor(body.get(SETTINGS_LENGTH.start - HEADER_BYTES..)?).little(2)? as usize;
     let mut settings = body.get_mut(SETTINGS_LENGTH.end - HEADER_BYTES..)?.get_mut(..length)?;
     loop {
-        let bytes = match *settings {
-            [MICROSECONDS, ..] => 4,
-            [OPTIONS | AUTO_INCREMENT, ..] => 5,
-            [CHARACTER_SETS, ..] => 7,
-            [SQL_MODE, ..] => 9,
-            [CATALOG | TIME_ZONE, length, ..] => 2 + usize::from(length),
-            _ => return Some(()),
-        };
+        let Some(bytes) = first_length(settings) else { return Some(()) };
         if let [TIME_ZONE, _, zone @ ..] = settings.split_off_mut(..bytes)?
             && zone == b"SYSTEM"
         {
@@ -66,16 +98,35 @@ pub fn without_foreign_key_checks(events: &[u8]) -> Option<Vec<u8>> {
     })
 }
 
-/// The same events, with another text of the same length for their last statement.
+/// The same events, with another text for their last statement.
 pub fn with_text(events: &[u8], text: &[u8]) -> Option<Vec<u8>> {
-    let (_, old) = super::statements(events).pop().filter(|(_, old)| old.len() == text.len())?;
-    let start = events.windows(old.len().max(1)).rposition(|window| window == old)?;
-    let changed = [&events[..start], text, &events[start + text.len()..]].concat();
-    // This renews the checksums.
-    change_settings(&changed, |settings| Some(settings.to_vec()))
+    let mut old = super::statements(events).into_iter();
+    let changed = change_statements(events, |event| {
+        let start = event.len().checked_sub(old.next()?.1.len())?;
+        if old.len() == 0 {
+            event.splice(start.., text.iter().copied());
+        }
+        Some(())
+    })?;
+    super::statements(&changed).pop().is_some_and(|(_, it)| it == text).then_some(changed)
 }
 
-fn change_settings(mut events: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
+fn change_settings(events: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
+    change_statements(events, |event| {
+        let start = SETTINGS_LENGTH.end;
+        let place = start..start + Cursor(event.get(SETTINGS_LENGTH)?).little(2)? as usize;
+        let settings = change(event.get(place.clone())?)?;
+        event[SETTINGS_LENGTH].copy_from_slice(&u16::try_from(settings.len()).ok()?.to_le_bytes());
+        event.splice(place, settings);
+        Some(())
+    })
+}
+
+/// Gives `change` each statement's event without its checksum.
+fn change_statements(
+    mut events: &[u8],
+    mut change: impl FnMut(&mut Vec<u8>) -> Option<()>,
+) -> Option<Vec<u8>> {
     let (mut changed, mut has_checksums) = (Vec::new(), false);
     while !events.is_empty() {
         let length = Cursor(events.get(LENGTH)?).little(4)? as usize;
@@ -83,16 +134,13 @@ fn change_settings(mut events: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>)
         match event[4] {
             FORMAT_DESCRIPTION => has_checksums = *event.iter().nth_back(CHECKSUM_BYTES)? != 0,
             QUERY => {
-                let start = SETTINGS_LENGTH.end;
-                let place = start..start + Cursor(event.get(SETTINGS_LENGTH)?).little(2)? as usize;
-                let settings = change(event.get(place.clone())?)?;
-                event[SETTINGS_LENGTH].copy_from_slice(&u16::try_from(settings.len()).ok()?.to_le_bytes());
-                event.splice(place, settings);
-                let length = event.len() as u32;
-                event[LENGTH].copy_from_slice(&length.to_le_bytes());
+                let trailer = if has_checksums { CHECKSUM_BYTES } else { 0 };
+                event.truncate(event.len() - trailer);
+                change(&mut event)?;
+                let length = (event.len() + trailer) as u32;
+                event.get_mut(LENGTH)?.copy_from_slice(&length.to_le_bytes());
                 if has_checksums {
-                    let (body, checksum) = event.split_last_chunk_mut()?;
-                    *checksum = crc32fast::hash(body).to_le_bytes();
+                    event.extend(crc32fast::hash(&event).to_le_bytes());
                 }
             }
             _ => {}

@@ -9,7 +9,7 @@ use super::text::BINARY;
 const SIGNEDNESS: u8 = 1;
 const USUAL_COLLATION: u8 = 2;
 const COLLATIONS: u8 = 3;
-const NAMES: u8 = 4;
+pub(super) const NAMES: u8 = 4;
 const SET_LABELS: u8 = 5;
 const ENUM_LABELS: u8 = 6;
 const KEY: u8 = 8;

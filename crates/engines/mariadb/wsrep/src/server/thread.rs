@@ -286,7 +286,19 @@ impl Thread {
 
     /// Whether the current statement creates, alters or drops an event.
     pub fn is_about_event(&self) -> bool {
-        self.is_defining_event() || ask!(self, thd_sql_command) == DROP_EVENT
+        self.is_defining_event() || self.is_dropping_event()
+    }
+
+    /// Whether the current statement is a `DROP EVENT`.
+    pub fn is_dropping_event(&self) -> bool {
+        ask!(self, thd_sql_command) == DROP_EVENT
+    }
+
+    /// Whether it has `INSERT` and `UPDATE` on `mysql`, with which a `GRANT` may create and alter any account.
+    pub fn may_write_accounts(&self) -> bool {
+        const INSERT_AND_UPDATE: u64 = 2 | 4;
+        let none = std::ptr::null_mut();
+        !ask!(self, lacks_rights, INSERT_AND_UPDATE, c"mysql".as_ptr(), none, none, true, true)
     }
 
     /// Whether the current statement is a `DROP TRIGGER`.

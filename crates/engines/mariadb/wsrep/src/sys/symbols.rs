@@ -84,6 +84,14 @@ symbols! {
     wsrep_thd_is_applying: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
     set_event_origin = "_ZN16Event_parse_data19check_originator_idEP3THD": unsafe extern "C" fn(Opaque, Opaque),
+    // It returns with the thread's lock against kills.
+    find_thread = "_Z17find_thread_by_idxb": unsafe extern "C" fn(u64, bool) -> Opaque,
+    commit = "_Z12trans_commitP3THD": unsafe extern "C" fn(Opaque) -> bool,
+    roll_back = "_Z14trans_rollbackP3THD": unsafe extern "C" fn(Opaque) -> bool,
+    get_charset: unsafe extern "C" fn(c_uint, c_ulong) -> Opaque,
+    note_character_sets = "_ZN3THD14update_charsetEv": unsafe extern "C" fn(Opaque),
+    lacks_rights = "_Z12check_accessP3THD11privilege_tPKcPS1_P22st_grant_internal_infobb":
+        unsafe extern "C" fn(Opaque, u64, *const c_char, Opaque, Opaque, bool, bool) -> bool,
     lacks_database = "_Z22check_db_dir_existencePKc": unsafe extern "C" fn(*const c_char) -> bool,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,

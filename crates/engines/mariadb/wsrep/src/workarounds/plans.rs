@@ -14,7 +14,7 @@ use crate::sys::abi::Opaque;
 use crate::sys::hook::Hook;
 use crate::sys::layout::{COLLATION_FLAGS, field};
 use crate::sys::methods::{self, Ask, Interval};
-use crate::sys::symbols::address;
+use crate::sys::symbols::{address, symbols};
 use crate::sys::vtable::{Slot, Table, constant_words, methods_of};
 
 /// A flag of a collation.
@@ -68,6 +68,15 @@ pub(crate) fn column_classes() -> Result<Vec<Table>, String> {
             && table.iter().zip(base).filter(|(one, other)| one == other).count() > base.len() / 8
     };
     Ok(constant_words()?.windows(base.len()).filter(is_class).collect())
+}
+
+/// Whether the collation with this number is a `NOPAD` one.
+pub fn is_nopad_collation(number: usize) -> bool {
+    // SAFETY: the server gives a `CHARSET_INFO` that lasts, or null.
+    unsafe {
+        let collation = (symbols().get_charset)(number as c_uint, 0);
+        !collation.is_null() && is_nopad(collation)
+    }
 }
 
 pub(crate) unsafe fn is_nopad(collation: Opaque) -> bool {

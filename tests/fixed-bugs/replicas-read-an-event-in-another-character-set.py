@@ -7,6 +7,7 @@ Then the primary is switched over.
 Expected: all members have the same event, and it writes the same on each primary.
 What happens: `name` stops both replicas, and so all writes. Otherwise `synod verify` passes, but on the next primary
 the event writes nothing (`text`) or another value (`collation`). With `control` the client keeps the server's character set and collation.
+It is played on request.
 """
 
 import sys

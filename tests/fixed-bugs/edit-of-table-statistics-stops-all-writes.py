@@ -3,8 +3,6 @@
 Each member writes those rows by itself, with its own time, but a user's change of them is logged. It takes rights on `mysql`.
 
 Expected: it is refused, or stays on the primary. With `control` the rows are only read.
-
-It is played on request.
 """
 
 import time

@@ -1,8 +1,6 @@
 """After `SET GLOBAL binlog_row_metadata = MINIMAL` on the primary, the next update stops both replicas, and so all writes.
 
 Expected: the setting or the write is refused, as with `binlog_row_image`, or the members go on. The control sets FULL.
-
-It is played on request.
 """
 
 from lib import CONTROL, attack

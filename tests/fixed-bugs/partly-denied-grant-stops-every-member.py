@@ -7,7 +7,6 @@
 Expected: 1410, as on a stock server, or another refusal. All members go on serving.
 What happens: all three stay `recovering`, and the cluster has no primary. With `control` only the newcomer is named.
 With the case `trimmed`, the log has been trimmed first, as in any older cluster.
-It is played on request.
 
 More cases: trimmed
 """

@@ -3,7 +3,6 @@
 An event reads a table for 40 s, in `SET total = (SELECT ...)`. Meanwhile the primary is switched over, and the new one changes a row that it has read.
 Expected: the event is ended with its role, or once its lock has held up the replica for a second or two.
 What happens: the former primary applies nothing, and answers no strong read, until the event ends. With `control` it says SELECT ... INTO.
-It is played on request.
 """
 
 import time
