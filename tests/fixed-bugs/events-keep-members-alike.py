@@ -2,6 +2,7 @@
 
   ending    one-time events end in several ways. Each is dropped, and only work that did not fail is committed
   again     events get a new schedule in latin1, with a new name, or after their last run
+  stored    a procedure alters an event, and is called again in later requests
   grants    a GRANT to several accounts is refused only if it might be denied halfway
 
 Expected: that. What happened: each made members differ, or stopped them.
@@ -48,6 +49,10 @@ expect(
     (("again", "DO 1", "DISABLED", "utf8mb4"), ("fé", "DO 'ü'", "ENABLED", "latin1")),
     EVENTS,
 )
+
+cluster.sql(f"CREATE PROCEDURE pause() BEGIN DO '{'x' * 40000}'; ALTER EVENT again DISABLE COMMENT 'paused'; END")
+calls = ["CALL pause()", f"DO '{'y' * 60000}'"] * 4
+expect("stored", cluster.script(*calls), [()] * len(calls), EVENTS)
 
 cluster.sql("CREATE USER tenant IDENTIFIED BY 't', a, b; GRANT ALL ON d.* TO tenant WITH GRANT OPTION", user=None)
 cluster.sql("CREATE ROLE r WITH ADMIN tenant", "GRANT INSERT ON d.* TO a, c IDENTIFIED BY 'c'", user=None)

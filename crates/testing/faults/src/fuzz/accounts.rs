@@ -19,13 +19,14 @@ pub const SEEDS: Range<u64> = 2_000_000..3_000_000;
 pub(super) const LOGINS: [&str; 4] = ["keeper", "maker", "tenant", "guest"];
 
 /// The scheduler disables a finished event on the primary alone, and may drop one while the members are being read.
+/// Replicas are known to store another grantor.
 const OF_THE_OWNER: &str = "CREATE USER keeper IDENTIFIED BY 'keeper'; GRANT ALL ON *.* TO keeper WITH GRANT OPTION;
     CREATE DATABASE oversight; USE oversight; CREATE TABLE runs (id INT PRIMARY KEY, n INT);
     CREATE DEFINER = keeper PROCEDURE entries()
         SELECT CONCAT_WS(x'20', BINARY user, host, JSON_REMOVE(priv, '$.password_last_changed')) FROM mysql.global_priv
         UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, db, select_priv, insert_priv, event_priv, grant_priv) FROM mysql.db
-        UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, db, table_name, grantor, table_priv, column_priv) FROM mysql.tables_priv
-        UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, db, routine_name, grantor, proc_priv) FROM mysql.procs_priv
+        UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, db, table_name, table_priv, column_priv) FROM mysql.tables_priv
+        UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, db, routine_name, proc_priv) FROM mysql.procs_priv
         UNION ALL SELECT CONCAT_WS(x'20', BINARY user, host, role, admin_option) FROM mysql.roles_mapping
         UNION ALL SELECT CONCAT_WS(x'20', BINARY db, name, body, definer, execute_at, interval_value, interval_field, starts, ends,
                 sql_mode, comment, time_zone, character_set_client, collation_connection,

@@ -23,7 +23,7 @@ pub mod builds;
 pub mod checks;
 pub mod collations;
 pub mod entry_gate;
-mod event_status;
+mod event_text;
 pub mod home;
 mod many_tables;
 pub mod orphaned;

@@ -20,7 +20,7 @@ use crate::rules::{self, Occasion};
 use crate::schema::outcome::{Ending, Outcome, is_digest_of_nothing, shows_in_definitions};
 use crate::schema::pacing::keep_copies_off;
 use crate::schema::{
-    Schema, builds, collations, entry_gate, event_status, many_tables, recovery, rehearsal, statement_of,
+    Schema, builds, collations, entry_gate, event_text, many_tables, recovery, rehearsal, statement_of,
     system_tables, takeover,
 };
 use crate::session;
@@ -67,6 +67,8 @@ pub fn begin(
     events: &[u8],
     names: &[Vec<&[u8]>],
 ) -> Result<Tip, ClientError> {
+    let restored = event_text::restore_text(thread, events);
+    let events = restored.as_deref().unwrap_or(events);
     rules::check(provider.catalog(), thread, Occasion::Logging(events))?;
     many_tables::check(provider, thread, names)?;
     // A rehearsal would wait for a copy without a limit.
@@ -85,7 +87,7 @@ pub fn begin(
     let no_copy = keep_copies_off(provider, thread)?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
     let exact = exact.expect("the server's own events are well formed");
-    let exact = event_status::spell_out(provider.catalog(), thread, exact)?;
+    let exact = event_text::spell_out(provider.catalog(), thread, exact)?;
     let is_id_known = session::with(thread, |local| local.id.get().is_some());
     let tip = log(provider, thread, &sequencer, &exact)?;
     // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would

@@ -1,4 +1,4 @@
-//! Logs an event's status with its new schedule.
+//! Mends the text of an `ALTER EVENT` before it is logged.
 //!
 //! The scheduler disables an event after its last run, and only on the member that has run it. That makes no difference until the
 //! event gets a new schedule, which would leave it disabled on some members and enabled on others.
@@ -11,6 +11,29 @@ use wsrep::{Sql, Thread};
 use crate::catalog::Catalog;
 use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
+use crate::schema::statement_of;
+
+/// The same `events`, with the true text of a stored program's `ALTER EVENT`. After the definer, the server takes that from memory
+/// which it has freed if an earlier request has parsed the program.
+pub fn restore_text(thread: &Thread, events: &[u8]) -> Option<Vec<u8>> {
+    if !thread.is_defining_event() || !thread.is_run_by_program() {
+        return None;
+    }
+    let (typed, logged) = (thread.with_query(<[u8]>::to_vec), statement_of(events));
+    let mut is_quoted = false;
+    let quote = logged.strip_prefix(b"ALTER DEFINER=")?.first().filter(|it| **it == b'"').unwrap_or(&b'`');
+    let definer = logged
+        .strip_prefix(b"ALTER ")?
+        .split(|&byte| {
+            is_quoted ^= byte == *quote;
+            byte == b' ' && !is_quoted
+        })
+        .next()?;
+    let words = Vec::from_iter(tokens(&typed));
+    let event = words.windows(2).find(|it| is_listed("event", it[1]) && !is_listed("= @", it[0]))?[1];
+    let text = [b"ALTER", definer, &typed[event.as_ptr().addr() - typed.as_ptr().addr()..]].join(&b' ');
+    if tokens(&text).eq(tokens(&logged)) { None } else { synod_mariadb_record::with_text(events, &text) }
+}
 
 /// The same `events`, with this member's `ENABLE` or `DISABLE` if they give an event a new schedule and say neither.
 pub fn spell_out(catalog: Catalog, thread: &Thread, events: Vec<u8>) -> Result<Vec<u8>, ClientError> {
