@@ -330,7 +330,7 @@ class Check(ServiceCheck):
                     self.hold("D8", length >= lengths[r["at"], key](r["t0"]), "rows went back", r)
                     self.hold(
                         "B10",
-                        all(position.get(op, r["pos"] + 1) > r.get("whole_to", r["pos"]) for op in ops[length:]),
+                        all(position.get(op, r["pos"] + 1) > r["pos"] for op in ops[length:]),
                         "rows older than the position",
                         r,
                     )

@@ -39,10 +39,6 @@ class MySql:
         done = subprocess.run([*client.split(), self.dump.format(table)], capture_output=True, check=False)
         return summed(done.stderr.decode(), re.sub(rb" AUTO_INCREMENT=\d+", b"", done.stdout).splitlines())
 
-    def has_whole_snapshots(self, session):
-        """Whether a snapshot has every commit up to its position."""
-        return True
-
 
 class RowStore(MySql):
     before_a_retry = ("SET innodb_lock_wait_timeout = 0",)
@@ -108,10 +104,6 @@ class Postgres:
 
     def digest(self, session, table):
         return summed("", [row.encode() for (row,) in session.query(f"SELECT to_json(t) FROM {table} t")])
-
-    def has_whole_snapshots(self, session):
-        """The primary's may lack an earlier commit that is still under way."""
-        return session.role != "primary"
 
     def choose_reads(self, session, mode):
         """A session asks for strong reads as it connects."""

@@ -257,7 +257,6 @@ class Clients:
             exact, t0 = random.random() < self.dialect.share_of_snapshots, now()
             if minimum:
                 session.query(self.dialect.minimum.format(minimum))
-            is_whole = not exact or self.dialect.has_whole_snapshots(session)
             if exact:
                 begin, position = self.dialect.begin_snapshot, self.dialect.snapshot_position
                 pos, one, *found, two = session.results(
@@ -278,8 +277,7 @@ class Clients:
                 mode=mode,
                 strong=mode == "reader port" or self.dialect.is_strong(session, mode),
                 lists=[[k, v.count(","), zlib.crc32(v.encode())] for k, v in one + two],
-                probes=dict(zip(probes, found)) if is_whole else {},
-                **({} if is_whole else dict(whole_to=minimum)),
+                probes=dict(zip(probes, found)),
             )
             if mode == "default" and (role := session.value("SELECT synod_role()")) != (
                 session.role if session.at else "primary"

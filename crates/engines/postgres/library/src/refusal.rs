@@ -23,6 +23,7 @@ impl SqlState {
     pub const TERMINATED: Self = Self(b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(b"57P03");
     pub const SNAPSHOT_TOO_OLD: Self = Self(b"72000");
+    pub const SERIALIZATION_FAILURE: Self = Self(b"40001");
     pub const DATA_CORRUPTED: Self = Self(b"XX001");
 
     /// That of a failed write or sync.

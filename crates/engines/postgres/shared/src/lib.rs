@@ -39,7 +39,7 @@ pub use lsn_bells::LsnBells;
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, place_for_huge_pages};
 pub use memory::{Door, Memory};
 pub use note::IdNote;
-pub use recent_commits::RecentCommits;
+pub use recent_commits::{NoExtent, RecentCommits};
 pub use slot::{Fencing, Slot};
 pub use slot_set::SlotSet;
 pub use turns::Turns;

@@ -167,7 +167,9 @@ unsafe extern "C" fn on_utility(
         effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
         let utility = match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
-                pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared,
+                pg::TRANS_STMT_COMMIT_PREPARED => Utility::CommitPrepared(super::prepared::xid_of(
+                    (*node.cast::<pg::TransactionStmt>()).gid,
+                )),
                 _ => Utility::Other,
             },
             pg::T_DiscardStmt => Utility::Discard,
@@ -222,6 +224,7 @@ unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) 
     or_raise(session::functions::check_not_behind());
     // SAFETY: the arguments are passed on as they came.
     unsafe {
+        super::snapshot::retake_until(&mut *query, session::functions::can_tell_position);
         effects::before_query(&*query, flags);
         { NEXT_EXECUTOR_START }.unwrap_or(pg::standard_ExecutorStart)(query, flags);
     }

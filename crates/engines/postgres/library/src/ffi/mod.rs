@@ -15,6 +15,7 @@ mod interposed;
 pub mod memory;
 mod own_session;
 pub mod page_hooks;
+mod prepared;
 pub mod process;
 mod reading;
 mod redo;

@@ -1,5 +1,6 @@
 //! Calls about the snapshot of the running statement.
 
+use std::ffi::CStr;
 use std::mem::zeroed;
 
 use super::{pg, server, sql};
@@ -9,6 +10,40 @@ use super::{pg, server, sql};
 pub fn shows() -> Option<impl Fn(u32) -> bool> {
     // SAFETY: there is a snapshot, and it outlasts the SQL function that asks.
     unsafe { pg::ActiveSnapshotSet().then_some(|xid| !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot())) }
+}
+
+/// Gives a client's `SELECT` that is about to start at `READ COMMITTED` newer snapshots, until one `is_fit`. That gets the query's
+/// text, and what [`shows`] would give. Can raise an error.
+///
+/// # Safety
+/// The executor must be about to start `query`.
+pub unsafe fn retake_until(query: &mut pg::QueryDesc, is_fit: impl Fn(&[u8], &dyn Fn(u32) -> bool) -> bool) {
+    const TRIES: usize = 100;
+    // SAFETY: such a portal runs from the snapshot that its query has registered, and has read nothing yet.
+    unsafe {
+        let is_clients = pg::ActivePortal.as_ref().is_some_and(|it| {
+            it.strategy == pg::PORTAL_ONE_SELECT
+                && it.status == pg::PORTAL_DEFINED
+                && it.sourceText == query.sourceText
+        });
+        // A query that a function has opened may have to keep its caller's snapshot.
+        if !is_clients
+            || server::is_above_read_committed()
+            || !pg::error_context_stack.is_null()
+            || query.snapshot.is_null()
+        {
+            return;
+        }
+        for _ in 0..TRIES {
+            let former = query.snapshot;
+            if is_fit(CStr::from_ptr(query.sourceText).to_bytes(), &|xid| !pg::XidInMVCCSnapshot(xid, former))
+            {
+                return;
+            }
+            query.snapshot = pg::RegisterSnapshot(pg::GetTransactionSnapshot());
+            pg::UnregisterSnapshot(former);
+        }
+    }
 }
 
 /// Runs a short `wait`. On a standby, replay does not wait for the session meanwhile, provided that nothing will read from its snapshot.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use synod_postgres_shared::{Answer, Call, Door, Lsn};
+use synod_postgres_shared::{Answer, Call, Door, Lsn, NoExtent};
 use synod_types::{Outcome, Position, TxnId};
 
 use super::{DOOR, id, transaction, visibility};
@@ -59,19 +59,39 @@ pub fn last_commit() -> Result<Position, Refusal> {
     position_from(Call::PositionOf(lsn))
 }
 
-/// `synod_position()`: the statement's snapshot shows no commit beyond it, and on a replica every commit up to it.
-pub fn position() -> Result<Position, Refusal> {
-    let (memory, is_on_primary) = (store::memory(), is_on_primary()?);
-    let why = "there is no snapshot here; call synod_position in a query";
-    let shows = snapshot::shows().ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))?;
+fn extent_of(shows: impl Fn(u32) -> bool, is_on_primary: bool) -> Result<Lsn, NoExtent> {
+    let memory = store::memory();
     let end = if is_on_primary { memory.proposed() } else { wal::replayed() };
     if is_on_primary {
         // A commit is added to the recent ones just after it has become visible.
         visibility::wait_for_commits(wal::reserved());
     }
-    let why = "this snapshot is too old to have a known position; ask at the start of the transaction";
-    let extent = memory.recent_commits.extent_of(shows, end, memory.slots().len());
-    let extent = extent.ok_or_else(|| Refusal::error(SqlState::SNAPSHOT_TOO_OLD, why))?;
+    memory.recent_commits.extent_of(shows, end, memory.slots().len())
+}
+
+/// False if `query` names `synod_position`, and its snapshot on the primary is at no position.
+pub fn can_tell_position(query: &[u8], shows: &dyn Fn(u32) -> bool) -> bool {
+    const NAME: &[u8] = b"synod_position";
+    DOOR.get() != Some(Door::Primary)
+        || !query.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
+        || extent_of(shows, true) != Err(NoExtent::HasHole)
+}
+
+/// `synod_position()`: the statement's snapshot shows every commit up to it, and none beyond.
+pub fn position() -> Result<Position, Refusal> {
+    let is_on_primary = is_on_primary()?;
+    let why = "there is no snapshot here; call synod_position in a query";
+    let shows = snapshot::shows().ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))?;
+    let extent = extent_of(shows, is_on_primary).map_err(|why| match why {
+        NoExtent::TooOld => Refusal::error(
+            SqlState::SNAPSHOT_TOO_OLD,
+            "this snapshot is too old to have a known position; ask at the start of the transaction",
+        ),
+        NoExtent::HasHole => Refusal::error(
+            SqlState::SERIALIZATION_FAILURE,
+            "this snapshot was taken while one commit overtook another, so it has no position; try the transaction again",
+        ),
+    })?;
     if is_on_primary {
         store::wait_chosen(extent);
     }

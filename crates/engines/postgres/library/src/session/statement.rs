@@ -9,7 +9,8 @@ use crate::refusal::{Refusal, SqlState};
 pub enum Utility {
     Discard,
     CreateDatabaseWithOid,
-    CommitPrepared,
+    /// With the xid of that transaction.
+    CommitPrepared(u32),
     CreateTablespace,
     Vacuum,
     Other,
@@ -27,7 +28,7 @@ pub fn run_utility(utility: Utility, run: impl FnOnce()) -> Result<(), Refusal> 
             let why = "a Synod cluster chooses the OID of a database itself; leave that option out";
             return Err(Refusal::error(SqlState::NOT_SUPPORTED, why));
         }
-        Utility::CommitPrepared => transaction::before_commit_prepared()?,
+        Utility::CommitPrepared(xid) => transaction::before_commit_prepared(xid)?,
         // Dropping one removes folders before it writes WAL, where the barrier cannot hold it back.
         Utility::CreateTablespace => {
             return Err(Refusal::error(SqlState::NOT_SUPPORTED, "a Synod cluster cannot have tablespaces"));

@@ -13,8 +13,8 @@ use crate::{gate, store, turns};
 thread_local! {
     /// The session's own `synchronous_commit`, while a commit that will write a record is under way.
     static OWN_MODE: Cell<Option<CommitMode>> = const { Cell::new(None) };
-    /// Whether the open transaction has committed a prepared transaction, which writes a commit record for another.
-    static FINISHES_PREPARED: Cell<bool> = const { Cell::new(false) };
+    /// The xid of the prepared transaction for which the open one writes a commit record.
+    static FINISHES_PREPARED: Cell<Option<u32>> = const { Cell::new(None) };
     static LAST_COMMIT: Cell<Lsn> = const { Cell::new(Lsn(0)) };
 }
 
@@ -38,12 +38,12 @@ pub fn before(end: End) -> Result<(), Refusal> {
 }
 
 /// The same for `COMMIT PREPARED`.
-pub fn before_commit_prepared() -> Result<(), Refusal> {
+pub fn before_commit_prepared(xid: u32) -> Result<(), Refusal> {
     check_may_commit()?;
     // In a block the statement fails, and after a savepoint that would not end the transaction.
     if !server::is_in_block() && !server::is_in_recovery() {
         visibility::begin_commit();
-        FINISHES_PREPARED.set(true);
+        FINISHES_PREPARED.set(Some(xid));
     }
     Ok(())
 }
@@ -74,7 +74,8 @@ pub fn after(end: End) {
     if let Some(mode) = own_mode {
         server::replace_commit_mode(mode);
     }
-    let (spends_id, finishes_prepared) = (work::end(), FINISHES_PREPARED.take());
+    let (spends_id, prepared) = (work::end(), FINISHES_PREPARED.take());
+    let finishes_prepared = prepared.is_some();
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
     functions::after_transaction();
     let has_effects = end != End::Aborted && (server::has_xid() || finishes_prepared);
@@ -90,8 +91,7 @@ pub fn after(end: End) {
     let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
     let committed = written.filter(|_| end == End::Committed);
     if let Some(lsn) = committed {
-        // `COMMIT PREPARED` has no xid of its own, so every snapshot counts as showing it.
-        store::memory().recent_commits.push(server::xid(), lsn);
+        store::memory().recent_commits.push(prepared.unwrap_or_else(server::xid), lsn);
         turns::note_commit();
     }
     visibility::end_commit();
