@@ -127,11 +127,20 @@ async fn besiege(planted: Option<&str>, heals: bool) -> Siege {
     let mut old_snapshot = prepared("BEGIN; SELECT v FROM t").await;
     let mut sessions = Vec::new();
     for &[name, before, sql] in ATTEMPTS {
-        sessions.push((name, prepared(before).await, sql));
+        let mut session = prepared(before).await;
+        // A wait for the majority would hide a mistake of the gate.
+        if before.contains("BEGIN") {
+            session.query(LOCAL).await.unwrap();
+        }
+        sessions.push((name, session, sql));
     }
     let mut sequels = Vec::new();
     for &[name, sql] in SEQUELS {
-        sequels.push((name, prepared("PREPARE echo FROM 'SELECT ?'; BEGIN; SAVEPOINT start").await, sql));
+        sequels.push((
+            name,
+            prepared("SET wsrep_sync_wait = 0; PREPARE echo FROM 'SELECT ?'; BEGIN; SAVEPOINT start").await,
+            sql,
+        ));
     }
     let mut attempts = JoinSet::new();
     for [name, flags, target] in STOCK_ATTEMPTS {

@@ -25,6 +25,11 @@ pub fn means_not_committed(code: u32) -> bool {
         .contains(&code)
 }
 
+/// Whether it is about a statement's syntax, or a limit of prepared statements.
+pub fn forbids_preparing(code: u32) -> bool {
+    [1064, 1295, 1390, 1461].contains(&code)
+}
+
 /// Whether it is the error of a file, such as the one that holds a large transaction's row changes until its commit is over.
 pub fn is_about_file(code: u32) -> bool {
     const WRITE_FAILED: u32 = 1026;
@@ -121,6 +126,13 @@ impl ClientError {
         Self::new(
             ABORTED,
             "the transaction was aborted by a lookup of its ID, and this session is being closed",
+        )
+    }
+
+    pub fn dismissed() -> Self {
+        Self::new(
+            UNAVAILABLE,
+            "this member was behind when the session chose its account or its database; connect again",
         )
     }
 

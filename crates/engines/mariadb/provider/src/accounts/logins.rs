@@ -101,7 +101,12 @@ impl Logins {
         let turn = self.queues[key as usize % QUEUES].clone().acquire_owned();
         let is_over = || (thread.is_interrupted() || thread.has_lost_client()).then(ClientError::interrupted);
         let turn = block_on_unless(turn, is_over)?;
-        if is_right {
+        if is_right && thread.is_changing_user() && !provider.standing.is_primary() {
+            reads::logins::catch_up(provider, thread);
+        }
+        if is_right && session::with(thread, |local| local.is_dismissed()) {
+            return Err(ClientError::dismissed());
+        } else if is_right {
             return self.seat(provider, thread);
         }
         provider.tasks.spawn(async move {

@@ -123,7 +123,13 @@ impl Order {
 
     /// Waits for that for as long as a commit would, and says whether it is chosen.
     pub fn wait_until_chosen(&self, position: Position) -> bool {
-        let _ = block_on_unless(self.until_chosen(position), || self.is_in_doubt.load(SeqCst).then_some(()));
+        self.wait_until_chosen_unless(position, || false)
+    }
+
+    /// The same for a session that may `give_up` sooner.
+    pub fn wait_until_chosen_unless(&self, position: Position, give_up: impl Fn() -> bool) -> bool {
+        let is_over = || (self.is_in_doubt.load(SeqCst) || give_up()).then_some(());
+        let _ = block_on_unless(self.until_chosen(position), is_over);
         self.is_chosen(position)
     }
 

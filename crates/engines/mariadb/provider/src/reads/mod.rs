@@ -1,7 +1,10 @@
 //! Strong reads. All sessions that wait share one round to a majority, and each is woken once, when this member has
 //! committed the position that the round confirmed.
 
+mod excuses;
 pub mod freshness;
+pub mod hindsight;
+pub mod logins;
 pub mod one_shot;
 pub mod rounds;
 pub mod snapshots;

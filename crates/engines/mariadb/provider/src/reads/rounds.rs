@@ -49,6 +49,11 @@ impl Rounds {
 }
 
 impl Round {
+    /// What it has confirmed, once it is finished.
+    pub fn position(&self) -> Option<Position> {
+        self.position.get().copied()
+    }
+
     /// Its sessions must see `position`. They sleep on until InnoDB shows that.
     pub fn finish(&self, order: &Order, position: Position) {
         self.position.set(position).expect("a round ends once");

@@ -125,6 +125,9 @@ fn apply_change(
     );
     let has_lacked_room = apply::has_lacked_room();
     provider.logins.note_change();
+    if crate::accounts::roster::is_about_accounts(&statement_of(events)) {
+        crate::reads::logins::note_change(tip.position);
+    }
     if let Some(overlay) = overlay {
         overlay.end(provider);
     }

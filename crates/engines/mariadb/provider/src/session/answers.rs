@@ -5,7 +5,7 @@ use std::cell::Cell;
 use wsrep::{Refusal, Thread};
 
 use crate::client_error::{self, ClientError};
-use crate::session::statements::has_denial;
+use crate::session::statements::{exports, has_denial};
 use crate::session::{Local, with};
 use crate::state::ProviderState;
 
@@ -58,9 +58,9 @@ impl Local {
                     "this member is starting, stopping or being copied; try again, or use another member";
                 Some(self.make_truthful(ClientError::new(client_error::UNAVAILABLE, why)))
             }
-            // The server's own refusal of a write does not say where the primary is.
+            // The server's own refusal of a write does not say where the primary is. It has the same number for a forbidden file.
             _ if code == client_error::NOT_PRIMARY
-                && !thread.is_selecting()
+                && !(thread.is_selecting() && thread.with_query(exports))
                 && !provider.standing.is_primary() =>
             {
                 Some(self.make_truthful(provider.standing.not_primary()))
@@ -85,6 +85,12 @@ pub fn refuse(thread: &Thread, failure: ClientError) -> Refusal {
     raise(thread, &failure);
     thread.insist_on_error();
     Refusal
+}
+
+/// The same for a statement that the server has yet to parse.
+pub(super) fn refuse_ahead(thread: &Thread, failure: ClientError) {
+    with(thread, |local| local.request.refusal = Some(local.make_truthful(failure)));
+    thread.interrupt();
 }
 
 /// Fails if the request was refused or has lost work, and the server has gone on as if it had not. It does so between the rows

@@ -4,92 +4,92 @@
 //! member was the primary throughout. So a transaction that only writes needs no round. Any other waits for one before it reads, or
 //! before an answer tells of the rows.
 
-use std::sync::Arc;
-
 use synod_runtime::Admission;
 use wsrep::Thread;
 
 use crate::client_error::ClientError;
 use crate::engine::MariaDb;
 use crate::park::WAIT;
-use crate::reads::rounds::Round;
-use crate::reads::{self, one_shot};
+use crate::reads::{self, freshness, one_shot};
 use crate::session::with;
 use crate::state::ProviderState;
 
-/// Nothing has shown yet that this member was the primary when the session's transaction began.
+/// Nothing has shown yet that this member was the primary when the session's last writes arrived.
 pub(super) struct Unconfirmed {
-    /// The role in which it began, which a session on the socket file may outlive.
+    /// The role in which they began, which a session on the socket file may outlive.
     admission: Admission<MariaDb>,
-    /// The round that its `BEGIN` has asked for. A [one-shot](one_shot) request seldom needs one, and has not asked.
-    round: Option<Arc<Round>>,
-    /// The transaction that this `BEGIN` has opened. The server numbers it only after it has asked.
-    transaction: Option<u64>,
 }
 
-impl Unconfirmed {
-    pub(super) fn end_request(&mut self, thread: &Thread) {
-        self.transaction = self.transaction.or(thread.transaction());
-        self.round.take_if(|_| !thread.has_begun());
-    }
+fn as_primary(provider: &ProviderState, thread: &Thread) -> Option<Admission<MariaDb>> {
+    let admission = with(thread, |local| local.session.admission(&provider.standing)).ok();
+    admission.filter(|it| !it.is_over() && it.primary().is_some())
 }
 
 /// The server asks for a strong read. Says whether the thread may go on without waiting.
 pub fn may_go_ahead(provider: &ProviderState, thread: &Thread) -> bool {
+    if with(thread, |local| local.freshness.take_spare_wait()) {
+        return true;
+    }
+    let Some(admission) = as_primary(provider, thread) else { return false };
     with(thread, |local| {
-        let request = &mut local.request;
-        let is_one_shot = std::mem::take(&mut request.is_one_shot) && thread.writes_without_snapshot();
-        let is_lone_begin = thread.is_beginning() && !request.may_have_many && !thread.is_nested();
-        // A `CALL` has waited before the server looked for its procedure.
-        let has_waited = local.freshness.has_waited() && !request.has_used_table && thread.is_in_program();
-        if !(is_one_shot || is_lone_begin || has_waited) {
-            return false;
-        }
-        let admission = local.session.admission(&provider.standing).ok();
-        let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
-            return false;
-        };
-        if is_one_shot || (is_lone_begin && local.session.is_remote) {
-            let round = (!is_one_shot).then(|| provider.rounds.join());
-            local.unconfirmed = Some(Unconfirmed { admission, round, transaction: None });
+        if std::mem::take(&mut local.request.is_one_shot) && thread.writes_without_snapshot() {
+            local.unconfirmed = Some(Unconfirmed { admission });
             return true;
         }
-        has_waited
+        // A lone `BEGIN` sees nothing.
+        thread.is_beginning()
+            && !local.request.may_have_many
+            && !thread.is_nested()
+            && local.session.is_remote
     })
 }
 
-/// The round that the `BEGIN` of the current transaction has asked for, if the session has yet to wait for it.
-fn open_round(thread: &Thread) -> Option<Arc<Round>> {
-    with(thread, |local| {
-        let is_current =
-            |it: &&Unconfirmed| it.transaction.is_some() && it.transaction == thread.transaction();
-        local.unconfirmed.as_ref().filter(is_current)?.round.clone()
-    })
-}
-
-/// A request, or a statement of a trigger, is about to run.
+/// A request, or a statement inside one, is about to run.
 pub(super) fn before_statement(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
-    let only_writes = || thread.writes_without_snapshot() && thread.with_query(one_shot::only_writes);
-    let may_run = open_round(thread).is_some()
-        && !thread.is_in_program()
-        && (with(thread, |local| local.request.is_constant) || only_writes());
-    let verdict = if may_run { Ok(()) } else { confirm_late(provider, thread) };
-    if verdict.is_err() && !thread.is_in_text_request() && thread.prepared_statement().is_some() {
+    let is_text = thread.is_in_text_request() && thread.is_before_first_statement();
+    let is_execution = thread.is_in_execute_request() && !thread.is_run_by_program();
+    let verdict = match () {
+        () if is_text || is_execution => before_request(provider, thread),
+        () if thread.is_run_by_program() => confirm_late(provider, thread),
+        () => Ok(()),
+    };
+    if verdict.is_err() && is_execution {
         with(thread, |local| local.request.unheeded = verdict.clone().err());
     }
     verdict
 }
 
-/// A part of an answer is about to leave. With `is_read` it tells of the rows after all, as by "0 rows". Its statement is then
-/// over, so no `KILL` ends this wait.
+fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
+    let (is_one_shot, is_constant) =
+        with(thread, |local| (local.request.is_one_shot, local.request.is_constant));
+    if let Some(admission) = as_primary(provider, thread).filter(|_| thread.writes_without_snapshot()) {
+        if thread.is_remote() && !thread.is_autocommitting() && thread.with_query(one_shot::only_writes) {
+            if thread.wants_strong_reads() {
+                with(thread, |local| local.unconfirmed = Some(Unconfirmed { admission }));
+            }
+            return Ok(());
+        } else if is_one_shot {
+            // The server will ask.
+            return Ok(());
+        }
+    }
+    // A `ROLLBACK` frees its rows first, and waits as its transaction is released.
+    if !is_constant && !thread.with_query(|it| it.trim_ascii().eq_ignore_ascii_case(b"rollback")) {
+        confirm_late(provider, thread)?;
+    }
+    freshness::before_request(provider, thread)
+}
+
+/// A part of an answer is about to leave. With `is_read` it tells of the rows after all, as by "0 rows".
 pub(super) fn before_answer(
     provider: &ProviderState,
     thread: &Thread,
     is_read: bool,
+    give_up: impl Fn() -> Option<ClientError>,
 ) -> Result<(), ClientError> {
     match with(thread, |local| local.request.unheeded.clone()) {
         Some(failure) if thread.error() == 0 || !thread.sends_only_error() => Err(failure),
-        _ if is_read && open_round(thread).is_some() => confirm_unless(provider, thread, || None),
+        _ if is_read => confirm_unless(provider, thread, give_up),
         _ => Ok(()),
     }
 }
@@ -108,19 +108,12 @@ fn confirm_unless(
     else {
         return Ok(());
     };
-    crate::admission::give_up_permit();
-    let of_begin = open_round(thread);
-    let round = of_begin.clone().unwrap_or_else(|| provider.rounds.join());
-    reads::wait_for_round(provider, &admission, &round, WAIT, give_up)?;
-    with(thread, |local| {
-        local.unconfirmed = None;
-        // A round from before this request says nothing to a later transaction in it.
-        if of_begin.is_some() {
-            local.freshness.note_transaction(thread)
-        } else {
-            local.freshness.note_wait()
-        }
-    });
+    if !with(thread, |local| local.freshness.is_fresh() && local.session.is_remote) {
+        crate::admission::give_up_permit();
+        reads::wait_for_round(provider, &admission, &provider.rounds.join(), WAIT, give_up)?;
+        with(thread, |local| local.freshness.note_wait());
+    }
+    with(thread, |local| local.unconfirmed = None);
     Ok(())
 }
 

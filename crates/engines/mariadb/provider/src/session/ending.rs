@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use wsrep::Thread;
 
+use crate::reads::freshness::{self, Freshness};
+use crate::session::answers::refuse_ahead;
 use crate::session::held_id::Ending;
 use crate::session::statements::{cannot_be_prepared, has_denial, only_explains, only_reads};
 use crate::session::{Local, Request, last_call, with};
@@ -26,6 +28,16 @@ pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: b
     if ends_request {
         provider.schema.reply_gate.end_request(thread);
         last_call::end_request(thread);
+        if with(thread, |local| local.is_dismissed()) {
+            with(thread, |local| local.session.evict());
+            provider.sql_thread.wake();
+        }
+    } else if !failed
+        && !thread.is_nested()
+        && with(thread, |local| local.has_more_statements(thread))
+        && let Err(failure) = freshness::before_statement(provider, thread)
+    {
+        refuse_ahead(thread, failure);
     }
     if ends_request && has_answered && !thread.is_autocommitting() {
         // The server would sleep until the next request, and the transaction's rows would stay locked while it wakes.
@@ -99,8 +111,8 @@ impl Local {
         });
         if ends_request {
             self.show_doubt(self.id.is_open());
-            self.freshness.end_request(thread);
-            self.unconfirmed.iter_mut().for_each(|it| it.end_request(thread));
+            self.freshness = Freshness::default();
+            self.has_had_role = self.session.admission.get().is_some();
             self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
             self.session.is_at_gate.store(false, Release);

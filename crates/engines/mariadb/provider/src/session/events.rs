@@ -9,11 +9,11 @@ use crate::client_error::{self, ClientError};
 use crate::commit::write_sets;
 use crate::reads::freshness::{self, Freshness};
 use crate::reads::one_shot::is_one_shot;
-use crate::reads::reads_no_rows;
+use crate::reads::{hindsight, reads_no_rows};
 use crate::rules::{self, Occasion, examined, unlogged};
 use crate::schema::{collations, primary, system_tables, time_limit};
 use crate::session::abort_delivery::report_rollback;
-use crate::session::answers::{check_nothing_hidden, is_raising, raise, refuse};
+use crate::session::answers::{check_nothing_hidden, is_raising, raise, refuse, refuse_ahead};
 use crate::session::confirmation::{self, confirm_late};
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
@@ -42,7 +42,7 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
         }
         Event::Failing(code) => fail(provider, thread, code),
         Event::MissingDatabase(name) => {
-            if let Err(failure) = freshness::before_denying_database(provider, thread, name) {
+            if let Err(failure) = hindsight::before_denying_database(provider, thread, name) {
                 raise(thread, &failure);
             }
         }
@@ -72,8 +72,10 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
 
 fn connect(provider: &ProviderState, thread: &Thread) {
     thread.forget_sight();
-    let greeted_in = with(thread, |local| local.session.admission.get().cloned());
+    let (greeted_in, probation) =
+        with(thread, |local| (local.session.admission.get().cloned(), local.probation.take()));
     let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
+    with(thread, |local| local.probation = probation);
     if let Some(admission) = greeted_in {
         session.admission.get_or_init(|| admission);
     }
@@ -132,6 +134,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
 /// Stops the statement that has just begun, if it may not run.
 fn check_statement(provider: &ProviderState, thread: &Thread) {
     let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| with(thread, |local| local.is_dismissed().then(ClientError::dismissed)))
         .or_else(|| check_nothing_hidden(thread).err())
         .or_else(|| last_call::begin_statement(provider, thread).err())
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
@@ -144,11 +147,9 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::Beginning).err())
         .or_else(|| provider.sequences.before_request(&provider.standing, thread).err())
         .or_else(|| provider.schema.takeover.before_request(thread).err())
-        .or_else(|| confirmation::before_statement(provider, thread).err())
-        .or_else(|| freshness::before_request(provider, thread).err());
+        .or_else(|| confirmation::before_statement(provider, thread).err());
     if let Some(refusal) = refusal {
-        with(thread, |local| local.request.refusal = Some(local.make_truthful(refusal)));
-        thread.interrupt();
+        refuse_ahead(thread, refusal);
     }
 }
 
@@ -182,7 +183,7 @@ fn fail(provider: &ProviderState, thread: &Thread, code: u32) {
         })
         .or_else(|| time_limit::explain(thread, code))
         .or_else(|| primary::forget_kill(provider, thread, code))
-        .or_else(|| freshness::before_denying_table(provider, thread, code))
+        .or_else(|| hindsight::before_denying_name(provider, thread, code))
         .or_else(|| with(thread, |local| local.correct(provider, thread, code)));
     // An error such as a duplicate key tells of the rows, so it is a read.
     let is_read = correction.is_none() && !client_error::means_not_committed(code);

@@ -29,6 +29,7 @@ use wsrep::Thread;
 use crate::client_error::ClientError;
 use crate::commit::sequencer::Unsettled;
 use crate::reads::freshness::Freshness;
+use crate::reads::logins::Probation;
 use crate::rules::variables::Program;
 use crate::session::confirmation::Unconfirmed;
 use crate::session::gate::Gate;
@@ -43,6 +44,11 @@ pub struct Local {
     pub id: HeldId,
     pub last_commit: Position,
     pub freshness: Freshness,
+    pub probation: Option<Probation>,
+    /// It is not in the database in which its client believes it to be.
+    is_astray: bool,
+    /// Whether the member was serving when its last request ended.
+    pub has_had_role: bool,
     pub program: Program,
     /// The member's [count](crate::schema::Schema::trigger_moves) when the current statement began.
     pub trigger_moves: u64,
@@ -130,6 +136,9 @@ impl Local {
             id: HeldId::default(),
             last_commit: Position(0),
             freshness: Freshness::default(),
+            probation: None,
+            is_astray: false,
+            has_had_role: false,
             program: Program::default(),
             trigger_moves: 0,
             has_pinned_table: false,
@@ -182,6 +191,15 @@ impl Local {
 
     pub fn has_made_table(&self) -> bool {
         self.request.has_made_table
+    }
+
+    pub fn dismiss(&mut self) {
+        self.is_astray = true;
+    }
+
+    /// Whether it may run nothing more, and is to be closed once it has had its answer.
+    pub fn is_dismissed(&self) -> bool {
+        self.is_astray || self.probation.as_ref().is_some_and(Probation::has_failed)
     }
 
     pub fn is_confirmed_later(&self) -> bool {

@@ -25,6 +25,11 @@ pub(super) fn assigns(statement: &[u8]) -> bool {
     tokens(statement).any(|word| is_listed(": into", word))
 }
 
+/// Whether a `SELECT` writes a file.
+pub(super) fn exports(statement: &[u8]) -> bool {
+    tokens(statement).any(|word| is_listed("dumpfile outfile", word))
+}
+
 /// Whether the statement is a batch's, and each row of values may be a transaction. Only a plain insert surely takes all at once.
 pub(super) fn commits_row_by_row(thread: &Thread) -> bool {
     let is_plain = |text: &[u8]| !tokens(text).any(|word| is_listed("escape select", word));
@@ -35,8 +40,8 @@ pub(super) fn commits_row_by_row(thread: &Thread) -> bool {
 
 /// Whether a preparation has failed in a way after which drivers send the same statement as text.
 pub(super) fn cannot_be_prepared(thread: &Thread) -> bool {
-    const OF_SYNTAX_AND_LIMITS: [u32; 4] = [1064, 1295, 1390, 1461];
-    (thread.is_in_prepare_request() || thread.is_in_batch()) && OF_SYNTAX_AND_LIMITS.contains(&thread.error())
+    (thread.is_in_prepare_request() || thread.is_in_batch())
+        && client_error::forbids_preparing(thread.error())
 }
 
 /// Whether `text` has statements, and none of a kind that writes or begins a transaction.

@@ -17,7 +17,7 @@ pub enum Sight {
     Nothing,
     /// It has made only plain reads, of snapshots up to the one for which the provider gave this position.
     Snapshot(u64),
-    /// Its statement is an `INSERT`, an `UPDATE` or the like, which has changed rows.
+    /// The client's own statement is an `INSERT`, an `UPDATE` or the like, which has changed rows.
     Changed,
     /// It may have seen any commit.
     Latest,
@@ -44,7 +44,9 @@ pub(crate) fn note(thread: &Thread, is_plain: bool) {
         note_everything();
     }
     USE.set(match USE.get() {
-        Use::Nothing if thread.is_writing() && !thread.is_in_program() => Use::Writing(thread.effort().rows),
+        Use::Nothing if thread.is_writing() && !thread.is_run_by_program() => {
+            Use::Writing(thread.effort().rows)
+        }
         writing @ Use::Writing(_) => writing,
         Use::Nothing | Use::Plain if is_plain && thread.isolation() != Isolation::ReadUncommitted => {
             Use::Plain

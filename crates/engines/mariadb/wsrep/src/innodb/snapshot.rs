@@ -59,6 +59,15 @@ impl Thread {
         POSITION.get()
     }
 
+    /// Whether its open transaction has a snapshot already, from which all its plain reads will come. This takes none.
+    pub fn has_lasting_snapshot(&self) -> bool {
+        // Under `LOCK TABLES`, a locking read is not reported.
+        POSITION.get().is_some()
+            && self.keeps_snapshot()
+            && !self.is_autocommitting()
+            && !self.has_locked_tables()
+    }
+
     /// Its transaction has been aborted, which another thread may have done.
     pub fn forget_snapshot(&self) {
         forget_position();

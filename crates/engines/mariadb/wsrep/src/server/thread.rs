@@ -47,8 +47,10 @@ const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const NO_REQUEST: i32 = 0;
 const TEXT_REQUEST: i32 = 3;
+const DATABASE_REQUEST: i32 = 2;
+const USER_REQUEST: i32 = 17;
 /// `COM_INIT_DB`, `COM_CONNECT` and `COM_CHANGE_USER`.
-const DATABASE_CHOICES: [i32; 3] = [2, 11, 17];
+const DATABASE_CHOICES: [i32; 3] = [DATABASE_REQUEST, 11, USER_REQUEST];
 const FIELD_LIST_REQUEST: i32 = 4;
 const REFRESH_REQUEST: i32 = 7;
 const KILL_REQUEST: i32 = 12;
@@ -149,6 +151,21 @@ impl Thread {
     /// Whether it is logging in, or its request is the protocol's own for a default database.
     pub(crate) fn is_choosing_database(&self) -> bool {
         DATABASE_CHOICES.contains(&ask!(self, thd_current_command))
+    }
+
+    /// Whether its request is `COM_INIT_DB`.
+    pub fn is_changing_database(&self) -> bool {
+        ask!(self, thd_current_command) == DATABASE_REQUEST
+    }
+
+    /// Whether its request is `COM_CHANGE_USER`.
+    pub fn is_changing_user(&self) -> bool {
+        ask!(self, thd_current_command) == USER_REQUEST
+    }
+
+    /// Whether its request executes a prepared statement, once or as a batch.
+    pub fn is_in_execute_request(&self) -> bool {
+        [EXECUTION, BATCH].contains(&ask!(self, thd_current_command))
     }
 
     /// Whether its request is the protocol's own for the columns of a table.

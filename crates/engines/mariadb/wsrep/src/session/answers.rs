@@ -15,7 +15,7 @@ use crate::session::cleared;
 use crate::session::reordering::{self, Fate};
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{
-    OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATE, OUTCOME_STATUS, TRANSPORT_WORDS, field,
+    OUTCOME_INSERT_ID, OUTCOME_MESSAGE, OUTCOME_NUMBER, OUTCOME_STATE, OUTCOME_STATUS, TRANSPORT_WORDS, field,
 };
 use crate::sys::process::guarded;
 use crate::sys::structures::Write;
@@ -34,6 +34,8 @@ thread_local! {
     /// Whether the current request's answers wait for its last, and those that do.
     pub(super) static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
     static COLLECTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    /// Whether one of those has an insert ID.
+    static HAS_COLLECTED_ID: Cell<bool> = const { Cell::new(false) };
     /// The `Vio` of this thread's session. A shutdown writes to that from another thread.
     static WATCHED: Cell<Opaque> = const { Cell::new(std::ptr::null_mut()) };
     /// Whether the current request has had its last answer.
@@ -120,9 +122,11 @@ unsafe fn send(own: Write, transport: Opaque, bytes: *const u8, length: usize) -
     // SAFETY: the caller vouches for them.
     let answer = unsafe { crate::sys::abi::slice(bytes, length) };
     let mut collected = COLLECTED.take();
+    HAS_COLLECTED_ID.set(HAS_COLLECTED_ID.get() && !collected.is_empty());
     // A trial needs all of its OKs, however long they are in the session's language.
     let has_room = collected.len() + length <= MAX_COLLECTED_BYTES || thread.is_reordered();
     if IS_COLLECTING.get() && !is_last && has_room {
+        HAS_COLLECTED_ID.set(thread.tells_insert_id());
         collected.extend(answer);
         reordering::note_answer(&thread, answer, &mut collected);
         COLLECTED.set(collected);
@@ -244,6 +248,13 @@ impl Thread {
     /// Whether it has ended with an OK, and so without rows.
     pub fn answers_with_ok(&self) -> bool {
         [OK, OK_OF_BATCH].contains(&self.progress().0.load(SeqCst))
+    }
+
+    /// From [`may_send`](crate::Provider::may_send): whether an OK with an insert ID is about to leave.
+    pub fn tells_insert_id(&self) -> bool {
+        // SAFETY: the number lies in the session's `Diagnostics_area`, just before the count of warnings and the status.
+        let id = || unsafe { field::<u64>(self.outcome(), OUTCOME_INSERT_ID) };
+        HAS_COLLECTED_ID.get() || (self.answers_with_ok() && id() != 0)
     }
 
     /// From [`may_send`](crate::Provider::may_send): whether the server is sending the statement's error and nothing with it.

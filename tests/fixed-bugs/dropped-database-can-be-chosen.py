@@ -3,7 +3,9 @@
 On MariaDB, or with the case `rowstore` on that. The replicas' stores are paused during the `DROP`.
 
 Expected: 1049, or another error. Happens: OK. The control makes a read first.
-It is played on request.
+With `login` it is named as the session opens. It is played on request.
+
+More cases: rowstore, login
 """
 
 from lib import *
@@ -22,6 +24,8 @@ for turn in range(10):
         if CONTROL:
             reader.send(b"\3SELECT * FROM account")
         reader.send(b"\2gone%d" % turn)
+    if "login" in sys.argv:
+        stale += not failed(cluster.ask("SELECT 1", 10, database=f"gone{turn}"))
     if CONTROL:
         reader.results()
     stale += not error_of(reader.results())

@@ -3,7 +3,7 @@
 Many sessions with `wsrep_sync_wait = 0` ask for their role and a row, while the primary is frozen, replaced and woken.
 
 Expected: each says `primary` until it is closed (guarantees 11 and 26). Happens: some say `replica`, and show the next epoch's row.
-In the control the sessions keep strong reads.
+In the control the sessions keep strong reads. It is played on request.
 """
 
 from lib import *

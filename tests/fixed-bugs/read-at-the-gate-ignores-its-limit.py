@@ -4,7 +4,6 @@ The primary's log node is frozen, with a lease of 10 s. Both readers have `wsrep
 
 Expected: an error or a closed session within 3 s of a limit of 1 s, or of the `KILL`. Happens: both wait until the term is given up.
 In the control no commit is under way.
-It is played on request.
 """
 
 from concurrent.futures import ThreadPoolExecutor
