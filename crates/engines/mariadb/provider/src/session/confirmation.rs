@@ -108,16 +108,11 @@ fn confirm_unless(
     else {
         return Ok(());
     };
-    if !with(thread, |local| local.freshness.is_fresh() && local.session.is_remote) {
-        crate::admission::give_up_permit();
-        reads::wait_for_round(provider, &admission, &provider.rounds.join(), WAIT, give_up)?;
-        with(thread, |local| local.freshness.note_wait());
-    }
-    with(thread, |local| local.unconfirmed = None);
+    crate::admission::give_up_permit();
+    reads::wait_for_round(provider, &admission, &provider.rounds.join(), WAIT, give_up)?;
+    with(thread, |local| {
+        local.unconfirmed = None;
+        local.freshness.note_wait();
+    });
     Ok(())
-}
-
-/// The client will hear nothing of what the one-shot request has done so far.
-pub fn waive(thread: &Thread) {
-    with(thread, |local| local.unconfirmed = None);
 }

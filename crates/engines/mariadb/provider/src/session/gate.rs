@@ -73,13 +73,14 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
     let is_read =
         thread.tells_insert_id() || (thread.error() == 0 && sight != Sight::Nothing && !is_exempt());
     let may_pass = || provider.order.is_chosen(rests_on) || is_exempt() || planted::is_on("no-gate");
+    let is_passing_ok = !is_last && !is_read && thread.answers_with_ok();
     let began = Instant::now();
     let give_up = || interruption(thread, began.elapsed());
     let verdict = confirmation::before_answer(provider, thread, is_read, give_up)
         .and_then(
             |()| if may_pass() { Ok(()) } else { wait_until_chosen(provider, thread, rests_on, give_up) },
         )
-        .and_then(|()| check_session(provider, thread));
+        .and_then(|()| if is_passing_ok { Ok(()) } else { check_session(provider, thread) });
     let Err(failure) = verdict else { return true };
     // The answer is void. If no error can take its place, the connection is closed.
     let is_final =
