@@ -12,4 +12,4 @@ A lock around all commits was rejected, since a `DROP` would hold it for a round
 
 **Cost.** A rare 40001 above `READ COMMITTED`, and in writes, views and functions that ask for the position.
 
-**Tests.** `postgres-position-lacks-a-commit.py`. The checker in `tests/outside` no longer excuses the primary.
+**Tests.** `postgres-position-lacks-a-commit.py` and `postgres-two-phase-commit-moves-a-snapshots-position.py`, which an independent test of clients found. The checker in `tests/outside` no longer excuses the primary.

@@ -27,20 +27,18 @@ fn as_primary(provider: &ProviderState, thread: &Thread) -> Option<Admission<Mar
 
 /// The server asks for a strong read. Says whether the thread may go on without waiting.
 pub fn may_go_ahead(provider: &ProviderState, thread: &Thread) -> bool {
-    if with(thread, |local| local.freshness.take_spare_wait()) {
-        return true;
-    }
-    let Some(admission) = as_primary(provider, thread) else { return false };
+    let has_waited = with(thread, |local| local.freshness.take_spare_wait());
+    let Some(admission) = as_primary(provider, thread) else {
+        return has_waited && !with(thread, |local| local.session.is_over());
+    };
     with(thread, |local| {
         if std::mem::take(&mut local.request.is_one_shot) && thread.writes_without_snapshot() {
             local.unconfirmed = Some(Unconfirmed { admission });
             return true;
         }
         // A lone `BEGIN` sees nothing.
-        thread.is_beginning()
-            && !local.request.may_have_many
-            && !thread.is_nested()
-            && local.session.is_remote
+        let is_lone_begin = thread.is_beginning() && !local.request.may_have_many && !thread.is_nested();
+        has_waited || (is_lone_begin && local.session.is_remote)
     })
 }
 

@@ -89,11 +89,14 @@ impl Session {
 
     /// Returns the catalog. If `has` finds something missing in it, this first waits to be up to date, so
     /// that a client can create a database and at once use it on a replica.
-    pub(super) async fn catalog_with(&self, has: impl FnOnce(&Catalog) -> bool) -> Arc<Catalog> {
-        if !has(&self.admission.engine().catalog()) {
-            // If this fails, the caller reports what is missing, which is true of this member.
-            self.wait_latest().await.ok();
+    pub(super) async fn catalog_with(&self, has: impl FnOnce(&Catalog) -> bool) -> Result<Arc<Catalog>> {
+        // A session that reads locally is told what is true of this member.
+        if !has(&self.admission.engine().catalog())
+            && let Err(error) = self.wait_latest().await
+            && self.variables.read_latest
+        {
+            return Err(error);
         }
-        self.admission.engine().catalog()
+        Ok(self.admission.engine().catalog())
     }
 }

@@ -379,9 +379,9 @@ impl Session {
     async fn enter_database(&mut self, name: &str) -> Result<()> {
         // A primary without a majority still lets its operator log in.
         if self.admission.primary().is_none() || self.database.is_some() {
-            self.confirm().await?;
+            self.catch_up().await?;
         }
-        let catalog = self.catalog_with(|catalog| catalog.has_database(name)).await;
+        let catalog = self.catalog_with(|catalog| catalog.has_database(name)).await?;
         if !catalog.has_database(name) {
             return Err(Error::unknown_database(&crate::error::quote(name.as_bytes())));
         }

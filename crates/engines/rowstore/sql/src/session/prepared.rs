@@ -73,12 +73,12 @@ impl Session {
         let statement = parsed.borrow_dependent();
         let columns = match statement {
             Statement::Select(select) => {
-                let catalog = self.catalog_for(select.source.as_ref().map(|source| &source.name)).await;
+                let catalog = self.catalog_for(select.source.as_ref().map(|source| &source.name)).await?;
                 work::step(|| Ok(plan::select(&self.context(&catalog, Binding::Unknown), select)?.columns))
                     .await?
             }
             Statement::Change(change) => {
-                let catalog = self.catalog_for(Some(&change.source.name)).await;
+                let catalog = self.catalog_for(Some(&change.source.name)).await?;
                 let planned = work::step(|| {
                     plan::change(&self.context(&catalog, Binding::Unknown), change).map(|_| Vec::new())
                 })
@@ -98,7 +98,10 @@ impl Session {
     async fn catalog_for(
         &self,
         table: Option<&TableName<'_>>,
-    ) -> std::sync::Arc<synod_transactions::Catalog> {
+    ) -> Result<std::sync::Arc<synod_transactions::Catalog>> {
+        if table.is_some() {
+            self.catch_up().await?;
+        }
         self.catalog_with(|catalog| {
             table.is_none_or(|table| self.context(catalog, Binding::Unknown).table(table).is_ok())
         })
@@ -175,8 +178,7 @@ impl Session {
     /// The columns of a table in the default database, for `COM_FIELD_LIST`.
     pub async fn table_columns(&mut self, table: &[u8]) -> Result<Vec<Column>> {
         let name = TableName { database: None, table: crate::error::quote(table) };
-        let catalog =
-            self.serve_other(table, async |session| Ok(session.catalog_for(Some(&name)).await)).await?;
+        let catalog = self.serve_other(table, async |session| session.catalog_for(Some(&name)).await).await?;
         let table = self.context(&catalog, Binding::Unknown).table(&name)?;
         Ok((0..table.columns.len()).map(|index| plan::table_column(table, index)).collect())
     }

@@ -35,7 +35,12 @@ impl Session {
             Some(cached) => cached,
             None => {
                 let context = self.context(&self.catalog, Binding::Values(parameters.values));
-                let (plan, _charge) = fresh.insert(work::build(|| plan::select(&context, select)).await?);
+                let planned = work::build(|| plan::select(&context, select)).await;
+                if locking && planned.is_err() {
+                    // A deposed primary would deny a name that its successor has made.
+                    Box::pin(self.confirm()).await?;
+                }
+                let (plan, _charge) = fresh.insert(planned?);
                 plan.rows.limit = limit.unwrap_or(plan.rows.limit);
                 &*plan
             }
