@@ -26,7 +26,7 @@ database right after its `FROM`: see `half_a_payment_does_not_commit_after_a_que
 A tester of that rule found that it took `{ OJ ...}` for a table, and that `WITH ROLLUP` could cost a program's own query its session. The same tests now have both.
 A client that hides the error of a query of its own tables can still commit the rest, as it can after a deadlock on a stock server.
 
-Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through.
+Failing every statement until a `ROLLBACK` was weighed and not built. A program that retries without one, as it may after a deadlock, would never get through. [A later fix](schema-change-splits-a-payment.md) fails only commits, until any end of the transaction.
 
 A tester of this fix found that PyMySQL's `ping()`, which reconnects in silence after any error, still let half a payment commit. The server drops that ping, so Synod now sends an OK in place of its answer, with the flag
 of an open transaction, and the next statement gets 1213: `a_ping_succeeds_as_before_the_abort_and_the_next_statement_hears_of_that`.

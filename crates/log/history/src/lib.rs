@@ -239,14 +239,16 @@ impl<H: Host> History<H> {
         if !self.0.has_joined.load(Relaxed) {
             return Ok(Outcome::Pending);
         }
+        // An old ID may belong to a transaction that is still open, or that has only just committed.
+        let is_over = last_chance.is_some_and(|last| last.0 <= self.0.outcomes.through().key);
         let outcome_of = |id| {
             self.0.outcomes.lookup(id).map(|lookup| match lookup {
                 Lookup::Committed => Outcome::Committed,
-                Lookup::Forgotten => Outcome::Forgotten,
+                Lookup::Forgotten if is_over => Outcome::Forgotten,
                 Lookup::Absent { through } if last_chance.is_some_and(|last| last <= through) => {
                     Outcome::Aborted
                 }
-                Lookup::Absent { .. } => Outcome::Pending,
+                Lookup::Absent { .. } | Lookup::Forgotten => Outcome::Pending,
             })
         };
         let own = outcome_of(id)?;

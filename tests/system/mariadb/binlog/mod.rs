@@ -142,7 +142,7 @@ async fn vary(cluster: &Cluster) {
         ALTER TABLE notes ADD written DATETIME(6) DEFAULT NOW(6); DELETE FROM notes WHERE id % 3 = 0";
     session.query(changes).await.unwrap();
     assert_eq!(error_of(&mut session, "CREATE TABLE notes (failed INT PRIMARY KEY)").await, Some(1050));
-    assert_eq!(error_of(&mut session, "DROP TABLE spare, missing").await, Some(1051));
+    assert_eq!(error_of(&mut session, "DROP TABLE spare, missing").await, Some(1180));
 }
 
 async fn contents(session: &mut Connection) -> Vec<Vec<Vec<String>>> {

@@ -34,7 +34,7 @@ async fn no_statement_leaves_a_key_that_does_not_fit() {
             | RENAME TABLE x TO p | 1235 ALTER TABLE p REMOVE PARTITIONING"
         ),
         // A stock server keeps the column too, and so do replicas of an earlier build, with this error.
-        &format!("{orphan} | 1025 ALTER TABLE x ADD v INT, RENAME TO p | SELECT v FROM x"),
+        &format!("{orphan} | 1180 ALTER TABLE x ADD v INT, RENAME TO p | SELECT v FROM x"),
         &format!(
             "{orphan} | 1235 CREATE TABLE p {unfit} | 1235 CREATE TABLE synod.`p` LIKE x | 1235 CREATE SEQUENCE p NOCACHE
             | 1235 CREATE TABLE p (id INT PRIMARY KEY, k CHAR(9), KEY (k(3))) | 1235 CREATE TABLE p (id INT PRIMARY KEY)

@@ -79,7 +79,7 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
     session.query(format!("{tables}; INSERT INTO t SELECT seq, seq FROM seq_1_to_100000")).await.unwrap();
     for (statement, error) in [
         ("CREATE TABLE t (id INT PRIMARY KEY)", 1050),
-        ("DROP TABLE u, missing", 1051),
+        ("DROP TABLE u, missing", 1180),
         ("SET max_statement_time = 0.005; ALTER TABLE t ADD INDEX (v), ALGORITHM = COPY", 1969),
         ("CREATE DEFINER = root@localhost TRIGGER r BEFORE INSERT ON t FOR EACH ROW SET NEW.v = 0", 1227),
         ("CREATE TABLE w (PRIMARY KEY (id)) SELECT 1 AS id", 1235),

@@ -121,7 +121,7 @@ async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     assert_all_agree(&cluster).await;
 }
 
-/// Sends a statement that drops `t`, and then fails with 1051. `fault` comes while it waits.
+/// Sends a statement that drops `t`, and then fails. `fault` comes while it waits.
 async fn fail_after_a_drop(cluster: &Cluster, fault: impl FnOnce()) -> Option<u16> {
     hold_up(cluster, "DROP TABLE t, missing", async { fault() }).await
 }
@@ -138,7 +138,7 @@ async fn a_failure_that_has_dropped_a_table_and_lost_its_primary_is_void() {
     cluster.wait_for_output(store(primary), "rebuilding them").await;
     cluster.write("REPLACE t VALUES (1)").await;
     cluster.wait_until_settled().await;
-    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1051));
+    assert_eq!(fail_after_a_drop(&cluster, || ()).await, Some(1180));
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     assert_eq!(cluster.output(store(primary)).matches("rebuilding them").count(), 1);

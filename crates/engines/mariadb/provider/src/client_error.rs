@@ -101,6 +101,13 @@ impl ClientError {
         )
     }
 
+    pub fn cut_off() -> Self {
+        Self::new(
+            ABORTED,
+            "the transaction was rolled back at an earlier error; send ROLLBACK, and try all of it again",
+        )
+    }
+
     pub fn denied_before() -> Self {
         let why =
             "the transaction was rolled back, since one of its statements ran out of time or was interrupted";

@@ -61,6 +61,9 @@ pub fn certify(
     if thread.is_denied() {
         return Err(ClientError::denied_before());
     }
+    if crate::session::with(thread, |local| local.is_cut_off) {
+        return Err(ClientError::cut_off());
+    }
     if thread.commits_on_the_side() {
         return Err(ClientError::ended_by_kill());
     }

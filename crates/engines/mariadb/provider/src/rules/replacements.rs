@@ -6,7 +6,11 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use synod_mariadb_server::tokens;
+use wsrep::Thread;
+
 use crate::client_error::{self, ClientError};
+use crate::rules::expressions::is_listed;
 
 /// `names` are those that the server has offered with the statement. The first is that of the new table.
 pub fn check(names: &[Vec<&[u8]>]) -> Result<(), ClientError> {
@@ -27,4 +31,23 @@ fn is_free(table: [&[u8]; 2]) -> bool {
     // The question mark stands for a character of the real name.
     !file.contains('?')
         && Path::new(&file).symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
+}
+
+/// The server drops a temporary table before it finds that the engine of its replacement is refused.
+pub fn check_temporary(thread: &Thread) -> Result<(), ClientError> {
+    let names_other_engine = |text: &[u8]| {
+        let mut words = tokens(text).take_while(|it| !is_listed("; select", it)).filter(|it| it != b"=");
+        let is_other = |name: &[u8]| {
+            let name = Vec::from_iter(name.iter().copied().filter(|it| !b"`'\"".contains(it)));
+            is_listed("aria csv heap memory merge mrg_myisam myisam", &name)
+        };
+        ["create", "or", "replace", "temporary"]
+            .iter()
+            .all(|it| words.next().is_some_and(|word| is_listed(it, word)))
+            && Vec::from_iter(words).windows(2).any(|it| is_listed("engine", it[0]) && is_other(it[1]))
+    };
+    if thread.is_replicated() && thread.with_query(names_other_engine) {
+        return Err(ClientError::new(crate::client_error::NOT_SUPPORTED, wsrep::ONLY_INNODB));
+    }
+    Ok(())
 }

@@ -325,8 +325,15 @@ fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> 
         // The next primary's result counts, and it may differ.
         return Err(session::with(thread, |local| local.note_doubt(tip.id)));
     }
-    if error == 0 {
+    // `synod follow` must get the error that the old server had, and knows that such a statement has taken effect.
+    let is_partial = error != 0 && !ending.is_void && thread.user() != wsrep::FOLLOWER;
+    if error == 0 || is_partial {
         session::with(thread, |local| local.note_commit(tip));
+    }
+    if is_partial {
+        let failure = ClientError::new(error, thread.message()).after_commit(tip.id);
+        thread.forget_error();
+        return Err(failure);
     }
     Ok(())
 }

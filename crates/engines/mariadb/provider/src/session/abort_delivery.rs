@@ -12,6 +12,7 @@ use wsrep::Thread;
 use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
 use crate::session::answers::refuse;
+use crate::session::statements::has_end;
 use crate::session::{Local, with};
 
 const TEXT: u8 = 3;
@@ -82,6 +83,25 @@ fn unquoted(name: &[u8]) -> &[u8] {
 }
 
 impl Local {
+    /// A statement has ended. Notes whether the client may now go on in a transaction that it has lost.
+    pub(super) fn track_cut(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
+        let sets_autocommit = || {
+            thread.is_setting()
+                && thread.is_autocommitting()
+                && thread.with_query(|text| {
+                    tokens(text).any(|it| it.to_ascii_lowercase().ends_with(b"autocommit"))
+                })
+        };
+        let has_ended = || {
+            thread.is_beginning()
+                || thread.is_ending_transaction()
+                || (ends_request && (self.request.has_end || self.request.prepared_end.is_some()))
+                || sets_autocommit()
+        };
+        let is_told = failed && ends_request && (self.is_owed_abort || self.request.has_met_abort);
+        self.is_cut_off = (self.is_cut_off || (is_told && self.was_left_in_transaction)) && !has_ended();
+    }
+
     pub(super) fn is_heard(&self, thread: &Thread) -> bool {
         self.request.has_used_table
             || thread.with_request(|command, text| {
@@ -104,6 +124,14 @@ pub fn report_abort(thread: &Thread) {
         local.is_owed_abort = thread.error() == 0 || is_misled || is_unheard;
         local.must_hear_abort = local.is_in_transaction;
         local.dropped_command = (is_unheard && thread.is_idle()).then(|| command(thread));
+        if thread.is_idle() && !thread.is_nested() {
+            // The server drops this request, so no statement of it will end.
+            let ends = thread.with_request(|command, text| command == TEXT && has_end(text));
+            local.was_left_in_transaction &= !ends;
+            local.is_cut_off = local.was_left_in_transaction;
+        } else {
+            local.request.has_met_abort = true;
+        }
     });
 }
 

@@ -37,6 +37,7 @@ impl Local {
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.program.end_statement(thread);
         self.has_sent_values |= thread.is_taking_value();
+        self.track_cut(thread, failed, ends_request);
         if self.is_owed_abort && failed && client_error::tells_of_abort(thread.error()) {
             self.is_owed_abort = self.must_hear_abort && !self.is_heard(thread);
         }
@@ -98,6 +99,7 @@ impl Local {
             is_autocommitting: thread.is_autocommitting(),
         });
         if ends_request {
+            self.was_left_in_transaction = self.is_in_transaction;
             self.show_doubt(self.id.is_open());
             self.freshness.end_request(thread);
             self.unconfirmed.iter_mut().for_each(|it| it.end_request(thread));

@@ -17,7 +17,9 @@ use crate::session::answers::{check_nothing_hidden, is_raising, raise, refuse};
 use crate::session::confirmation::{self, confirm_late};
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
-use crate::session::statements::{addresses, commits_row_by_row, has_denial, is_unsound_write, only_reads};
+use crate::session::statements::{
+    addresses, commits_row_by_row, has_denial, has_end, is_commit, is_unsound_write, only_reads,
+};
 use crate::session::{LOCAL, Local, last_call, verdict, with};
 use crate::state::ProviderState;
 
@@ -119,6 +121,8 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
             local.request.is_constant =
                 thread.with_query(|query| reads_no_rows(query) && !query.contains(&b'@'));
             local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
+            local.request.has_end =
+                (local.was_left_in_transaction || local.is_cut_off) && thread.with_query(has_end);
         }
         local.session.is_busy.store(true, SeqCst);
         local.request.is_one_shot = is_one_shot;
@@ -132,6 +136,10 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
 /// Stops the statement that has just begun, if it may not run.
 fn check_statement(provider: &ProviderState, thread: &Thread) {
     let at_once = with(thread, |local| local.is_owed_abort.then(ClientError::aborted))
+        .or_else(|| {
+            (with(thread, |local| local.is_cut_off) && thread.with_query(is_commit))
+                .then(ClientError::cut_off)
+        })
         .or_else(|| check_nothing_hidden(thread).err())
         .or_else(|| last_call::begin_statement(provider, thread).err())
         .or_else(|| rules::check(provider.catalog(), thread, Occasion::OpeningCursor).err());
@@ -213,7 +221,7 @@ fn reset(provider: &ProviderState, thread: &Thread) {
         local.id = HeldId::default();
         local.last_commit = Position(0);
         local.has_pinned_table = false;
-        local.is_owed_abort = false;
+        (local.is_owed_abort, local.is_cut_off) = (false, false);
         local.freshness = Freshness::default();
     });
 }

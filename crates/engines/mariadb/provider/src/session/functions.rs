@@ -153,9 +153,12 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
         if thread.is_in_denied_transaction() {
             return Err(ClientError::denied_before());
         }
+        let ends_request = session::with(thread, |local| !local.has_more_statements(thread));
+        if let Some(old) = session::with(thread, |local| local.id.take_ambiguous(thread, ends_request)) {
+            old.make_unclear(thread)?;
+        }
         session::with(thread, |local| {
             let (session, owner) = (local.session.clone(), local.user.clone());
-            let ends_request = !local.has_more_statements(thread);
             Ok(local
                 .id
                 .get_or_reserve(thread, ends_request, || sequencer.reserve(session, owner))

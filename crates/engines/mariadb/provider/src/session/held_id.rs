@@ -11,7 +11,8 @@
 //!
 //! Some statements may be a payment that came to nothing, or only a step before the payment: a `SELECT` of a function that can
 //! write, for one. Neither `aborted` nor `committed` would be true of both. Such a statement spends nothing, but makes the ID
-//! *doubtful*: a commit goes under its sequel, and a client that asks again gets a new one.
+//! *doubtful*: a commit goes under its sequel, and a client that asks again gets a new one. If the statement has succeeded,
+//! that question also makes the old one `unclear`.
 
 use synod_types::TxnId;
 use wsrep::Thread;
@@ -33,6 +34,8 @@ pub struct HeldId {
     is_given_again: bool,
     /// Whether it is unknown which transaction the client takes the ID to speak for.
     is_doubtful: bool,
+    /// Whether that is since a call or a read has succeeded with `autocommit`, which may have been a check before the payment.
+    may_follow_check: bool,
     /// Whether an error has told the client to try again since it got the ID.
     was_denied: bool,
     /// Whether the client itself has sent a write or a call since it got the ID.
@@ -114,7 +117,7 @@ impl HeldId {
             || (self.has_failed && (self.is_for_clients_transaction || self.is_in_manual_call()));
         if self.reservation.is_none() {
             (self.is_given_again, self.is_doubtful, self.has_client_tried) = (false, false, false);
-            self.was_denied = false;
+            (self.was_denied, self.may_follow_check) = (false, false);
             // No statement ends when the server answers a request with an abort that came while the session was idle.
             // The end of that transaction must not spend the ID of the next.
             self.had_begun = thread.has_begun();
@@ -122,6 +125,17 @@ impl HeldId {
         }
         (self.has_failed, self.was_asked_for) = (false, true);
         self.reservation.get_or_insert_with(reserve)
+    }
+
+    /// Gives up the ID if this question would replace it, though the client may still take it for that of its next payment.
+    pub fn take_ambiguous(&mut self, thread: &Thread, ends_request: bool) -> Option<Reservation> {
+        let is_ambiguous =
+            self.is_doubtful && self.may_follow_check && !(self.was_denied || self.is_outlived);
+        if !(is_ambiguous && self.is_asked_anew(thread, ends_request)) {
+            return None;
+        }
+        self.is_for_clients_transaction = false;
+        self.reservation.take()
     }
 
     /// Whether the client itself asks for the ID of what a program has left open, or of its next transaction. A payment that
@@ -418,6 +432,10 @@ impl HeldId {
                 self.take();
             }
         }
+        self.may_follow_check |= self.is_doubtful
+            && ending.is_autocommitting
+            && (ending.is_call || ending.has_function)
+            && !(ending.has_failed || has_missed);
         self.is_for_whole_statement = self.reservation.is_some() && !self.is_open();
         self.is_for_clients_transaction = self.reservation.is_some() && (self.is_open() || is_over_unseen);
     }

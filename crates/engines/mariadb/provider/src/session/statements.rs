@@ -20,6 +20,22 @@ pub(super) fn only_explains(statement: &[u8]) -> bool {
         .any(|word| is_listed("desc describe explain", word))
 }
 
+/// Whether `text` begins with a `COMMIT`.
+pub(super) fn is_commit(text: &[u8]) -> bool {
+    tokens(text).next().is_some_and(|verb| is_listed("commit", verb))
+}
+
+/// Whether any statement of `text` ends the open transaction in so many words.
+pub(super) fn has_end(text: &[u8]) -> bool {
+    let words = Vec::from_iter(tokens(text).take(if text.contains(&b';') { usize::MAX } else { 3 }));
+    words.split(|word| word == b";").any(|statement| match statement {
+        [verb, rest @ ..] => {
+            is_listed("begin commit rollback start", verb) && !rest.iter().any(|it| is_listed("not to", it))
+        }
+        [] => false,
+    })
+}
+
 /// Whether a `SELECT` may put a value in a variable.
 pub(super) fn assigns(statement: &[u8]) -> bool {
     tokens(statement).any(|word| is_listed(": into", word))

@@ -28,7 +28,7 @@ const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_str
 const LIMIT: Duration = Duration::from_secs(5);
 
 /// The account of `synod follow`, which repeats the schema changes of every user of the old server.
-const FOLLOWER: &str = "synod_follower";
+pub const FOLLOWER: &str = "synod_follower";
 
 static RUN: Wrapped<RunInstruction> = Wrapped::new(methods::RUN_INSTRUCTION);
 

@@ -87,6 +87,7 @@ unsafe extern "C" fn add_tables(
             Thread::new(thread).raise(NOT_SUPPORTED, REFUSAL);
             return true;
         }
+        crate::schema::table_cache::before_listing_tables(&Thread::new(thread));
         ADD_TABLES.own(strategy)(strategy, thread, statement, entry, needs_more)
     })
 }

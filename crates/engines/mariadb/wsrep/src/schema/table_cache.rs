@@ -44,6 +44,19 @@ pub(crate) fn note_error(thread: &Thread) {
     }
 }
 
+/// The server is about to add what a table's triggers use to the statement's list of tables. A routine's statement keeps that
+/// list, and would deny those tables for good if the triggers were cut short. So routines are then loaded anew.
+pub(crate) fn before_listing_tables(thread: &Thread) {
+    if thread.is_run_by_program() && was_interrupted(thread) {
+        // SAFETY: it only raises a counter, as any change of a routine does.
+        unsafe { (symbols().forget_routines)() }
+    }
+}
+
+fn was_interrupted(thread: &Thread) -> bool {
+    thread.is_interrupted() || INTERRUPTED.get() == Some(thread.statement())
+}
+
 /// The server has prepared the expressions of a table, and opens it. Returns false, having told the client, if it must not.
 ///
 /// # Safety
@@ -85,10 +98,7 @@ pub(crate) unsafe extern "C" fn release(handler: Opaque) {
     guarded(|| {
         let thread = Thread::current_if_any();
         // Under `LOCK TABLES` a statement opens nothing, and the server would fail to open the table again.
-        let must_close = thread.is_some_and(|thread| {
-            let was_interrupted = thread.is_interrupted() || INTERRUPTED.get() == Some(thread.statement());
-            was_interrupted && !thread.has_locked_tables()
-        });
+        let must_close = thread.is_some_and(|thread| was_interrupted(&thread) && !thread.has_locked_tables());
         // SAFETY: the server passes an open table, which this thread is still using.
         unsafe {
             if untie(table_of(handler)) || must_close {

@@ -15,6 +15,9 @@ use crate::sys::methods::{self, Create};
 use crate::sys::process::guarded;
 
 const NOT_SUPPORTED: u32 = 1235;
+/// The text of that refusal.
+pub const ONLY_INNODB: &str =
+    "a temporary table must be InnoDB's, which can undo a statement; say ENGINE = InnoDB";
 
 /// The numbers of `MEMORY`, MyISAM, `MERGE`, `CSV` and Aria, each with what stands in for its method.
 const ENGINES: [(c_int, Create); 5] =
@@ -41,10 +44,7 @@ unsafe extern "C" fn create<const ENGINE: usize>(
         let client = Thread::current_if_any().filter(|it| it.connection() != 0 && it.is_replicated());
         // Only a temporary table's path is absolute.
         if let Some(thread) = client.filter(|_| *path.cast::<u8>() == b'/') {
-            thread.raise(
-                NOT_SUPPORTED,
-                "a temporary table must be InnoDB's, which can undo a statement; say ENGINE = InnoDB",
-            );
+            thread.raise(NOT_SUPPORTED, ONLY_INNODB);
             return FAILED;
         }
         CREATE.own(ENGINE)(handler, path, table, options)

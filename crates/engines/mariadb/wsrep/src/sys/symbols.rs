@@ -103,6 +103,7 @@ symbols! {
     reset_handler = "_ZN7handler8ha_resetEv": unsafe extern "C" fn(Opaque) -> c_int,
     check_own_keys = "_ZN7handler29ha_check_inserver_constraintsEPKhS1_": unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int,
     close_after_use = "_ZN5TABLE21mark_table_for_reopenEv": unsafe extern "C" fn(Opaque),
+    forget_routines = "_Z19sp_cache_invalidatev": unsafe extern "C" fn(),
     reopen_tables = "_ZN18Locked_tables_list13reopen_tablesEP3THDb": unsafe extern "C" fn(Opaque, Opaque, bool) -> bool,
     put_tables_aside = "_ZN3THD32reset_n_backup_open_tables_stateEP18Open_tables_backup": unsafe extern "C" fn(Opaque, Opaque),
     read_database = "_Z19load_db_opt_by_nameP3THDPKcP23Schema_specification_st": unsafe extern "C" fn(Opaque, *const c_char, Opaque) -> bool,

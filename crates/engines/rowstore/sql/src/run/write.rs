@@ -266,6 +266,8 @@ async fn update(
         return insert(txn, table, lock, row).map(|()| true);
     }
     let changed = txn.row(lock) != Some(&row);
-    txn.write(lock, Some(row))?;
+    if changed {
+        txn.write(lock, Some(row))?;
+    }
     Ok(changed)
 }

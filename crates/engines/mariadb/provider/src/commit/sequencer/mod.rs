@@ -124,6 +124,21 @@ pub struct Reservation {
     sequencer: Option<Arc<Sequencer>>,
 }
 
+impl Reservation {
+    /// Logs a transaction without rows under the ID's sequel. Nobody waits for it: a later commit is chosen only if it is.
+    pub fn make_unclear(self, thread: &Thread) -> Result<(), ClientError> {
+        let sequencer = self.sequencer.as_ref().expect("the ID is unused");
+        let session = session::with(thread, |local| local.session.clone());
+        let nothing = Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0));
+        let state = sequencer.wait_for_room(thread, thread.transaction(), Duration::MAX)?;
+        if session.is_fenced() {
+            return Err(ClientError::fenced());
+        }
+        sequencer.push(state, Some(self.id.sequel()), &nothing, false, nothing.clone());
+        Ok(())
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         if let Some(sequencer) = &self.sequencer {

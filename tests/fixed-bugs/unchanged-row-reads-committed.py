@@ -1,7 +1,6 @@
 """On the row store the ID of an `UPDATE` that leaves its row as it was reads `committed`.
 
 Expected: `aborted`, as on MariaDB. With `control` it matches no row.
-It is played on request.
 """
 
 from lib import ACCOUNTS, CONTROL, Cluster, must, need, verdict

@@ -2,7 +2,6 @@
 
 The check makes the ID doubtful, and the second question gets a new one, though it only wanted the first for the payment's row.
 Expected: any other answer. With `control` there is no check.
-It is played on request.
 """
 
 from lib import CONTROL, Cluster, must, verdict
