@@ -49,6 +49,7 @@ impl Local {
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.program.end_statement(thread);
         self.has_sent_values |= thread.is_taking_value();
+        self.track_cut(thread, failed, ends_request);
         if self.is_owed_abort && failed && client_error::tells_of_abort(thread.error()) {
             self.is_owed_abort = self.must_hear_abort && !self.is_heard(thread);
         }
@@ -110,6 +111,7 @@ impl Local {
             is_autocommitting: thread.is_autocommitting(),
         });
         if ends_request {
+            self.was_left_in_transaction = self.is_in_transaction;
             self.show_doubt(self.id.is_open());
             self.freshness = Freshness::default();
             self.has_had_role = self.session.admission.get().is_some();
