@@ -202,7 +202,7 @@ mod tests {
         digest.appear(Version::new(b"bank\0invoices\0", &IMAGE, true));
         assert_eq!(
             summarize(&whole),
-            Some(Summary { digest, skips_foreign_keys: false, bytes: whole.len() })
+            Some(Summary { digest, skips_foreign_keys: false, lacks_names: false, bytes: whole.len() })
         );
         let name = HEADER_BYTES + TABLE_ID_BYTES + 3;
         let rows = whole.len() - IMAGE.len() - TABLE_ID_BYTES - 4;
