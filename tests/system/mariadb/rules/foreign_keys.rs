@@ -33,7 +33,7 @@ async fn no_statement_leaves_a_key_that_does_not_fit() {
             | 1025 ALTER TABLE x CONVERT PARTITION a TO TABLE p | SELECT * FROM x PARTITION (a)
             | RENAME TABLE x TO p | 1235 ALTER TABLE p REMOVE PARTITIONING"
         ),
-        // A stock server keeps the column too, and so do replicas of an earlier build, with this error.
+        // A stock server keeps the column too, and so do replicas of an earlier build.
         &format!("{orphan} | 1180 ALTER TABLE x ADD v INT, RENAME TO p | SELECT v FROM x"),
         &format!(
             "{orphan} | 1235 CREATE TABLE p {unfit} | 1235 CREATE TABLE synod.`p` LIKE x | 1235 CREATE SEQUENCE p NOCACHE

@@ -140,7 +140,7 @@ async fn a_database_is_what_its_file_says() {
 
     let referred = "CREATE TABLE bank.p (id INT PRIMARY KEY) | CREATE TABLE bank.q LIKE bank.p
         | CREATE TABLE c (id INT PRIMARY KEY REFERENCES bank.p (id))";
-    play(&mut session, &format!("{referred} | 1451 DROP DATABASE bank | 1451 DROP DATABASE bank")).await;
+    play(&mut session, &format!("{referred} | 1180 DROP DATABASE bank | 1451 DROP DATABASE bank")).await;
     assert_alike(&cluster, "a failed DROP DATABASE").await;
     let kept =
         "SELECT default_character_set_name FROM information_schema.schemata WHERE schema_name = 'bank'";

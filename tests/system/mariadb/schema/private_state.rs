@@ -84,7 +84,7 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
         CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
     cluster.connect_primary().await.query(tables).await.unwrap();
     let rename = "RENAME TABLE t TO missing, other TO t";
-    assert_eq!(error_of(&mut cluster.connect_primary().await, rename).await, Some(1146));
+    assert_eq!(error_of(&mut cluster.connect_primary().await, rename).await, Some(1180));
     assert_all_agree(&cluster).await;
 }
 

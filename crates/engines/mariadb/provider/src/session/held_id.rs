@@ -432,6 +432,8 @@ impl HeldId {
                 self.take();
             }
         }
+        // With its own end, the client has let the ID go.
+        self.may_follow_check &= !ending.ends_transaction;
         self.may_follow_check |= self.is_doubtful
             && ending.is_autocommitting
             && (ending.is_call || ending.has_function)
