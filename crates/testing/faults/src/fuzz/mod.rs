@@ -8,12 +8,15 @@
 //! - All members have the same rows and definitions, and on MariaDB each index agrees with its rows.
 //! - What was acknowledged is everywhere, what was rolled back is nowhere, and the rest is whole or absent.
 //!   `synod_txn_status` agrees, and no value of a sequence came twice.
+//! - No snapshot broke a rule that the grammar's writes keep.
 //! - No process ended, and no store warned, unless a fault explains it. So a rebuild is a finding even if the
 //!   members end up equal.
 //!
 //! A seed also needs a quarter of its requests to succeed.
 
+pub mod accounts;
 pub mod alarms;
+mod batches;
 mod blame;
 pub mod check;
 mod client;
@@ -39,7 +42,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Member, Process, Rig, Setup, Verdicts, wait_until};
+use synod_cluster::{Cluster, Engine, Member, Process, Rig, Setup, Verdicts, wait_until};
 
 use self::alarms::{BAD_DEFINITION, Causes};
 use self::check::Finding;
@@ -55,6 +58,8 @@ use crate::workload::session::Failure;
 const WORK: Duration = Duration::from_millis(1500);
 /// How many findings are shown. The later ones tend to follow from the first.
 const SHOWN: usize = 12;
+/// The error of a grammar's `insist`, whose condition every snapshot must meet.
+const BROKEN_RULE: u16 = 30999;
 /// With these the log is trimmed as soon as all members have it, so a rebuild needs a peer's rows.
 const TRIMMING: [&str; 2] = ["log.segment_size=64KiB", "log.retention_minimum=64KiB"];
 
@@ -90,6 +95,9 @@ impl Fuzz {
         let rig = Rig { setup, packets: false, images: self.images, reboots: false };
         let cluster = Cluster::create(&rig, &dir, noted_in(exits.clone()))?;
         inspect::prepare(&cluster.target)?;
+        if cluster.target.engine == Engine::MariaDb && accounts::SEEDS.contains(&self.seed) {
+            accounts::prepare(&cluster)?;
+        }
 
         let mut run = Run::new(&cluster, &dir, grammar);
         let mut findings = run.play(self, &mut rng)?;
@@ -167,8 +175,9 @@ impl<'a> Run<'a> {
 
     /// Puts back what the last round dropped, and then lets the clients loose.
     fn work(&mut self, round: usize, clients: usize, harm: Option<Harm>, rng: &mut StdRng) -> Result<Cuts> {
-        let script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
-        if let Ok(client) = Client::connect(&self.cluster.target, None, &self.victim) {
+        let mut script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
+        let account = script::take_login(&mut script);
+        if let Ok(client) = Client::connect(&self.cluster.target, None, account, &self.victim) {
             self.transcripts.push(client.run(
                 format!("round {round}, furnishing"),
                 &script,
@@ -210,14 +219,16 @@ impl<'a> Run<'a> {
         let target: &Target = &self.cluster.target;
         let mut transcripts = Vec::new();
         while !is_over.load(Ordering::Relaxed) {
-            let script = self.draw("session", &mut rng);
+            let mut script = self.draw("session", &mut rng);
+            let account = script::take_login(&mut script);
             let delivery = Delivery::draw(&mut rng);
-            let hangs_up = rng.random_ratio(1, 10);
+            // Only the sessions of the clients' own user can be seen to end.
+            let hangs_up = rng.random_ratio(1, 10) && account.is_none();
             // A few go straight to a member, whatever its role.
             let member = target.member_list().choose(&mut rng).copied().filter(|_| rng.random_ratio(1, 10));
             let route = member.map_or("the router".into(), |member| format!("member {member}"));
             let name = format!("{client}, connection {}: {delivery:?} to {route}", transcripts.len() + 1);
-            match Client::connect(target, member, &self.victim) {
+            match Client::connect(target, member, account, &self.victim) {
                 Ok(client) => transcripts.push(client.run(name, &script, delivery, hangs_up)),
                 Err(_) => sleep(Duration::from_millis(20)),
             }
@@ -263,6 +274,10 @@ impl<'a> Run<'a> {
         }
 
         let code = |exchange: &Exchange| exchange.failure.as_ref()?.code();
+        let broken = new.iter().flat_map(|it| &it.exchanges).find(|it| code(it) == Some(BROKEN_RULE));
+        findings.extend(
+            broken.map(|it| Finding::new(format!("a snapshot is wrong: {}", it.sql)).about([&it.sql])),
+        );
         let has_bad_file = new.iter().flat_map(|it| &it.exchanges).any(|it| code(it) == Some(BAD_DEFINITION));
         let mut alarms = Vec::new();
         for member in self.cluster.target.member_list() {

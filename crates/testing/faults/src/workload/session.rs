@@ -121,6 +121,8 @@ pub struct Extras {
     pub sends_files: bool,
     /// It asks for [positions in the protocol](dialect::Behaviour::tracks_positions).
     pub tracks_positions: bool,
+    /// It logs in as this account of MariaDB's, whose password is its name.
+    pub account: Option<&'static str>,
 }
 
 /// What a client library does for a [`Session`], whose methods of the same names say more.
@@ -131,6 +133,10 @@ pub trait Connection: Send {
     fn query_into(&mut self, sql: &str, results: &mut Results) -> Result<(), Failure>;
     /// Runs a prepared statement, in which each `?` stands for a parameter.
     fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure>;
+    /// Runs it for each row of parameters, in one request if the protocol has one for that.
+    fn execute_batch(&mut self, sql: &str, rows: Vec<Vec<i64>>) -> Result<(), Failure> {
+        rows.iter().try_for_each(|row| self.execute(sql, row).map(drop))
+    }
     /// Resets it as a pool does.
     fn reset(&mut self) -> Result<(), Failure>;
     /// How many rows the last statement changed.
@@ -200,6 +206,11 @@ impl Session {
     /// Runs a prepared statement.
     pub fn execute(&mut self, sql: &str, parameters: &[i64]) -> Result<Vec<Vec<Value>>, Failure> {
         self.connection.execute(sql, parameters)
+    }
+
+    /// Runs a prepared statement for each row of parameters.
+    pub fn execute_batch(&mut self, sql: &str, rows: Vec<Vec<i64>>) -> Result<(), Failure> {
+        self.connection.execute_batch(sql, rows)
     }
 
     /// How many rows the last statement changed.

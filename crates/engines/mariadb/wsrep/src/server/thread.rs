@@ -47,8 +47,10 @@ const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const NO_REQUEST: i32 = 0;
 const TEXT_REQUEST: i32 = 3;
+const DATABASE_REQUEST: i32 = 2;
+const USER_REQUEST: i32 = 17;
 /// `COM_INIT_DB`, `COM_CONNECT` and `COM_CHANGE_USER`.
-const DATABASE_CHOICES: [i32; 3] = [2, 11, 17];
+const DATABASE_CHOICES: [i32; 3] = [DATABASE_REQUEST, 11, USER_REQUEST];
 const FIELD_LIST_REQUEST: i32 = 4;
 const REFRESH_REQUEST: i32 = 7;
 const KILL_REQUEST: i32 = 12;
@@ -149,6 +151,21 @@ impl Thread {
     /// Whether it is logging in, or its request is the protocol's own for a default database.
     pub(crate) fn is_choosing_database(&self) -> bool {
         DATABASE_CHOICES.contains(&ask!(self, thd_current_command))
+    }
+
+    /// Whether its request is `COM_INIT_DB`.
+    pub fn is_changing_database(&self) -> bool {
+        ask!(self, thd_current_command) == DATABASE_REQUEST
+    }
+
+    /// Whether its request is `COM_CHANGE_USER`.
+    pub fn is_changing_user(&self) -> bool {
+        ask!(self, thd_current_command) == USER_REQUEST
+    }
+
+    /// Whether its request executes a prepared statement, once or as a batch.
+    pub fn is_in_execute_request(&self) -> bool {
+        [EXECUTION, BATCH].contains(&ask!(self, thd_current_command))
     }
 
     /// Whether its request is the protocol's own for the columns of a table.
@@ -286,7 +303,19 @@ impl Thread {
 
     /// Whether the current statement creates, alters or drops an event.
     pub fn is_about_event(&self) -> bool {
-        self.is_defining_event() || ask!(self, thd_sql_command) == DROP_EVENT
+        self.is_defining_event() || self.is_dropping_event()
+    }
+
+    /// Whether the current statement is a `DROP EVENT`.
+    pub fn is_dropping_event(&self) -> bool {
+        ask!(self, thd_sql_command) == DROP_EVENT
+    }
+
+    /// Whether it has `INSERT` and `UPDATE` on `mysql`, with which a `GRANT` may create and alter any account.
+    pub fn may_write_accounts(&self) -> bool {
+        const INSERT_AND_UPDATE: u64 = 2 | 4;
+        let none = std::ptr::null_mut();
+        !ask!(self, lacks_rights, INSERT_AND_UPDATE, c"mysql".as_ptr(), none, none, true, true)
     }
 
     /// Whether the current statement is a `DROP TRIGGER`.
@@ -521,12 +550,6 @@ impl Thread {
     pub fn is_transaction_running(&self) -> bool {
         self.transaction().is_some()
             && self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"executing")
-    }
-
-    /// Whether the transaction must be rolled back, or has been.
-    pub(crate) fn is_aborted(&self) -> bool {
-        let state = self.text(ask!(self, wsrep_thd_transaction_state_str));
-        state.is_some_and(|it| [c"must_abort", c"aborting", c"aborted"].contains(&it))
     }
 
     /// Whether the transaction is on its way to a commit, and not to a rollback.

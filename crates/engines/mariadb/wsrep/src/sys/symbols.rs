@@ -41,7 +41,6 @@ symbols! {
     thd_sql_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_current_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_tx_isolation: unsafe extern "C" fn(Opaque) -> c_int,
-    thd_tx_is_read_only: unsafe extern "C" fn(Opaque) -> c_int,
     thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
     thd_in_lock_tables: unsafe extern "C" fn(Opaque) -> c_int,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
@@ -58,10 +57,6 @@ symbols! {
     net_flush: unsafe extern "C" fn(Opaque) -> c_char,
     vio_write: Write,
     vio_ssl_write: Write,
-    // These three take the same arguments, and fill the bytes.
-    vio_read: Write,
-    vio_read_buff: Write,
-    vio_ssl_read: Write,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_kill_timeout: unsafe extern "C" fn(Opaque),
@@ -84,6 +79,14 @@ symbols! {
     wsrep_thd_is_applying: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
     set_event_origin = "_ZN16Event_parse_data19check_originator_idEP3THD": unsafe extern "C" fn(Opaque, Opaque),
+    // It returns with the thread's lock against kills.
+    find_thread = "_Z17find_thread_by_idxb": unsafe extern "C" fn(u64, bool) -> Opaque,
+    commit = "_Z12trans_commitP3THD": unsafe extern "C" fn(Opaque) -> bool,
+    roll_back = "_Z14trans_rollbackP3THD": unsafe extern "C" fn(Opaque) -> bool,
+    get_charset: unsafe extern "C" fn(c_uint, c_ulong) -> Opaque,
+    note_character_sets = "_ZN3THD14update_charsetEv": unsafe extern "C" fn(Opaque),
+    lacks_rights = "_Z12check_accessP3THD11privilege_tPKcPS1_P22st_grant_internal_infobb":
+        unsafe extern "C" fn(Opaque, u64, *const c_char, Opaque, Opaque, bool, bool) -> bool,
     lacks_database = "_Z22check_db_dir_existencePKc": unsafe extern "C" fn(*const c_char) -> bool,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
@@ -194,8 +197,6 @@ symbols! {
     my_thread_end: unsafe extern "C" fn(),
     sql_service_handler: &'static Service,
     // The server reads these without a lock, one whole variable at a time.
-    mqh_used: &'static AtomicU8,
-    opt_log: &'static AtomicU8,
     opt_readonly: &'static AtomicU8,
     read_only: &'static AtomicU8,
     wsrep_cluster_status: &'static AtomicPtr<c_char>,
