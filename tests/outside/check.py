@@ -170,11 +170,6 @@ class Check(ServiceCheck):
             self.rows(), self.order(), self.sequels(), self.outcomes(), self.reads(), self.replay(), self.schema()
         ContentionCheck(history, self.hold)
 
-    def place_of(self, read):
-        """Keeps the findings of one known issue apart from all others."""
-        is_there = self.engine == "postgres" and read.get("role") == "primary" and read["exact"]
-        return ", in a snapshot of a PostgreSQL primary" * is_there
-
     def rows(self):
         """The final rows of every member. From here on, the first member's lists are the truth."""
         first, rewritten = self.h["final"][0], {w["keys"][0] for w in self.acked if w["shape"] == "read first"}
@@ -364,7 +359,7 @@ class Check(ServiceCheck):
                     self.hold(
                         "B10",
                         all(position.get(op, r["pos"] + 1) > r["pos"] for op in ops[length:]),
-                        "rows older than the position" + self.place_of(r),
+                        "rows older than the position",
                         r,
                     )
                     if r["min"]:
@@ -431,9 +426,6 @@ class Check(ServiceCheck):
         for _, is_view, it, promises in sorted(steps, key=lambda step: step[:2]):
             for sql, rows in it["probes"].items() if is_view else ():
                 expected = [list(row) for row in model.execute(sql)]
-                if place := self.place_of(it):
-                    self.hold("D7", rows == expected, "rows differ from the replay" + place, it, expected)
-                    continue
                 if shown.get(sql, [None])[0] != expected:
                     shown[sql] = expected, it.get("at"), rows
                 self.hold(

@@ -9,12 +9,6 @@ from pathlib import Path
 README = Path(__file__).resolve().parents[2] / "README.md"
 ISSUES = [  # the engines, the finding, and words of the known issue
     ("mariadb postgres", "passes on an I/O error", "A failing disk gives clients the server's own errors"),
-    ("mariadb", r"acknowledged after BEGIN.*\((read_committed|lock_only)", "read-committed-misses-a-payment"),
-    ("mariadb", r"acknowledged after BEGIN", "first-read-misses-a-commit-since-begin"),
-    ("mariadb", r"a row or a value is missing.*\(snapshot", "snapshot-loses-rows-after-a-rebuild"),
-    ("mariadb", "local session shows a later epoch", "session-outlives-its-primary"),
-    ("mariadb", "from recovering to replica", "recovering-member-denies-a-table-to-a-preparation"),
-    ("mariadb", "contenders: error 1146 .(call|special)", "aborted-call-denies-a-table-from-then-on"),
     ("mariadb", r"aborted, but reads unclear \(\w+ (function|do|set)\)", "deadlocked-function-reads-unclear"),
     (
         "postgres",
@@ -23,9 +17,6 @@ ISSUES = [  # the engines, the finding, and words of the known issue
     ),
     ("rowstore mariadb postgres", "/health/primary passes", "late-answers-make-two-members-pass-as-primary"),
     ("mariadb", "after a void change", "lost-primary-is-rebuilt-after-a-change"),
-    ("postgres", "snapshot of a PostgreSQL primary", "postgres-position-lacks-a-commit"),
-    ("postgres", "older than the position, on a primary|on a primary is no prefix", "postgres-position-lacks-a-commit"),
-    ("postgres", r"missing, on a replica \(snapshot", "postgres-replicas-snapshot-loses-rows-by-a-new-index"),
 ]
 
 
