@@ -84,7 +84,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-tail](mariadb-tail.md): five packets, preemption and a second of redo made the tail; hot rows get polled rounds, and keep their locks
 - [early-commit](early-commit.md): InnoDB commits before the log has chosen, behind a gate and a fence, and a restart is the undo
 - [mariadb-hot-rows](mariadb-hot-rows.md): transactions queue for a row outside InnoDB; what each part gains, and how far the roofline is
-- [mariadb-reordering](mariadb-reordering.md): a request updates its hottest row last; how no client can tell, and a first trial of runners
+- [mariadb-reordering](mariadb-reordering.md): running a request's hottest row last, which was taken out again, and a first trial of runners
 - [mariadb-runners](mariadb-runners.md): a few polling threads run the transactions; how none can hold up another, and when they stop
 - [The comparison and the tail](comparison-and-the-tail.md): comparing members doubles the p99 near the peak, and three remedies gained nothing.
 - [runners-and-the-scheduler](runners-and-the-scheduler.md): runners lost their cores while they held rows; six small changes, and a lower p99 at 20,700 a second
@@ -170,6 +170,9 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [known-issues](known-issues.md): which open bugs CI plays, and what counts as a limit instead
 - [testing-97bbc832](testing-97bbc832.md): what independent tests found in that release, and what came of each lead
 - [testing-the-fixes](testing-the-fixes.md): the attempts to break each kind of fix since then
+- [leads](leads.md): what came of the suspicions that the testers had no time for
+- [outside-contenders](outside-contenders.md): more kinds of request in the outside check, and what became of its excuses
+- [promises-at-bc67e875](promises-at-bc67e875.md): a verdict for each promise after the first fixes
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs
