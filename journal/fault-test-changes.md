@@ -2713,5 +2713,5 @@ Each check was made by somebody who had not written the change.
 - **Three rows of the row store's `session/ids.rs`** demanded `aborted` for a committed payment, and demand `unclear`. *Check: as strict.*
 - **`second-cut-over-founds-a-second-cluster.py`** starts its first cluster after the second is laid out, which would otherwise be refused. *Check: as strict.*
 - **`tests/known-bugs/run`** became `tests/scenes/run`, which plays the fixed bugs too. A script's limit rose from 300 s to 600 s. *Check: as strict.*
-- **The outside check** no longer excuses a cancel after a `CALL` has committed its note on PostgreSQL, and its doctor was adapted. Neither has been run since. *Check: pending.*
-- **`older_folders/record`** was changed to record the folders of 97bbc832. *Check: pending.*
+- **The outside check** no longer excuses a cancel after a `CALL` has committed its note on PostgreSQL, and its doctor was adapted. *Check: stricter on D21, and weaker in two points.* It let 08007 pass without a commit, which is mended. A `DROP DATABASE` may still read `unclear`.
+- **`older_folders/record`** was changed to record the folders of 97bbc832. *Check: as strict.* It only adds PostgreSQL.
