@@ -14,7 +14,11 @@ thread_local! {
 }
 
 pub fn begin(database: u32) -> io::Result<()> {
-    File::create(mark_of_drop(data(), &folder_of(database)))?;
+    match File::create(mark_of_drop(data(), &folder_of(database))) {
+        // Rows that still follow an adopted server have no folder of notes.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        created => created?,
+    };
     noting::sync_folder();
     DATABASE.set(Some(database));
     Ok(())
