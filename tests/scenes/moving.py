@@ -98,10 +98,11 @@ class OldMariaDB(Stock):
                 "START SLAVE",
             )
 
-    def return_to(self, cluster):
+    def return_to(self, cluster, stops_first=True):
         """The second half, once it has caught up."""
         client = ["mariadb", "--no-defaults", "-h127.0.0.1", f"-P{OLD_PORT}", "-umover"]
-        succeed(command(*client, "-e", "STOP SLAVE"))
+        if stops_first:
+            succeed(command(*client, "-e", "STOP SLAVE"))
         with open(f"{cluster.dir}/reopen-old-server.sql") as script:
             return command(*client, input=script.read())
 

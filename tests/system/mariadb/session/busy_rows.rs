@@ -6,7 +6,7 @@ use tokio::task::JoinSet;
 
 use super::row_waits::{begin_wait, outcome};
 use crate::mariadb::{as_owner, ask, mariadb};
-use crate::support::{Cluster, Process};
+use crate::support::{Cluster, Process, wait_until};
 
 const HOT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = 1";
 const COLD: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = 2";
@@ -63,6 +63,42 @@ async fn an_hourly_limit_counts_each_statement_once() {
     clerk.send(format!("BEGIN; {HOT}; INSERT INTO entries VALUES (9, 1, 5); COMMIT"));
     assert_eq!(outcome(&mut clerk).await, Some(1062));
     clerk.query("ROLLBACK").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_waiting_request_keeps_its_id_and_hears_of_kills_and_schema_changes() {
+    let cluster = with_hot_account().await;
+    let (mut payer, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
+    let payment = format!("BEGIN; {HOT}; {COLD}; {ENTRIES}; COMMIT");
+    let connection = ask(&mut payer, "SELECT CONNECTION_ID()").await;
+
+    // While it waits for its first row, it holds no other.
+    let id = ask(&mut payer, "SELECT synod_txn_id()").await;
+    other.query(format!("BEGIN; {HOT}")).await.unwrap();
+    begin_wait(&cluster, &mut payer, &payment).await;
+    other.query(format!("{COLD}; COMMIT")).await.unwrap();
+    assert_eq!(outcome(&mut payer).await, None);
+    assert_eq!(ask(&mut other, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
+
+    let wait_for_table = async |payer: &mut Connection, other: &mut Connection| {
+        other.query(format!("{ROWS}; LOCK TABLES entries WRITE")).await.unwrap();
+        payer.send(&payment);
+        payer.flush().await.unwrap();
+        let state = format!("SELECT state FROM information_schema.processlist WHERE id = {connection}");
+        wait_until("its wait", async || as_owner(&cluster, 1, &state).await.ok().contains("metadata lock"))
+            .await;
+    };
+    wait_for_table(&mut payer, &mut other).await;
+    other.query(format!("KILL QUERY {connection}; UNLOCK TABLES")).await.unwrap();
+    assert_eq!(outcome(&mut payer).await, Some(1317));
+    payer.query("ROLLBACK").await.unwrap();
+
+    wait_for_table(&mut payer, &mut other).await;
+    let trigger = "CREATE TRIGGER late BEFORE INSERT ON entries FOR EACH ROW
+        SET @seen = CONCAT_WS(' ', @seen, (SELECT balance FROM accounts WHERE id = 1))";
+    other.query(format!("{trigger}; UNLOCK TABLES")).await.unwrap();
+    assert_eq!(outcome(&mut payer).await, None);
+    assert_eq!(ask(&mut payer, "SELECT @seen").await, "95.00 95.00");
 }
 
 /// Every payment begins with account 1, so its holder is the only one who can have account 2.

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_config::EngineKind;
-use synod_types::{Batch, Epoch, MemberId, Position, Tip, Txn};
+use synod_types::{Batch, Epoch, MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut tail = Tail {
         start: printed,
         printed,
-        last: None,
+        epoch: status.view.epoch,
         end: end.unwrap_or(status.chosen),
         may_skip: args.from.is_none(),
         voids: BTreeSet::new(),
@@ -140,8 +140,8 @@ struct Tail {
     /// The position before the first that it prints.
     start: Position,
     printed: Position,
-    /// The last transaction that it has printed.
-    last: Option<Tip>,
+    /// The latest epoch whose log is known to pass through `printed`.
+    epoch: Epoch,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
@@ -182,7 +182,6 @@ impl Tail {
                     None => return Err(Error::Trimmed { oldest: txn.position }.into()),
                 }
                 self.printed = txn.position;
-                self.last = Some(Tip { position: txn.position, id: txn.id, ..Tip::default() });
             }
             out.flush()?;
         }
@@ -190,14 +189,18 @@ impl Tail {
     }
 
     /// Fails if the log of `epoch` does not go on from what has been printed.
-    async fn check_history(&self, log: &Client, epoch: Epoch) -> Result<()> {
-        let Some(last) = self.last.filter(|it| it.id.epoch != epoch) else { return Ok(()) };
-        ensure!(
-            !timeout(SILENCE, log.has_given_up(last, epoch)).await??,
-            "a forced recovery has lost position {}, which was printed above, and later commits reuse its place: \
-             undo all that follows the position at which `synod member force` went on, and go on from there with --from",
-            last.position
-        );
+    async fn check_history(&mut self, log: &Client, epoch: Epoch) -> Result<()> {
+        if epoch.is_forced_since(self.epoch) {
+            let kept = timeout(SILENCE, log.closed_at(self.epoch)).await??;
+            ensure!(
+                self.printed <= kept,
+                "a forced recovery has lost the positions from {first} to {}, and later commits reuse them: \
+                 undo those, and go on with --from {first}",
+                self.printed,
+                first = kept.next()
+            );
+        }
+        self.epoch = self.epoch.max(epoch);
         Ok(())
     }
 }

@@ -31,7 +31,11 @@ pub fn restore_text(thread: &Thread, events: &[u8]) -> Option<Vec<u8>> {
         .next()?;
     let words = Vec::from_iter(tokens(&typed));
     let event = words.windows(2).find(|it| is_listed("event", it[1]) && !is_listed("= @", it[0]))?[1];
-    let text = [b"ALTER", definer, &typed[event.as_ptr().addr() - typed.as_ptr().addr()..]].join(&b' ');
+    let (head, rest) = typed.split_at(event.as_ptr().addr() - typed.as_ptr().addr());
+    // Only an executable comment that is still open would swallow its end.
+    let is_in_comment = tokens(&[head, b" */"].concat()).eq(tokens(head));
+    let start: &[u8] = if is_in_comment { b"/*! ALTER" } else { b"ALTER" };
+    let text = [start, definer, rest].join(&b' ');
     if tokens(&text).eq(tokens(&logged)) { None } else { synod_mariadb_record::with_text(events, &text) }
 }
 
@@ -72,7 +76,7 @@ const NO_SUCH_EVENT: [u32; 2] = [1539, 1059];
 
 /// Where an `ALTER EVENT` with a schedule and without a status has the event's name, and where the status belongs.
 fn find_gap(text: &[u8]) -> Option<(Range<usize>, usize)> {
-    let words = Vec::from_iter(tokens(text));
+    let words = Vec::from_iter(tokens(text).take_while(|word| word != b";"));
     let start = |at: usize| words[at].as_ptr().addr() - text.as_ptr().addr();
     let end = |at: usize| start(at) + words[at].len();
     // Most of these words may also be names.
@@ -103,6 +107,7 @@ mod tests {
         );
         assert_eq!(cut("ALTER EVENT e ON SCHEDULE EVERY 1 DAY DISABLE"), None);
         assert_eq!(cut("ALTER EVENT e DO ALTER EVENT e ON SCHEDULE EVERY 1 DAY"), None);
+        assert_eq!(cut("ALTER EVENT e ON SCHEDULE EVERY 1 DAY; DO 1"), Some(("e", "; DO 1")));
         assert_eq!(cut("CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1"), None);
     }
 }
