@@ -8,7 +8,10 @@ A new collation for an indexed column left wrong entries too. Each member's purg
 **Cause.** While InnoDB adds an index to the present table, each writer makes its entries by the present definition. There the column has its old collation, and a virtual column has no index yet, so it is computed under the session's settings.
 
 **Fix.** Writes go on beside a new index only if the statement leaves every column as it is, and indexes no virtual one. The operations that may accompany it are listed: those on other indexes, on foreign keys, and on the table's name and options.
-Any other such statement holds up writes under the time limit, whose error advises `FORCE`. That builds the whole table beside writes, by the new definition. Only the primary decides, so replicas of the last release follow.
+Any other such statement holds up writes under the time limit, whose error advises `FORCE`. That builds the whole table by the new definition. Writes to it go on, unless it has an indexed virtual column. Only the primary decides, so replicas of the last release follow.
+
+At first no index on a virtual column was built. That failed two tests of builds, and left such a table no way to take writes meanwhile.
+So one is still built if every virtual column has only integers, text, and a few listed functions that no setting affects.
 
 A rule about the indexed columns alone was not taken. In one run a new collation had spoiled an index on another column.
 

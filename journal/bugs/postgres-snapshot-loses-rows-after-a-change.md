@@ -14,6 +14,9 @@ Another file, another holder of the name, or an index that was not valid then gi
 | `hot_standby_feedback` | Replicas have no connection to the primary's server, and it does nothing about a rewrite |
 | Check only tables whose cache entries were invalidated | An imported snapshot is older than its session's invalidations, and a new index is visible just before its own |
 
+**A failed attempt.** The first version also checked `READ COMMITTED` on the primary. An independent test showed that a payment with a `STABLE` function then got 40001 behind `CLUSTER` or `REFRESH`, and such clients do not retry (`postgres-upkeep-fails-a-read-committed-statement`).
+That level is now left as on a stock server, so a statement that takes its snapshot before its lock can still miss rows. So can a snapshot across some migrations. Both are known issues.
+
 **Cost.** Two lookups in the catalog cache for each table of a statement, and on a replica two more for each index. Above `READ COMMITTED`, each statement on a partitioned table lists its partitions twice. None of this was measured.
 The catalogs do not tell `VACUUM FULL` and `CLUSTER` from a rewrite, so these give 40001 on the primary too, where a stock server answers rightly. A replica's snapshot is refused even if its plan would not use the new index.
 

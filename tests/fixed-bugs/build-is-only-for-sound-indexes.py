@@ -37,7 +37,14 @@ for change, is_built in IS_BUILT.items():
     if failed(answer) or count_builds() - before != is_built or set(checks) != {("status", "OK")}:
         wrong.append((change, answer, count_builds() - before, checks[:2]))
 
-cluster.sql("ALTER TABLE t ADD slow CHAR(64) AS (SHA2(REPEAT(id, 900000), 256))")
+cluster.sql("ALTER TABLE t DROP day", "ALTER TABLE t ADD digest CHAR(64) AS (SHA2(REPEAT(name, 9), 256))")
+before, statement = count_builds(), "SET max_statement_time = 60; ALTER TABLE t ADD INDEX (digest)"
+answer, _ = alter_beside(cluster, statement, update, "SET NAMES latin1, sql_mode = '', time_zone = '+09:00'")
+checks = [row[2:] for row in cluster.sql("CHECK TABLE t EXTENDED")]
+if failed(answer) or count_builds() == before or checks != [("status", "OK")]:
+    wrong.append(("a column that no setting affects", answer, count_builds() - before, checks[:2]))
+
+cluster.sql("ALTER TABLE t ADD slow CHAR(64) AS (SHA2(REPEAT(id / 3, 900000), 256))")
 answer = cluster.ask("SET max_statement_time = 9; ALTER TABLE t ADD INDEX (slow)", timeout=90)
 if answer != 1969 or "FORCE" not in run.message:
     wrong.append(("a slow index", answer, run.message))

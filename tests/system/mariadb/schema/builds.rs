@@ -20,7 +20,7 @@ const SLOW_TABLE: &str = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT paren
     CREATE TABLE slow (id INT AUTO_INCREMENT PRIMARY KEY, parent INT REFERENCES parent (id));
     INSERT slow SELECT 10000 + seq, 1 FROM seq_1_to_20000;
     ALTER TABLE slow ADD v CHAR(64) AS (SHA2(REPEAT(parent, 9000000), 256)) VIRTUAL";
-const ENDLESS_INDEX: &str = "ALTER TABLE slow ADD INDEX (v), FORCE";
+const ENDLESS_INDEX: &str = "ALTER TABLE slow ADD INDEX (v)";
 const ENDLESS_COPY: &str = "ALTER TABLE slow ADD CHECK (v <> '')";
 
 /// How many of a member's threads run an `ALTER TABLE`.

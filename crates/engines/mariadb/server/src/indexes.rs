@@ -41,6 +41,7 @@ struct Column {
     telling_bytes: Range<usize>,
     /// Whether it is a `CHAR` or a `BINARY`.
     is_padded: bool,
+    is_integer_or_text: bool,
     is_nullable: bool,
     is_virtual: bool,
     is_auto_increment: bool,
@@ -168,6 +169,11 @@ impl Indexes {
     /// Whether it has such a key that `former` lacks, which has the same columns.
     pub fn gains_key_on_virtual_column(&self, former: &Self) -> bool {
         self.keys_on_virtual_columns().any(|(at, _)| !former.keys.contains(&self.keys[at]))
+    }
+
+    /// Whether the column at `place` holds integers or text.
+    pub fn is_integer_or_text(&self, place: usize) -> bool {
+        self.columns.get(place).is_some_and(|it| it.is_integer_or_text)
     }
 
     /// The parts of each ordered index. InnoDB ends each with the rest of the primary key.
@@ -333,6 +339,7 @@ impl Column {
             length,
             telling_bytes: start..start + telling,
             is_padded: code == 254,
+            is_integer_or_text: matches!(code, 1..=3 | 8 | 9 | 15 | 249..=254),
             is_nullable: flags & NULLABLE != 0,
             is_virtual: false,
             is_auto_increment: number(record, 10, 1)? == AUTO_INCREMENT,

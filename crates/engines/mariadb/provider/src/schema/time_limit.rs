@@ -100,7 +100,7 @@ pub fn explain(thread: &Thread, code: u32) -> Option<ClientError> {
     }
     if LACKS_FORCE.get() == Some(thread.statement()) {
         let advice = "this held up writes for too long, and was undone. An index on a virtual column, or beside a change of a \
-                      column, is built beside writes only with the whole table: send ALTER TABLE ..., FORCE";
+                      column, is built only with the whole table: send ALTER TABLE ..., FORCE, or use pt-online-schema-change";
         return Some(ClientError::new(client_error::STATEMENT_TIMEOUT, advice));
     }
     if is_capped(ProviderState::get(), thread) {

@@ -56,6 +56,8 @@ unsafe fn check(table: pg::Oid, snapshot: pg::Snapshot) {
     unsafe {
         if table >= pg::FirstNormalObjectId
             && snapshot.as_ref().is_some_and(|it| it.snapshot_type == pg::SNAPSHOT_MVCC)
+            // Clients retry nothing at a lower level, unless they are on a standby.
+            && (pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int || (*snapshot).takenDuringRecovery)
             && let past = Past(snapshot)
             && let Some((class, is_newer)) = past.newest::<pg::FormData_pg_class>(pg::RELOID, table)
             && matches!(
@@ -163,7 +165,7 @@ impl Past {
         if !parent.relhassubclass && parent.relkind as u8 != pg::RELKIND_PARTITIONED_TABLE {
             return false;
         }
-        // SAFETY: it is a plain variable. At a lower level, a statement takes its snapshot once it has locked the parent.
+        // SAFETY: it is a plain variable. At a lower level, most statements take their snapshot once they have locked the parent.
         if unsafe { pg::XactIsoLevel } < pg::XACT_REPEATABLE_READ as c_int {
             return false;
         }

@@ -4,11 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use synod_mariadb_server::{Definition, Indexes, tokens};
 use synod_types::Position;
 use wsrep::{Build, Method, Pass, Thread, Yielding};
 
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::Sequencer;
+use crate::rules::expressions::is_listed;
 use crate::rules::table_rules::{has_rows, must_be_empty};
 use crate::schema::builds::readiness::Readiness;
 use crate::schema::builds::{LEVEL, Stage, Verdict, definitions, parents};
@@ -103,7 +105,25 @@ fn may_spoil_index(build: Build) -> bool {
         definitions(build.table)
             .is_some_and(|(present, planned)| !planned.gains_key_on_virtual_column(&present))
     };
-    build.allows_writes && !(keeps_columns && is_on_stored_columns())
+    build.allows_writes
+        && !(keeps_columns && (is_on_stored_columns() || ignores_settings(&build.table.definition)))
+}
+
+/// Whether each virtual column of a definition surely comes out the same in every session.
+fn ignores_settings(file: &[u8]) -> bool {
+    const ALIKE: &str = "( ) , concat json_extract json_unquote json_value lcase left md5 repeat sha2 ucase";
+    let Some((definition, table)) = Definition::parse(file).zip(Indexes::parse(file)) else { return false };
+    let is_alike = |token: &[u8]| match token {
+        [b'`', name @ .., b'`'] => {
+            let places = table.places(&[String::from_utf8_lossy(name).to_lowercase()]);
+            places.iter().any(|&it| table.is_integer_or_text(it))
+        }
+        _ => token[0] == b'\'' || token.iter().all(u8::is_ascii_digit) || is_listed(ALIKE, token),
+    };
+    definition
+        .virtual_columns
+        .iter()
+        .all(|(place, text)| table.is_integer_or_text(*place) && tokens(text).all(is_alike))
 }
 
 /// Looks for a reason to stop a build, from another thread.
