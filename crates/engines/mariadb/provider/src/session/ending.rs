@@ -102,6 +102,7 @@ impl Local {
             is_programs: thread.is_run_by_program(),
             is_call: has_run && (thread.is_calling() || thread.is_running_block()),
             is_block: has_run && thread.is_running_block(),
+            is_setting: has_run && thread.is_setting(),
             commits_first: has_run && thread.commits_first(),
             has_locked_tables: thread.has_locked_tables(),
             ends_transaction: thread.is_ending_transaction(),

@@ -83,6 +83,7 @@ pub struct Ending {
     /// It is a `CALL`, or a block that the client has sent.
     pub is_call: bool,
     pub is_block: bool,
+    pub is_setting: bool,
     /// It is a stored program's, or is prepared, so the client's own statement has yet to end.
     pub is_nested: bool,
     /// It is a stored program's, so the client does not know of it.
@@ -376,6 +377,13 @@ impl HeldId {
         }
         if ending.may_be_attempt && !self.is_open() {
             self.cast_doubt();
+        }
+        // A driver sends no `ROLLBACK` before the first table, so this may be all that shows a connection's return to its pool.
+        if self.was_manual && ending.is_autocommitting && ending.is_setting && !self.was_asked_for {
+            self.cast_doubt();
+        }
+        if self.was_denied && self.is_doubtful && ending.is_rollback && ending.ends_transaction {
+            self.take();
         }
         let (may_go_on, may_be_step) =
             (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));

@@ -82,6 +82,12 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
             },
             pg::T_DropdbStmt => acts_early(),
             pg::T_DiscardStmt if is_clients_own => work::note(Deed::Ends),
+            // Some pools pass a session on with this, and no `DISCARD`.
+            pg::T_VariableSetStmt
+                if is_clients_own && (*node.cast::<pg::VariableSetStmt>()).kind == pg::VAR_RESET_ALL =>
+            {
+                work::note_reset()
+            }
             pg::T_CallStmt | pg::T_DoStmt if is_clients_own => work::note(Deed::Writes),
             pg::T_NotifyStmt => work::note(Deed::OtherEffect),
             // The server would class these by the statement inside. If that is run, the executor tells of it.
@@ -185,6 +191,24 @@ pub fn changed_rows() -> Option<Rows> {
             next = table.next;
         }
         Some(rows)
+    }
+}
+
+/// Whether the open transaction, whose savepoints have ended, has used a temporary object and changed no lasting table of a user's.
+pub fn may_be_only_scratch() -> bool {
+    // SAFETY: the counts last as long as the transaction, and each one's parent begins with its table's OID. The catalogs may
+    // be read before a commit, and a table that has been dropped has no kind.
+    unsafe {
+        let first = (*pg::pgstat_get_xact_stack_level(1)).first.as_ref();
+        pg::MyXactFlags & pg::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as c_int != 0
+            && !std::iter::successors(first, |it| it.next.as_ref()).any(|counts| {
+                let table = *counts.parent.cast::<pg::Oid>();
+                (counts.tuples_inserted + counts.tuples_updated + counts.tuples_deleted > 0
+                    || counts.truncdropped)
+                    && table >= pg::FirstNormalObjectId
+                    && pg::get_rel_relkind(table) != 0
+                    && pg::get_rel_persistence(table) as u8 != pg::RELPERSISTENCE_TEMP
+            })
     }
 }
 

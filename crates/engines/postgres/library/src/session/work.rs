@@ -60,6 +60,11 @@ pub fn note(deed: Deed) {
     flag.set(server::is_in_transaction());
 }
 
+/// The client resets its session, which spends any ID that it holds.
+pub fn note_reset() {
+    SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
+}
+
 /// A statement of the extended protocol has been bound.
 pub fn note_bound() {
     BOUND.set(BOUND.get().saturating_add(1));
@@ -114,7 +119,7 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
     let is_whole = commits && !effects::is_between_steps() && BOUND.get() <= MOST_BOUND;
-    id::name_commit(changed > doubtful && is_whole)
+    id::name_commit(changed > doubtful && is_whole && !effects::may_be_only_scratch())
 }
 
 /// The transaction has ended. Returns whether that spends the ID.

@@ -127,7 +127,7 @@ impl Session {
     }
 
     /// Rolls the transaction back, and keeps failing its statements until the client ends it too.
-    fn doom(&mut self, cause: &Error) {
+    pub(super) fn doom(&mut self, cause: &Error) {
         let message = format!("The transaction was rolled back; send ROLLBACK. The cause: {}", cause.message);
         self.state = State::Doomed(Error { message, ..*cause });
     }

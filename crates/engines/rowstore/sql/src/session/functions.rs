@@ -110,6 +110,10 @@ impl Session {
             }
             commits |= was_manual && variables.autocommit;
         }
+        // A driver sends no `ROLLBACK` before the first table, so this may be all that shows a connection's return to its pool.
+        if commits && matches!(self.state, State::Idle) {
+            self.reservation.iter_mut().for_each(|it| it.cast_doubt());
+        }
         let position = if commits { self.commit_implicitly().await? } else { None };
         self.variables = variables;
         Ok(position)

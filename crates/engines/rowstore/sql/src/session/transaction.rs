@@ -142,7 +142,8 @@ impl Session {
                 self.reservation.iter_mut().for_each(Reservation::cast_doubt);
                 self.commit_and_keep_id().await
             }
-            _ => self.commit().await,
+            // The client has not asked for this end, so after a failure it may send the rest.
+            _ => self.commit().await.inspect_err(|error| self.doom(error)),
         }
     }
 
