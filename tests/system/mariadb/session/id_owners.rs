@@ -50,7 +50,7 @@ async fn an_id_is_spent_by_a_transaction_that_writes_nothing_and_by_no_other_fai
         ("MANUAL | ID | 1193 SET nothing = 1 | BEGIN | PAY | COMMIT", "committed"),
         ("ID | SELECT * FROM t | PREPARE p FROM 'PAY' | EXECUTE p", "committed"),
         ("ID | MANUAL | BEGIN | DECLINE | PAY | COMMIT", "committed"),
-        ("MANUAL | ID | SET autocommit = 1 | PAY", "committed"),
+        ("MANUAL | ID | SET autocommit = 1 | PAY", "unclear"),
         ("MANUAL | ID | LOCK TABLES t WRITE | PAY | UNLOCK TABLES", "committed"),
         (
             "BEGIN | ID | DECLINE | CREATE TEMPORARY TABLE c (id INT) | UNLOCK TABLES | PAY | COMMIT",

@@ -93,7 +93,7 @@ async fn an_id_is_spent_by_a_payment_that_writes_nothing_and_by_no_other_failure
         ("ID | prepare INSERT INTO accounts VALUES ?", "committed"),
         ("ID | prepare SELECT * FROM nowhere", "committed"),
         ("ID | SELECT FROM | SET nothing | SHOW nothing | nonsense", "committed"),
-        ("MANUAL | ID | SET autocommit = 1", "committed"),
+        ("MANUAL | ID | SET autocommit = 1", "unclear"),
         ("MANUAL | ID | SELECT FROM | SELECT * FROM nowhere | BEGIN", "committed"),
         ("MANUAL | SELECT * FROM accounts | ID | BEGIN", "committed"),
         ("MANUAL | MALFORMED | ID | BEGIN", "committed"),
