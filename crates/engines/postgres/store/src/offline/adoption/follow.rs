@@ -113,8 +113,12 @@ pub fn follow_origin(
 
 fn start(origin: &Origin, programs: &Programs, dir: &Path, config: &Config) -> Result<Standby, Error> {
     let slot = slot_of(config.member);
+    // A name in the URL would replace ours.
+    let url = ["?", "&"].iter().fold(origin.url.clone(), |url, mark| {
+        url.replace(&format!("{mark}application_name="), &format!("{mark}fallback_application_name="))
+    });
     Standby::start(programs, dir, config, &|server| {
-        server.arg(format!("--primary_conninfo={}", origin.url)).env("PGPASSWORD", &origin.password);
+        server.arg(format!("--primary_conninfo={url}")).env("PGPASSWORD", &origin.password);
         // The default name may be that of one of the origin's synchronous standbys.
         server
             .arg(format!("--primary_slot_name={slot}"))
