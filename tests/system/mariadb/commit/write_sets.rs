@@ -486,7 +486,7 @@ async fn a_do_does_not_swallow_the_deadlock_that_undoes_its_transaction() {
     let (first, second) = (lock(1), format!("1213 {}", lock(2)));
     tokio::join!(play(&mut light, &second), play(&mut heavy, &first));
     play(&mut heavy, "ROLLBACK").await;
-    play(&mut light, "COMMIT | BEGIN | INSERT t VALUES (2) | COMMIT").await;
+    play(&mut light, "1213 COMMIT | BEGIN | INSERT t VALUES (2) | COMMIT").await;
     assert_leaves(&cluster, "DO 0", "2").await;
 }
 
