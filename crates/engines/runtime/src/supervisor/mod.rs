@@ -362,7 +362,7 @@ impl<E: Engine> Supervisor<E> {
         let with_stores = donors.into_iter().filter(|(id, _)| carryover.membership.kind(*id).has_store());
         let donors =
             Vec::from_iter(with_stores.map(|(id, at)| (id, carryover.membership.kind(id), at.store)));
-        if !carryover.has_compared_donors {
+        if !carryover.has_compared_donors && !self.config.store.compare_interval.is_zero() {
             let full = donors
                 .iter()
                 .filter(|(_, kind, _)| kind.is_full())
