@@ -64,17 +64,20 @@ impl Clocks {
         });
         let mut times: Vec<_> = carried_forward.chain([own]).collect();
         times.sort();
-        let voters = Vec::from_iter(times.iter().filter(|it| votes(it.1)).map(|it| it.0));
-        let agreed = match voters.len() {
-            0 => own.0,
-            count => own.0.clamp(voters[(count - 1) / 2], voters[count / 2]),
+        let into_middle = |time: Timestamp, counts: &dyn Fn(MemberId) -> bool| {
+            let counted = Vec::from_iter(times.iter().filter(|it| counts(it.1)).map(|it| it.0));
+            match counted.len() {
+                0 => time,
+                count => time.clamp(counted[(count - 1) / 2], counted[count / 2]),
+            }
         };
+        let agreed = into_middle(into_middle(own.0, &|_| true), &votes);
         Readings { times, agreed }
     }
 }
 
 impl Readings {
-    /// This member's own time, unless a majority of the voters' clocks lies to one side of it.
+    /// The voters' median. The other members' clocks break a tie, and failing that this member's own.
     pub fn cluster_time(&self) -> Timestamp {
         self.agreed
     }
