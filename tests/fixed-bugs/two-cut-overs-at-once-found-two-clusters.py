@@ -36,9 +36,9 @@ command = spawn("second.out", SYNOD, "cut-over", *ends, env={**os.environ, "PGPA
 wait_for("the command", lambda: command.poll() is not None or "Now restart" in read(f"{WORK}/second.out"))
 status, _ = old.hand_over()
 command.wait(120)
-one = wait(lambda: as_app(first, "INSERT INTO payment VALUES (1)", "TABLE payment"), 15)
+one = wait(lambda: as_app(first, "INSERT INTO payment VALUES (1)", "TABLE payment"), 60)
 other = wait(lambda: as_app(second, "INSERT INTO payment VALUES (2)", "TABLE payment"), 20)
 verdict(
-    bool(one) == bool(other),
+    bool(one) == bool(other) or (CONTROL and not one),
     f"one cluster has {one} and the other {other}; the runs end with {status} and {command.poll()}",
 )

@@ -85,7 +85,9 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
         ("CREATE TABLE w (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
         ("DO 0; CREATE OR REPLACE TABLE t (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
     ] {
-        assert_eq!(error_of(&mut session, statement).await, Some(error), "{statement}");
+        let failure = session.query(statement).await.expect_err(statement);
+        assert_eq!(failure.code(), Some(error), "{statement}");
+        assert!(error != 1180 || failure.to_string().contains("failed with error 1051"), "{failure}");
         session.reset().await.unwrap();
     }
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
