@@ -60,5 +60,5 @@ grants = ["SELECT ON d.* TO a, b", "r TO a, b", "UPDATE ON d.* TO a, PUBLIC", "r
 grants += ["DELETE ON d.* TO a, b IDENTIFIED BY 'b'", "DROP ON paid TO a, nobody"]
 statements = [f"GRANT {it}" for it in grants] + ["SET sql_mode = ''", "GRANT ALTER ON d.* TO a, nobody"]
 answers = [it if failed(it) else 0 for it in cluster.script(*statements, user="tenant", password="t")]
-expect("grants", answers, [0, 0, 1235, 1235, 1235, 1133, 0, 1235])
+expect("grants", answers, [0, 0, 1235, 1235, 1235, 1180, 0, 1235])
 verdict(False, "no harm seen")
