@@ -8,6 +8,7 @@
 
 **Fix.** It asks too, at each new subscription and before the first transaction of another epoch, and fails with what to do. The second question is needed because a force can fall between the first and the subscription.
 
-**Cost.** One more request for a status at each subscription, which is every 3 s on a quiet log. It cannot check a position that it is given by `--from`.
+**Cost.** One more request for a status at each subscription, which is every 3 s on a quiet log. It cannot check a position from `--from` against a force that came before it started.
+At first it missed a later force too, until it had printed something. It now fails unless the epoch in which it started went on up to that position (`resumed-tail-skips-commits-after-a-force.py`).
 
 **Test.** `tests/fixed-bugs/tail-skips-commits-after-a-force.py`.

@@ -52,6 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
         start: printed,
         printed,
         last: None,
+        first_epoch: status.view.epoch,
         end: end.unwrap_or(status.chosen),
         may_skip: args.from.is_none(),
         voids: BTreeSet::new(),
@@ -142,6 +143,8 @@ struct Tail {
     printed: Position,
     /// The last transaction that it has printed.
     last: Option<Tip>,
+    /// The log's epoch when it started.
+    first_epoch: Epoch,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
@@ -191,6 +194,14 @@ impl Tail {
 
     /// Fails if the log of `epoch` does not go on from what has been printed.
     async fn check_history(&self, log: &Client, epoch: Epoch) -> Result<()> {
+        if self.last.is_none() && epoch.is_forced_since(self.first_epoch) {
+            ensure!(
+                timeout(SILENCE, log.closed_at(self.first_epoch)).await?? >= self.start,
+                "a forced recovery may have lost position {}, after which this began, and later commits reuse its place: \
+                 undo all that follows the position at which `synod member force` went on, and go on from there with --from",
+                self.start
+            );
+        }
         let Some(last) = self.last.filter(|it| it.id.epoch != epoch) else { return Ok(()) };
         ensure!(
             !timeout(SILENCE, log.has_given_up(last, epoch)).await??,

@@ -10,6 +10,8 @@ use crate::rules::expressions::is_listed;
 pub struct Circumstances {
     /// Its transaction has a snapshot that all its plain reads will use.
     pub has_snapshot: bool,
+    /// It has asked for that with `WITH CONSISTENT SNAPSHOT`.
+    pub is_at_chosen_moment: bool,
     pub has_temporary_tables: bool,
     pub is_on_primary: bool,
 }
@@ -33,6 +35,7 @@ pub fn first_unexcused(request: &[u8], mut circumstances: Circumstances) -> Opti
             return Some(Unexcused { after, insists: wish.is_some() });
         }
         circumstances.has_snapshot &= is_query(words);
+        circumstances.is_at_chosen_moment &= is_query(words);
         after += 1;
     }
     None
@@ -64,22 +67,34 @@ fn is_excused(words: &[&[u8]], circumstances: Circumstances) -> bool {
     let has = |wanted| rest.iter().any(|word| is_listed(wanted, word));
     if is("begin start") {
         rest.iter().all(|word| is_listed("work transaction read only write ,", word))
+    } else if circumstances.is_at_chosen_moment && (is("show use") || is_query(words)) {
+        is_plain_read(words)
     } else if is("show") {
         let subject = rest.iter().find(|word| !is_listed("full global local session", word));
-        subject.is_some_and(|it| is_listed(SERVER_STATE, it))
+        subject.is_some_and(|it| is_listed(SERVER_STATE, it)) && !may_call_routine(rest)
     } else if is("set") {
         // Drivers call built-in functions as they set system variables, and that must work without a majority.
         let sets_own_variable = matches!(rest, [b"@", name, ..] if name != b"@");
         !(has("select for role") || (sets_own_variable && has("(")) || may_call_routine(rest))
     } else if is(CHANGES) {
-        !(circumstances.has_temporary_tables || has("temporary"))
+        // These look their names up first, and may end there.
+        let may_miss_log = has("trigger view") || (is("optimize repair") && has("local no_write_to_binlog"));
+        !(circumstances.has_temporary_tables
+            || has("temporary")
+            || (may_miss_log && circumstances.is_on_primary))
     } else if is("delete insert load replace update") {
         !(circumstances.has_temporary_tables || circumstances.is_on_primary)
     } else if is_query(words) && circumstances.has_snapshot {
-        !has("information_schema `information_schema` \"information_schema\"")
+        is_plain_read(words) && !has("information_schema `information_schema` \"information_schema\"")
     } else {
         is(CONTROLS) || (is("do select") && reads_no_rows(&joined(words)))
     }
+}
+
+/// Neither a locking read nor a routine's body is inside a snapshot.
+fn is_plain_read(words: &[&[u8]]) -> bool {
+    let locks = |pair: &[&[u8]]| is_listed("for lock", pair[0]) && is_listed("update in", pair[1]);
+    !(words.windows(2).any(locks) || may_call_routine(words))
 }
 
 /// The statement's text, without its comments.
@@ -89,10 +104,11 @@ fn joined(words: &[&[u8]]) -> Vec<u8> {
     words[..1].iter().copied().chain(rest).flatten().copied().collect()
 }
 
-/// Whether a `SET` calls anything but the built-in functions that drivers use there.
+/// Whether a bracket follows anything but an operator, a reserved word or one of the commonest built-in functions.
 fn may_call_routine(words: &[&[u8]]) -> bool {
     const BUILT_IN: &str = "cast coalesce concat concat_ws convert find_in_set greatest if ifnull in instr least locate \
-        lower nullif replace trim upper = , ( + - * /";
+        lower nullif replace trim upper = , ( + - * / < > % all and as avg between by count database distinct else exists \
+        from group_concat having index join like max min not on or over partition schema select sum then union using when where";
     words.windows(2).any(|pair| pair[1] == b"(" && !is_listed(BUILT_IN, pair[0]))
 }
 

@@ -21,6 +21,8 @@ pub struct Freshness {
     is_fresh: bool,
     /// The server has not asked for a strong read since.
     has_spare_wait: bool,
+    /// A wait [in hindsight](super::hindsight) has failed, so another would only double the limit.
+    pub(super) has_given_up: bool,
     /// Counted from the current statement.
     unexcused: Option<Unexcused>,
 }
@@ -40,6 +42,11 @@ impl Freshness {
     }
 }
 
+/// Whether the client has asked to see one moment, as a dump does. Definitions then need be no newer than that.
+pub(super) fn is_at_chosen_moment(thread: &Thread) -> bool {
+    thread.has_lasting_snapshot() && session::with(thread, |local| local.has_asked_for_snapshot)
+}
+
 /// A request's text, or its prepared statement, is about to run.
 pub fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> {
     if !thread.is_remote() {
@@ -48,6 +55,7 @@ pub fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), C
     let circumstances = Circumstances {
         has_snapshot: thread.has_lasting_snapshot()
             && !thread.database().eq_ignore_ascii_case(b"information_schema"),
+        is_at_chosen_moment: is_at_chosen_moment(thread),
         has_temporary_tables: thread.has_temporary_tables(),
         is_on_primary: provider.standing.term_of(thread).is_ok(),
     };

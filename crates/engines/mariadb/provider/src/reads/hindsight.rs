@@ -1,6 +1,7 @@
 //! Checks the requests that the server reports only once it has looked their names up: a preparation, a list of fields, and a
 //! change of database. They can only wait afterwards. If the answer may then be out of date, the client is told to try again.
 
+use std::mem::replace;
 use std::sync::atomic::Ordering::SeqCst;
 
 use wsrep::Thread;
@@ -19,6 +20,13 @@ fn cannot_tell(what: &str) -> ClientError {
 fn is_unconfirmed(thread: &Thread) -> bool {
     thread.wants_strong_reads()
         && session::with(thread, |local| local.session.is_remote && !local.freshness.is_fresh())
+}
+
+fn confirm(provider: &ProviderState, thread: &Thread) -> bool {
+    let has_failed = session::with(thread, |local| local.freshness.has_given_up)
+        || reads::wait_for_latest(provider, thread).is_err();
+    session::with(thread, |local| local.freshness.has_given_up = has_failed);
+    !has_failed
 }
 
 fn has_schema_changed(provider: &ProviderState, thread: &Thread) -> bool {
@@ -52,7 +60,7 @@ pub fn before_denying_name(provider: &ProviderState, thread: &Thread, code: u32)
         && !(client_error::means_not_committed(code) || client_error::forbids_preparing(code));
     let is_right = !may_rest_on_schema
         || if is_unconfirmed(thread) {
-            reads::wait_for_latest(provider, thread).is_ok() && !has_schema_changed(provider, thread)
+            confirm(provider, thread) && !has_schema_changed(provider, thread)
         } else {
             session::with(thread, |local| {
                 local.has_had_role
@@ -68,7 +76,12 @@ pub fn before_denying_name(provider: &ProviderState, thread: &Thread, code: u32)
 pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> bool {
     let tells_of_columns =
         || thread.is_in_prepare_request() && thread.is_selecting() && !thread.has_lasting_snapshot();
-    let must_check = (thread.is_listing_fields() || thread.is_changing_database() || tells_of_columns())
+    let has_moved = is_last
+        && thread.is_remote()
+        && session::with(thread, |local| replace(&mut local.database, thread.database()) != local.database);
+    let tells_of_database =
+        || thread.is_changing_database() && !reads::freshness::is_at_chosen_moment(thread);
+    let must_check = (thread.is_listing_fields() || tells_of_database() || tells_of_columns())
         && thread.error() == 0
         && is_unconfirmed(thread)
         && !(thread.is_in_prepare_request() && thread.with_query(reads::reads_no_rows));
@@ -76,13 +89,15 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
         return true;
     }
     crate::admission::give_up_permit();
-    let is_confirmed = reads::wait_for_latest(provider, thread).is_ok();
+    let is_confirmed = confirm(provider, thread);
     let failure = if thread.is_changing_database() {
         if is_confirmed && is_in_database(provider, thread) {
             return true;
         }
-        // The client will believe that the session is still in its former database.
-        session::with(thread, |local| local.dismiss());
+        if has_moved {
+            // The client will believe that the session is still in its former database.
+            session::with(thread, |local| local.dismiss());
+        }
         match is_confirmed {
             true => ClientError::new(UNKNOWN_DATABASE, "that database has just been dropped; connect again"),
             false => cannot_tell("whether that database exists"),

@@ -127,7 +127,7 @@ fn apply_change(
     let has_lacked_room = apply::has_lacked_room();
     provider.logins.note_change();
     if crate::accounts::roster::is_about_accounts(&statement_of(events)) {
-        crate::reads::logins::note_change(tip.position);
+        crate::reads::logins::note_change(tip.position, &statement_of(events));
     }
     if let Some(overlay) = overlay {
         overlay.end(provider);

@@ -77,7 +77,7 @@ fn connect(provider: &ProviderState, thread: &Thread) {
     let (greeted_in, probation) =
         with(thread, |local| (local.session.admission.get().cloned(), local.probation.take()));
     let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
-    with(thread, |local| local.probation = probation);
+    with(thread, |local| (local.probation, local.database) = (probation, thread.database()));
     if let Some(admission) = greeted_in {
         session.admission.get_or_init(|| admission);
     }

@@ -45,6 +45,10 @@ pub struct Local {
     pub last_commit: Position,
     pub freshness: Freshness,
     pub probation: Option<Probation>,
+    /// Whether its latest snapshot was taken by `START TRANSACTION WITH CONSISTENT SNAPSHOT`.
+    pub has_asked_for_snapshot: bool,
+    /// Its default database as of its last answer.
+    pub database: Vec<u8>,
     /// It is not in the database in which its client believes it to be.
     is_astray: bool,
     /// Whether the member was serving when its last request ended.
@@ -161,6 +165,8 @@ impl Local {
             prepared_read: None,
             is_in_transaction: false,
             unconfirmed: None,
+            has_asked_for_snapshot: false,
+            database: Vec::new(),
             unsettled: None,
             at_work: None,
             gate: Gate::default(),

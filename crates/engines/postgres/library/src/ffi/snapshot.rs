@@ -12,12 +12,6 @@ pub fn shows() -> Option<impl Fn(u32) -> bool> {
     unsafe { pg::ActiveSnapshotSet().then_some(|xid| !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot())) }
 }
 
-/// Its address, if there is one. A later snapshot may get the same.
-pub fn address() -> Option<usize> {
-    // SAFETY: there is a snapshot.
-    unsafe { pg::ActiveSnapshotSet().then(|| pg::GetActiveSnapshot().addr()) }
-}
-
 /// Has the session forget the definitions that have changed. Can raise an error.
 pub fn refresh_definitions() {
     // SAFETY: the server makes the same call whenever a statement locks a table.

@@ -14,8 +14,8 @@ use crate::store;
 thread_local! {
     /// Whether the open transaction keeps a snapshot that lacks a position for which it has waited.
     static IS_BEHIND: Cell<bool> = const { Cell::new(false) };
-    /// The address of the last snapshot under which it has waited, and for what. A `STABLE` function goes on to read from that.
-    static WAITED_UNDER: Cell<Option<(usize, Position)>> = const { Cell::new(None) };
+    /// What it has waited for under a snapshot that may lack it. A `STABLE` caller, however far out, goes on to read from its own.
+    static WAITED_FOR: Cell<Option<Position>> = const { Cell::new(None) };
 }
 
 /// `synod_role()`
@@ -128,9 +128,8 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
     visibility::wait_for_commits(store::memory().proposed());
     snapshot::refresh_definitions();
     IS_BEHIND.set(is_kept);
-    if let Some(address) = snapshot::address().filter(|_| seen < Position(position)) {
-        let earlier = WAITED_UNDER.get().map_or(Position(0), |(_, wanted)| wanted);
-        WAITED_UNDER.set(Some((address, earlier.max(Position(position)))));
+    if seen < Position(position) {
+        WAITED_FOR.set(WAITED_FOR.get().max(Some(Position(position))));
     }
     Ok(reached)
 }
@@ -138,9 +137,8 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
 /// Fails if the statement that begins would miss a commit that [`wait`] has promised it.
 pub fn check_not_behind() -> Result<(), Refusal> {
     let why = "this transaction took its snapshot before it waited; send synod_wait as a request of its own";
-    let lacks =
-        |(address, wanted)| snapshot::address() == Some(address) && position().is_ok_and(|it| it < wanted);
-    if IS_BEHIND.get() || WAITED_UNDER.get().is_some_and(lacks) {
+    let lacks = |wanted| position().is_ok_and(|it| it < wanted);
+    if IS_BEHIND.get() || WAITED_FOR.get().is_some_and(lacks) {
         Err(Refusal::error(SqlState::NOT_SUPPORTED, why))
     } else {
         Ok(())
@@ -150,7 +148,7 @@ pub fn check_not_behind() -> Result<(), Refusal> {
 /// The transaction has ended, and so has its snapshot.
 pub(super) fn after_transaction() {
     IS_BEHIND.set(false);
-    WAITED_UNDER.set(None);
+    WAITED_FOR.set(None);
 }
 
 /// Fails unless this process serves a client of a member.

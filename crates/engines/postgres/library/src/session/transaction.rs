@@ -91,7 +91,9 @@ pub fn after(end: End) {
     let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
     let committed = written.filter(|_| end == End::Committed);
     if let Some(lsn) = committed {
-        store::memory().recent_commits.push(prepared.unwrap_or_else(server::xid), lsn);
+        // A position needs the true end. The transaction around a `COMMIT PREPARED` takes that record for its own last one.
+        let end = if finishes_prepared { wal::last_commit_end() } else { lsn };
+        store::memory().recent_commits.push(prepared.unwrap_or_else(server::xid), end);
         turns::note_commit();
     }
     visibility::end_commit();
