@@ -9,7 +9,7 @@
 | `dump-dies-once-its-replica-lags.py` | A dump waited for a majority between its tables | After `WITH CONSISTENT SNAPSHOT`, definitions need only be as new as the snapshot |
 | `change-of-user-is-closed-for-anothers-grant.py` | A statement about any account failed a change of user | A plain `GRANT` or `... USER` that does not name the user no longer counts |
 | `use-closes-an-operators-session.py` | An unconfirmed change of database always closed its session | It does only if the database is another |
-| `preparation-outwaits-its-limit.py` | A failed wait was repeated | The request remembers it |
+| `preparation-loses-its-connection.py` | A failed wait was repeated | The request remembers it, so it takes 5 s and not 10. That a query in a transaction then loses its connection is still open |
 | `postgres-two-phase-commit-gives-a-position-two-states.py` | `COMMIT PREPARED` was noted beyond its record | It is noted at `XactLastCommitEnd` |
 | `postgres-wrapped-wait-leaves-a-stale-read.py` | Only the innermost snapshot was checked after `synod_wait` | Each later snapshot of the transaction is |
 

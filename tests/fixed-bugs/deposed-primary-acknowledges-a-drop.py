@@ -32,4 +32,7 @@ for name in frozen:
     cluster.send(name, signal.SIGCONT)
 drop, view = answers
 left = [it[0] for it in cluster.sql("SHOW TRIGGERS", member=primary)]
-verdict(not failed(drop) and left or view == 1146, f"the drop got {drop or 'OK'} and left {left}; the view got {view or 'OK'}")
+verdict(
+    not failed(drop) and left or view == 1146,
+    f"the drop got {drop or 'OK'} and left {left}; the view got {view or 'OK'}",
+)

@@ -32,7 +32,9 @@ def watch(member):
     session = cluster.connect(member)
     while goes_on():
         with contextlib.suppress(psycopg.errors.SerializationFailure):
-            position, rows = session.execute("SELECT synod_position(), array_agg(n ORDER BY id) FROM counter").fetchone()
+            position, rows = session.execute(
+                "SELECT synod_position(), array_agg(n ORDER BY id) FROM counter"
+            ).fetchone()
             if (first := states.setdefault(position, (member, rows)))[1] != rows:
                 clashes.append((position, first, (member, rows)))
 

@@ -1,4 +1,4 @@
-"""On a MariaDB replica that is cut off, a preparation in a transaction waits twice 5 s, and then loses its connection.
+"""On a MariaDB replica that is cut off, a preparation in a transaction waits 5 s, and then loses its connection.
 
 Expected: 1205 or 1040 after 5 s, in a session that stays open.
 Happens: a query's preparation gets no error, and its connection is closed.
