@@ -8,7 +8,9 @@ use wsrep::Thread;
 use crate::reads::freshness::{self, Freshness};
 use crate::session::answers::refuse_ahead;
 use crate::session::held_id::Ending;
-use crate::session::statements::{cannot_be_prepared, has_denial, only_explains, only_reads};
+use crate::session::statements::{
+    cannot_be_prepared, has_denial, lacks_savepoint, only_explains, only_reads,
+};
 use crate::session::{Local, Request, last_call, with};
 use crate::state::ProviderState;
 use crate::{admission, client_error};
@@ -95,7 +97,11 @@ impl Local {
             ends_request,
             is_attempt: has_run && thread.is_writing() && !thread.with_query(only_explains)
                 || is_failed_attempt,
-            may_be_attempt: failed && ends_request && !is_read() && !cannot_be_prepared(thread)
+            may_be_attempt: failed
+                && ends_request
+                && !is_read()
+                && !cannot_be_prepared(thread)
+                && (self.request.may_have_many || !lacks_savepoint(thread))
                 || is_denial && thread.is_in_text_request() && thread.is_before_first_statement(),
             has_function: thread.has_stored_function(),
             is_nested: thread.is_nested(),

@@ -36,6 +36,14 @@ pub(super) fn has_end(text: &[u8]) -> bool {
     })
 }
 
+/// Whether the statement is a `ROLLBACK TO` or a `RELEASE` of a savepoint that does not exist.
+pub(super) fn lacks_savepoint(thread: &Thread) -> bool {
+    const MISSING: u32 = 1305;
+    thread.error() == MISSING
+        && thread
+            .with_query(|text| tokens(text).next().is_some_and(|verb| is_listed("release rollback", verb)))
+}
+
 /// Whether a `SELECT` may put a value in a variable.
 pub(super) fn assigns(statement: &[u8]) -> bool {
     tokens(statement).any(|word| is_listed(": into", word))
