@@ -46,7 +46,7 @@ pub async fn follow_role(provider: &'static ProviderState, runtime: &Runtime<Mar
         let began = std::time::Instant::now();
         let mut is_running = false;
         while !is_running && timeout(DELAY, term.ended()).await.is_err() {
-            is_running = attempt(provider, move |sql| start(sql, began.elapsed())).await;
+            is_running = attempt(provider, move |sql| start(provider, sql, began.elapsed())).await;
         }
         term.ended().await;
         while !provider.closed.initialized() && !attempt(provider, |sql| stop(sql, &provider.server)).await {
@@ -56,7 +56,7 @@ pub async fn follow_role(provider: &'static ProviderState, runtime: &Runtime<Mar
 }
 
 /// This member has been the primary for `tenure`.
-fn start(sql: &mut dyn Session, tenure: Duration) -> Result<(), QueryError> {
+fn start(provider: &ProviderState, sql: &mut dyn Session, tenure: Duration) -> Result<(), QueryError> {
     let since = format!("UTC_TIMESTAMP(6) - INTERVAL {} MICROSECOND", tenure.as_micros());
     sql.query(&format!("SET NAMES utf8mb4, sql_mode = '', @since = {since}"))?;
     for statement in sql.query(OVERDUE)?.into_iter().flatten().flatten() {
@@ -64,6 +64,8 @@ fn start(sql: &mut dyn Session, tenure: Duration) -> Result<(), QueryError> {
         tracing::warn!(
             "an event was due before this member became the primary, and may have run: {statement}"
         );
+        // A schema change that ran meanwhile would take this for its own effect.
+        let _turn = provider.schema.pacing.turn.lock();
         sql.query(&statement)?;
     }
     sql.query("SET GLOBAL event_scheduler = ON").map(drop)

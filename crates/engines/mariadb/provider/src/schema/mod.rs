@@ -96,7 +96,7 @@ pub struct Schema {
     trigger_moves: AtomicU64,
     /// A statement with a lower number began before an applier had finished its last change.
     pub first_statement_after: AtomicU64,
-    pacing: Pacing,
+    pub pacing: Pacing,
     pub builds: Builds,
     pub orphans: Orphans,
     pub takeover: Takeover,

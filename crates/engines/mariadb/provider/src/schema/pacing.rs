@@ -40,7 +40,7 @@ pub struct Pacing {
     /// Is held until a schema change has begun, so they are judged one at a time.
     pace: Mutex<Pace>,
     /// Is held until its statement has ended. The sequencer alone would let another follow the first record of a build.
-    turn: Mutex<()>,
+    pub turn: Mutex<()>,
     /// Whether, as the last change was let through, the rows would have survived the loss of both this store and another.
     has_third_copy: AtomicBool,
 }
