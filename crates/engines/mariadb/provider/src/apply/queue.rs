@@ -165,6 +165,11 @@ impl Queue {
         self.state.lock().bytes
     }
 
+    /// The last record that it was given.
+    pub fn tip(&self) -> Tip {
+        self.state.lock().tip
+    }
+
     pub async fn wait_for_room(&self) {
         while self.bytes() > MAX_BYTES {
             self.has_room.notified().await;

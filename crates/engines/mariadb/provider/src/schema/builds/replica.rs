@@ -63,6 +63,10 @@ pub fn run(provider: &ProviderState, applier: &Applier, first: Tip, events: &[u8
         schema.is_known_to_succeed.store(false, SeqCst);
     }
     let ended = schema.builds.current.lock().take().expect("only its own thread ends a build");
+    // The next primary's first write can push a build aside before that has noticed the new epoch.
+    let is_overtaken =
+        errors.last() == Some(&client_error::INTERRUPTED) && provider.queue.tip().id.epoch > first.id.epoch;
+    let is_unneeded = is_overtaken || matches!(ended.verdict, Verdict::Discard);
     match ended.verdict {
         Verdict::Swap(waiter) => waiter.send(errors).expect("the other applier waits"),
         _ if errors.is_empty() => {
@@ -71,7 +75,7 @@ pub fn run(provider: &ProviderState, applier: &Applier, first: Tip, events: &[u8
             );
             provider.process.fail(Fault::Diverged(why))
         }
-        Verdict::Discard => tracing::info!("the build of position {position} is discarded"),
+        _ if is_unneeded => tracing::info!("the build of position {position} is discarded"),
         _ => tracing::warn!("the build of position {position} has failed here with {errors:?}"),
     }
     has_begun
