@@ -195,6 +195,9 @@ impl<'a> Client<'a> {
         } else if step.role == Role::Begin || (was_in_transaction && (was_ending || may_be_over)) {
             self.model.rolled_back();
             self.aside("ROLLBACK")?;
+        } else if self.model.may_be_doubtful_after(step) {
+            let answer = self.aside("SELECT synod_txn_id()")?;
+            self.model.was_given_again(answer[0][0][0].parse().expect("an ID is text"));
         }
         Continue(())
     }

@@ -69,6 +69,19 @@ impl Model {
         self.transaction.id = Some(id);
     }
 
+    /// Whether the failed step may have been a write that could not run, with no transaction open. The ID must then be asked for again.
+    pub fn may_be_doubtful_after(&self, step: &Step) -> bool {
+        let Transaction { has_begun, has_written, id, .. } = &self.transaction;
+        self.is_manual && id.is_some() && !(*has_begun || *has_written) && step.role != Role::RollbackTo
+    }
+
+    /// The server has answered that question. An ID that it has replaced must read `aborted`.
+    pub fn was_given_again(&mut self, id: String) {
+        if let old @ Some(_) = self.transaction.id.replace(id.clone()).filter(|old| *old != id) {
+            self.claims.push(Claim { marks: Vec::new(), outcome: Outcome::Undone, id: old });
+        }
+    }
+
     /// The step was answered with OK.
     pub fn succeeded(&mut self, step: &Step) {
         self.advance(step, Outcome::Committed);
