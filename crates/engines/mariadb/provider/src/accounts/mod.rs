@@ -1,6 +1,7 @@
 //! The configured users, their logins, and the statements about accounts.
 
 pub mod configured;
+pub mod default_roles;
 pub mod logins;
 pub mod roster;
 pub mod senders;

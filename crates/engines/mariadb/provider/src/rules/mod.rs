@@ -10,6 +10,7 @@ pub mod examined;
 pub mod expressions;
 pub mod foreign_keys;
 pub mod keyless;
+mod partitions;
 mod portions;
 mod replacements;
 mod statement_text;
@@ -40,6 +41,8 @@ pub enum Occasion<'a> {
     Logging(&'a [u8]),
     /// It says `CREATE OR REPLACE` for these names.
     Replacing(&'a [Vec<&'a [u8]>]),
+    /// It is in the log with these names, and all before it has been committed.
+    Starting(&'a [Vec<&'a [u8]>]),
     /// The running schema change is about to make this table.
     Defining(&'a NewTable),
     /// It moves a table from the first path to the second.
@@ -69,6 +72,7 @@ pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<()
             depth::check(events)
         }
         Occasion::Replacing(names) => replacements::check(names),
+        Occasion::Starting(names) => partitions::check(catalog, thread, names),
         Occasion::Defining(table) => {
             table_rules::check(catalog, table)?;
             table_rules::check_time_zone(thread, table)?;

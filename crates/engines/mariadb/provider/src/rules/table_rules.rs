@@ -18,7 +18,7 @@ use crate::rules::{definitions, keyless};
 const CASCADES: u8 = 15;
 
 /// How long a rule may take to find that a table is empty. All writes wait meanwhile, but a busy machine must not fail a migration.
-const EMPTY_WAIT: Duration = Duration::from_secs(1);
+pub const EMPTY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn check(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> {
     definitions::if_all_are_read(|| check_as_read(catalog, table))?
@@ -242,8 +242,12 @@ fn original_definition(table: &NewTable) -> Option<Definition> {
 
 /// Is also true if it cannot tell within `wait`. InnoDB passes every deleted row that it has yet to purge.
 pub fn has_rows(catalog: Catalog, table: &NewTable, wait: Duration) -> bool {
-    let name = quoted(&table.name);
     let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
+    may_give_rows(catalog, &quoted(&table.name), is_versioned, wait)
+}
+
+/// The same for a table or a partition, which is given by its `name` in a query.
+pub fn may_give_rows(catalog: Catalog, name: &str, is_versioned: bool, wait: Duration) -> bool {
     let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
     let limit = format!("SET STATEMENT max_statement_time = {} FOR", wait.as_secs_f64());
     catalog.may_find(format!("{limit} SELECT 1 FROM {name} {history} LIMIT 1"))

@@ -12,7 +12,7 @@ use synod_runtime::Fault;
 use synod_types::Tip;
 use wsrep::{Subject, Thread};
 
-use crate::accounts::configured;
+use crate::accounts::{configured, default_roles};
 use crate::client_error::{self, ClientError};
 use crate::commit::sequencer::{Offer, Sequencer};
 use crate::park::block_on;
@@ -107,7 +107,10 @@ pub fn begin(
     if replaces && let Err(failure) = rules::check(provider.catalog(), thread, Occasion::Replacing(names)) {
         return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
-    if let Err(failure) = collations::check(thread) {
+    if let Err(failure) = collations::check(thread)
+        .and_then(|()| default_roles::check(thread, events))
+        .and_then(|()| rules::check(provider.catalog(), thread, Occasion::Starting(names)))
+    {
         return Err(call_off(provider, thread, &sequencer, tip, failure));
     }
     let Ok(reservation) = system_tables::reserve(provider, &statement_of(events), Some(thread.connection()))
@@ -294,6 +297,7 @@ fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> 
     if provider.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
         provider.schema.trigger_moves.fetch_add(1, SeqCst);
     }
+    default_roles::end_change(thread);
     // The server has forgotten a timeout by now.
     let is_stopped = thread.is_interrupted()
         || [client_error::INTERRUPTED, client_error::STATEMENT_TIMEOUT, client_error::TIMED_OUT]

@@ -117,6 +117,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
             }
         }
         collations::begin_statement();
+        crate::accounts::default_roles::begin_statement();
         local.trigger_moves = provider.schema.trigger_moves();
         if thread.is_in_text_request() && thread.is_before_first_statement() {
             local.request.text = thread.with_query(addresses);
