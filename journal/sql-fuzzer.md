@@ -174,16 +174,17 @@ These older sightings came back in none of them, and have left the known issues.
 
 ## After 97bbc832
 
-41 seeds ran on MariaDB without power cuts, two at a time on a busy machine, in about half an hour: 140045, 150056, and the first from each of 700010, 2000010 and 3000010. No mark was lost. Nine failed:
+47 seeds ran on MariaDB without power cuts, two at a time on a busy machine, in about half an hour: 140045, 150056, and the first from each of 700010, 2000010 and 3000010. No mark was lost. Eleven failed:
 
 | seeds | | |
 |---|---|---|
 | 2000013 | A `SET DEFAULT ROLE` stopped all writes | [Fixed](bugs/default-role-beside-a-revoke-stops-all-writes.md) |
 | 2000010 | A new primary stopped at a statement that it had denied | [Fixed](bugs/denial-beside-an-overdue-event-stops-the-primary.md) |
 | 150056, 700014, 700020 | A committed ID read `unclear` after a missing savepoint | [Fixed](bugs/missing-savepoint-makes-an-id-unclear.md) |
-| 700015, 700016, 700021 | The same, after a write that failed before it could run | As documented. The client now asks again there, as the manual says. That ID is judged as before, and one that it replaces must read `aborted` |
+| 700015, 700016, 700021, 700023, 700024 | The same, after a write that failed before it could run | As documented. The client now asks again there, as the manual says. That ID is judged as before, and one that it replaces must read `aborted` |
 | 3000012 | Three replicas warned of a failed build at a failover | A needless warning. By reading, the next primary's first write had pushed the build aside. That now counts as discarded. No script repeats it |
 
+With these changes, 150056, 700014, 700020 and 700021 ran for two rounds each, and found nothing.
 140045 found nothing, and 150056 ended in its first round. So what those two had shown before is still not traced, and there is still no clean hour.
 
 ## What I got wrong
