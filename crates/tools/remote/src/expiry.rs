@@ -13,12 +13,13 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const WARN_BEFORE: Duration = DAY.saturating_mul(30);
 
 impl ClusterPoll {
-    /// Both processes of every member, each with the certificate that it uses, if it answered.
+    /// The processes of every member, each with the certificate that it uses, if it answered.
     pub fn certificates(&self) -> impl Iterator<Item = (MemberId, Process, Option<&CertificateStatus>)> {
         self.members().flat_map(|(id, seen)| {
             let log = seen.log.as_ref().ok().and_then(|log| log.certificate.as_ref());
             let store = seen.store.as_ref().ok().and_then(|store| store.certificate.as_ref());
-            [(id, Process::Log(id), log), (id, Process::Store(id), store)]
+            let store = self.kind(id).has_store().then_some((id, Process::Store(id), store));
+            [(id, Process::Log(id), log)].into_iter().chain(store)
         })
     }
 }
