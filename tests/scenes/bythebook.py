@@ -97,6 +97,9 @@ class Ledger(Cluster):
         for member in range(1, 10):
             if os.path.exists(self.config(member)):
                 self.deploy(member, create=True)
+        return self.deploy_router()
+
+    def deploy_router(self):
         os.makedirs(f"{self.home(0)}/tls")
         self.copy(0, "router.toml")
         self.copy_tls(0)

@@ -25,6 +25,9 @@ pub enum Error {
     /// The server would misread the operator's option file.
     #[error("{} has {}, which the server misreads; save it as plain UTF-8 with line feeds", .0.display(), .1)]
     Encoding(PathBuf, &'static str),
+    /// The server would pass over the operator's option file, or one that it includes, with this warning.
+    #[error("the server would run without your options ({0}); run `chmod o-w` on that file")]
+    IgnoredOptions(String),
     /// The process runs under a user ID that has no name.
     #[error("user ID {0} has no name, so no backup or rebuild could log in; add it to /etc/passwd")]
     Nameless(u32),

@@ -107,7 +107,15 @@ impl RunFolder {
     /// The line that has the server read the operator's options, if there are any.
     pub fn include_options(&self, config: &Config) -> Result<String, Error> {
         let Some(file) = &config.postgres.options_file else { return Ok(String::new()) };
-        Ok(format!("include '{}'\n", self.put("options.conf", read(file)?)?))
+        let options = read(file)?;
+        if let Some(line) = String::from_utf8_lossy(&options).lines().find(|it| is_relative_include(it)) {
+            return Err(Error::Refused(format!(
+                "the server reads a copy of {}, so `{}` needs an absolute path",
+                file.display(),
+                line.trim()
+            )));
+        }
+        Ok(format!("include '{}'\n", self.put("options.conf", options)?))
     }
 
     /// The server's account may be unable to read the operator's own file.
@@ -156,6 +164,13 @@ fn certificate_for_sql(tls: &TlsFiles) -> Result<Certificate, Error> {
         tls.key.display()
     );
     Ok(Certificate { certificate: text(&tls.cert)?, key })
+}
+
+fn is_relative_include(line: &str) -> bool {
+    let mut words = line.split([' ', '\t', '=', '\'']).filter(|word| !word.is_empty());
+    let name = words.next().unwrap_or_default().to_ascii_lowercase();
+    ["include", "include_if_exists", "include_dir"].contains(&name.as_str())
+        && words.next().is_some_and(|path| !path.starts_with('/'))
 }
 
 fn read(file: &Path) -> Result<Vec<u8>, Error> {

@@ -3,7 +3,8 @@
 `include` (the default), on PostgreSQL: the options file has `include_if_exists` of a file beside it. Seen: that file is not read.
 `mode`, on MariaDB: the options file has mode 777, as after a copy from a Windows disk. Seen: the store serves without it.
 
-Expected: the setting holds, or is refused. With `control` it is in a plain options file.
+Expected: the setting holds, or is refused and holds once the refusal's advice is followed.
+With `control` it is in a plain options file.
 
 More cases: mode
 """
@@ -12,7 +13,7 @@ import os
 import sys
 
 from bythebook import Ledger
-from lib import CONTROL, SetupFailed, read, verdict, wait_for, write
+from lib import CONTROL, read, verdict, wait_for, write
 
 CASE = "mode" if "mode" in sys.argv else "include"
 engine = "mariadb" if CASE == "mode" else "postgres"
@@ -32,12 +33,20 @@ for member in cluster.members:
     write(f"{folder}/more.conf", line)
     os.chmod(f"{folder}/own.cnf", 0o777 if CASE == "mode" and not CONTROL else 0o600)
     write(cluster.config(member), read(cluster.config(member)) + f'\n[{engine}]\noptions_file = "own.cnf"\n')
-try:
-    cluster.deploy_all()
-except SetupFailed:
-    if all(cluster.units[member]["store"].starts > 3 for member in cluster.members):
-        verdict(False, "the stores refuse the file: " + cluster.output(1)[-200:])
-    raise
+for member in cluster.members:
+    cluster.deploy(member, create=True)
+advice = "run `chmod o-w`" if CASE == "mode" else "needs an absolute path"
+is_refused = lambda: all(advice in cluster.output(member) for member in cluster.members)
+wait_for("a refusal, or health", lambda: is_refused() or cluster.status()["health"] == "healthy", 90)
+if is_refused():
+    for member in cluster.members:
+        home = cluster.home(member)
+        if CASE == "mode":
+            os.chmod(f"{home}/own.cnf", 0o775)
+        else:
+            write(f"{home}/own.new", f"include_if_exists '{home}/more.conf'\n")
+            os.rename(f"{home}/own.new", f"{home}/own.cnf")
+cluster.deploy_router()
 cluster.must("switchover")
 level = wait_for(
     "an answer", lambda: cluster.sql("SELECT @@tx_isolation" if CASE == "mode" else "SHOW transaction_isolation")
