@@ -36,11 +36,14 @@ impl fmt::Display for Identity {
 pub struct Serial {
     /// How often a member with this number had been removed before.
     pub generation: u32,
-    /// How often the certificate has been renewed within that generation.
+    /// Rises at each renewal within that generation, at least to the Unix time in seconds.
     pub renewal: u32,
 }
 
 impl Serial {
+    /// The highest `renewal` that a clock may give, in 2096. The rest is kept for counting on from there.
+    pub const LAST_SECOND: u32 = 4_000_000_000;
+
     /// The serial of the certificate that replaces this one.
     pub fn renewed(self) -> Self {
         Self { renewal: self.renewal.saturating_add(1), ..self }

@@ -43,7 +43,8 @@ async fn every_certificate_is_renewed_and_the_old_ones_revoked_without_a_failove
     for old in &old {
         wait_until_shut_out(&cluster, old, &[1, 2, 3]).await;
     }
-    assert!(cluster.synod("cert status").await.ok().contains("an admin before 0.1"));
+    let newest = cluster.folder.certificate(Identity::Admin).unwrap().serial;
+    assert!(cluster.synod("cert status").await.ok().contains(&format!("an admin before {newest}.")));
     assert_undisturbed(&cluster, before, payments).await;
 }
 

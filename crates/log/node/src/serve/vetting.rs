@@ -13,7 +13,8 @@ use crate::node::Shared;
 /// The longest DNS name, and a port. Addresses travel in every membership, view and election.
 const MAX_ADDRESS_BYTES: usize = 253 + 6;
 
-/// Nobody can say which certificate the routers or a former member use, so one order may skip only so many.
+/// Nobody can say which certificate the routers or a former member use, so one order may skip only so many,
+/// beyond the serials that a clock can give. Thus no order uses them up.
 const MAX_SKIPPED: u32 = 1000;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -57,7 +58,8 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
                 _ if keep <= oldest => return Ok(()),
                 Identity::Admin => shown,
                 Identity::Router | Identity::Binlog => {
-                    Serial { renewal: oldest.renewal.saturating_add(MAX_SKIPPED), ..oldest }
+                    let renewal = oldest.renewal.saturating_add(MAX_SKIPPED).max(Serial::LAST_SECOND);
+                    Serial { renewal, ..oldest }
                 }
                 Identity::Member(member)
                     if node.look(|node, _| node.core.membership().get(member).is_none()) =>

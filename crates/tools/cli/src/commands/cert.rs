@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use synod_config::units;
 use synod_net::{Authority, CertificateStatus, Identity};
-use synod_types::{MemberId, Membership};
+use synod_types::{MemberId, Membership, Serial};
 
 use super::{Target, Usage};
 use crate::layout::{Folder, Host, record_revocations_beside};
@@ -97,7 +97,7 @@ async fn status(remote: &Remote) -> Result<()> {
     ensure!(own.is_some(), "this cluster uses no certificates");
     let poll = remote.poll(ANSWER_WITHIN).await;
     let members = poll.certificates().map(|(_, process, status)| (process.to_string(), status.cloned()));
-    say!("{:<20}  {:<6}  {:<20}  {:<16}  trusts", "process", "serial", "expires", "authority");
+    say!("{:<20}  {:<12}  {:<20}  {:<16}  trusts", "process", "serial", "expires", "authority");
     for (process, status) in members.chain([("this command".into(), own)]) {
         let Some(CertificateStatus { own, trusted }) = status else {
             say!("{process:<20}  does not answer");
@@ -105,7 +105,7 @@ async fn status(remote: &Remote) -> Result<()> {
         };
         let (serial, expires) = (own.serial.to_string(), humantime::format_rfc3339_seconds(own.expires));
         let trusted: Vec<String> = trusted.iter().map(ToString::to_string).collect();
-        say!("{process:<20}  {serial:<6}  {expires}  {}  {}", own.issuer, trusted.join(" "));
+        say!("{process:<20}  {serial:<12}  {expires}  {}  {}", own.issuer, trusted.join(" "));
     }
     for (holder, serial) in poll.membership().iter().flat_map(|membership| membership.revoked().iter()) {
         say!("Revoked: the certificates of {holder} before {serial}.");
@@ -131,7 +131,8 @@ async fn renew(holders: Vec<Identity>, lifetime: Duration, step: &Step) -> Resul
     for &holder in &holders {
         // A folder that a removed member has left here must not get back in by a renewal.
         let belongs = !matches!(holder, Identity::Member(id) if membership.get(id).is_none());
-        let at_least = if belongs { revoked.oldest_valid(holder) } else { Default::default() };
+        let unused = shown_by(&poll, holder).map(Serial::renewed).unwrap_or_default();
+        let at_least = if belongs { revoked.oldest_valid(holder).max(unused) } else { Default::default() };
         folder.renew(&authority, holder, at_least, lifetime)?;
         let new = folder.certificate(holder)?;
         let until = humantime::format_rfc3339_seconds(new.expires);
@@ -140,12 +141,23 @@ async fn renew(holders: Vec<Identity>, lifetime: Duration, step: &Step) -> Resul
     deploy(&folder, &holders)
 }
 
+/// The certificate that a member's log node has proved to hold. Another copy of the folder may have issued it.
+fn shown_by(poll: &ClusterPoll, holder: Identity) -> Option<Serial> {
+    let Identity::Member(id) = holder else { return None };
+    poll.0.get(&id).filter(|seen| seen.log.is_ok())?.client.shown()
+}
+
 async fn revoke(folder: &Folder, holders: &[Identity]) -> Result<()> {
     check_known(folder, holders)?;
     let remote = remote(folder)?;
+    let poll = remote.poll(ANSWER_WITHIN).await;
     for &holder in holders {
         let keep = folder.certificate(holder)?.serial;
         ensure!(keep.renewal > 0, "{holder} has had only one certificate: run `synod cert renew` first");
+        ensure!(
+            shown_by(&poll, holder).is_none_or(|shown| shown <= keep),
+            "{holder} uses a newer certificate than {folder} has: run `synod cert renew` first"
+        );
         if let Identity::Member(member) = holder {
             let uses_it = |status: &CertificateStatus| status.own.serial >= keep;
             require(&remote, Some(member), "use its newest certificate", uses_it).await?;
@@ -247,7 +259,7 @@ fn check_known(folder: &Folder, holders: &[Identity]) -> Result<()> {
     }
 }
 
-/// Fails unless both processes of `only`, or else of every member, say that they are ready.
+/// Fails unless all processes of `only`, or else of every member, say that they are ready.
 async fn require(
     remote: &Remote,
     only: Option<MemberId>,
@@ -284,7 +296,7 @@ fn deploy(folder: &Folder, holders: &[Identity]) -> Result<()> {
             Identity::Router | Identity::Binlog | Identity::Admin => None,
         };
         if let Some(host) = to.filter(|host| !host.is_loopback()) {
-            say!("Copy {} to {host}, and send both processes there SIGHUP.", tls.display());
+            say!("Copy {} to {host}, and send its processes there SIGHUP.", tls.display());
         } else if holder == Identity::Router {
             say!("Copy {} to any routers on other machines, and send them SIGHUP.", tls.display());
         } else if holder == Identity::Binlog {

@@ -8,14 +8,14 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
 use synod_net::{
     Authority, Certificate, CertificateInfo, CertificateOptions, Identity, generation, revocation_list,
 };
-use synod_types::{ClusterId, Revocations, Serial};
+use synod_types::{ClusterId, MemberId, Revocations, Serial};
 
 use super::Folder;
 
@@ -27,6 +27,13 @@ impl Folder {
         let members = self.members().into_iter().map(Identity::Member);
         let binlog = self.binlog_file().exists().then_some(Identity::Binlog);
         members.chain([Identity::Router]).chain(binlog).chain([Identity::Admin]).collect()
+    }
+
+    /// Everyone whose key is here, with or without a configuration.
+    pub fn key_holders(&self) -> impl Iterator<Item = Identity> {
+        let members = (1..=MemberId::MAX).map(MemberId::new).map(Identity::Member);
+        let all = members.chain([Identity::Router, Identity::Binlog, Identity::Admin]);
+        all.filter(|&holder| self.files_of(holder).key.exists())
     }
 
     /// The folder with a holder's certificate, its key, and the authorities that it trusts.
@@ -106,7 +113,8 @@ impl Folder {
         Ok(CertificateOptions::renewing(&read(&self.files_of(holder).cert)?)?.hosts)
     }
 
-    /// Replaces a holder's certificate and key. The new serial is higher than the old, and `at_least`.
+    /// Replaces a holder's certificate and key. The new serial is higher than the old, and `at_least`. It also rises with
+    /// the clock, and so is above those that another copy of this folder has issued.
     pub fn renew(
         &self,
         authority: &Authority,
@@ -115,11 +123,10 @@ impl Folder {
         lifetime: Duration,
     ) -> Result<()> {
         let next = CertificateOptions::renewing(&read(&self.files_of(holder).cert)?)?;
-        self.issue(
-            authority,
-            holder,
-            &CertificateOptions { serial: next.serial.max(at_least), lifetime, ..next },
-        )
+        let now = u32::try_from(UNIX_EPOCH.elapsed()?.as_secs()).ok().filter(|&it| it < Serial::LAST_SECOND);
+        let mut serial = next.serial.max(at_least);
+        serial.renewal = serial.renewal.max(now.context("this machine's clock is decades ahead")?);
+        self.issue(authority, holder, &CertificateOptions { serial, lifetime, ..next })
     }
 
     pub(super) fn issue(
