@@ -234,9 +234,18 @@ fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result
     if routers {
         wanted.extend(clusters(fleet)?.into_iter().map(|folder| (folder, Identity::Router)));
     }
+    let copy_of = |folder: &Folder| to.join(folder.path().file_name().expect("it was found in a folder"));
+    for there in folders(to, |_| true).unwrap_or_default() {
+        for holder in there.key_holders() {
+            ensure!(
+                wanted.iter().any(|(folder, it)| *it == holder && copy_of(folder) == there.path()),
+                "{there} has the key of {holder}, which is not in this share: export to a folder of its own, \
+                 and give --host and --routers together for a machine that has both"
+            );
+        }
+    }
     for (folder, holder) in &wanted {
-        let name = folder.path().file_name().expect("it was found in a folder");
-        folder.export(*holder, &Folder::new(to.join(name)))?;
+        folder.export(*holder, &Folder::new(copy_of(folder)))?;
     }
     say!("Wrote the files of {} members and routers to {}.", wanted.len(), to.display());
     Ok(())
@@ -277,7 +286,7 @@ fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {
     let dir = shape.dir.display();
     say!("Laid out {} clusters on {} machines.", sizes.len(), machines.len());
     say!("Keep {dir} off those machines: it has every authority's key. For each machine, run here:");
-    say!("  synod fleet export --dir {dir} --host HOST --to SHARE");
+    say!("  synod fleet export --dir {dir} --host HOST --to SHARE    # another SHARE each time");
     say!("Copy SHARE to that machine, and run there:");
     say!("  synod fleet up --dir SHARE --host HOST --create    # later starts go without --create");
     say!("Then, here, to create the databases and route to them:");
