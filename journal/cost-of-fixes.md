@@ -1,11 +1,14 @@
 # What the fixes after 97bbc832 cost
 
-On PostgreSQL, payments that read with `SELECT ... FOR UPDATE` lost about 40% of their rate on 16 connections.
-PostgreSQL's main number may have lost a little. No cost shows on the row store, on MariaDB, or in PostgreSQL's keyed reads.
+**By [4b19dad3](#the-later-fixes-up-to-4b19dad3), MariaDB's main payment had lost 49% of its rate in a closed loop, and 42% of its probed rate.** With its inserts first it lost 14%.
+MariaDB's payments that read with `SELECT ... FOR UPDATE` lost 22%, those of five round trips 9%, and PostgreSQL's main payment 8%.
+No cost shows on the row store, or in keyed reads on MariaDB or PostgreSQL.
+
+At the earlier 74099735 no cost showed on MariaDB. PostgreSQL's payments that read `FOR UPDATE` had lost about 40% on 16 connections, and were not measured again.
 
 ## Method
 
-The released commit 97bbc832 was compared with 74099735 on 2027-01-09. Fixes merged after 74099735 were not measured.
+The released commit 97bbc832 was compared with 74099735 on 2027-01-09. Later fixes have [their own section](#the-later-fixes-up-to-4b19dad3).
 The machine had 32 cores (AMD EPYC, virtual) and 128 GiB, and was otherwise idle. It ran three members and the load
 on loopback, with a million accounts, MariaDB 10.11.19 and PostgreSQL 15. The commits took turns, the older first,
 for three runs each, and no run was dropped. Each used its own `synod load`; `bench/` is the same in both.
@@ -19,7 +22,7 @@ The full search takes minutes for each engine, so a short script over `bench/`'s
   steps of 5%. No longer run confirmed it.
 - In each run, an engine's rows shared one new cluster, with the probes last.
 
-## Results
+## Results at 74099735
 
 Payments or reads a second. The ratio is the new median over the old.
 
@@ -65,7 +68,46 @@ its cluster, and other payments of several round trips followed. Payments a seco
 - Runs this short say nothing about costs that come with checkpoints, compaction or data beyond memory, and
   loopback says nothing about a real network, where a wait for the log is longer.
 
+## The later fixes, up to 4b19dad3
+
+After 74099735, MariaDB's [reordering was deleted](bugs/reordering-shows.md). Each request of a strong session is now confirmed by itself, and
+PostgreSQL checks each query's tables against its snapshot. So 97bbc832 was compared with 4b19dad3, on the same day, by the
+same method and on the same kind of machine. Fixes merged after 4b19dad3 were not measured.
+
+Each closed loop lasted 6 s, and an engine's loops ran in the table's order. Every check of the answers passed, no attempt in a
+closed loop failed, no cluster failed over, and no run was dropped. Payments or reads a second:
+
+| Figure | 97bbc832: runs 1 / 2 / 3 | Median | 4b19dad3: runs 1 / 2 / 3 | Median | Ratio | Ranges |
+|---|---|--:|---|--:|--:|---|
+| MariaDB, `main`, probed | 21,800 / 20,700 / 20,700 | 20,700 | 12,100 / 12,700 / 12,100 | 12,100 | 0.58 | **apart** |
+| MariaDB, `main` (256) | 24,842 / 26,871 / 27,249 | 26,871 | 13,817 / 13,636 / 14,356 | 13,817 | 0.51 | **apart** |
+| MariaDB, `inserts-first` (256) | 25,371 / 27,370 / 27,520 | 27,370 | 22,390 / 23,468 / 24,728 | 23,468 | 0.86 | **apart** |
+| MariaDB, `for-update` (16) | 3,992 / 4,179 / 4,241 | 4,179 | 3,012 / 3,252 / 3,591 | 3,252 | 0.78 | **apart** |
+| MariaDB, `five-trips` (16) | 6,446 / 6,740 / 6,940 | 6,740 | 5,663 / 6,222 / 6,127 | 6,127 | 0.91 | **apart** |
+| MariaDB, `reads` (64) | 55,874 / 58,449 / 62,532 | 58,449 | 40,098 / 57,882 / 56,947 | 56,947 | 0.97 | overlap |
+| PostgreSQL, `main` (128) | 17,198 / 17,993 / 17,850 | 17,850 | 15,930 / 16,420 / 16,515 | 16,420 | 0.92 | **apart** |
+| PostgreSQL, `reads` (64) | 69,416 / 75,597 / 76,880 | 75,597 | 74,220 / 72,461 / 75,608 | 74,220 | 0.98 | overlap |
+| Row store, `main` (1,000) | 104,110 / 151,563 / 165,446 | 151,563 | 145,446 / 147,928 / 148,248 | 147,928 | 0.98 | overlap |
+
+The p99 of two of those loops rose steeply. In ms:
+
+| Figure | 97bbc832: runs 1 / 2 / 3 | Median | 4b19dad3: runs 1 / 2 / 3 | Median | Ratio | Ranges |
+|---|---|--:|---|--:|--:|---|
+| MariaDB, `main` (256) | 18.1 / 17.4 / 16.7 | 17.4 | 125.5 / 127.8 / 121.5 | 125.5 | 7.22 | **apart** |
+| MariaDB, `inserts-first` (256) | 16.9 / 16.2 / 16.2 | 16.2 | 51.4 / 52.5 / 54.2 | 52.5 | 3.23 | **apart** |
+
+- **MariaDB's main payment makes about half its old rate.** The likely cause is the deleted reordering, since the payment
+  with its inserts first lost much less. No fix was measured by itself, so this is an inference.
+- **Writing the inserts first gets most of the rate back, but not the tail.** It makes 87% of the old main payment's rate,
+  at three times its p99. Its rate within 10 ms was not probed.
+- MariaDB's `for-update` and `five-trips`, and PostgreSQL's main payment, are slower too: every new run lies below every
+  old one. These runs do not say which fix costs that.
+- The ranges of the keyed reads and of the row store overlap. Those of MariaDB's reads and the row store are wide, and could hide a cost.
+- The first pair of runs was the most disturbed. The cores waited for their host for 29 s in all in the old commit's run and 16 s
+  in the new one's, against 2 to 8 s in the others. That may explain the row store's 104,110 and MariaDB's 40,098 reads.
+
 ## Repeating it
 
 The script started each of `bench/systems.py`'s Synod systems, and called `work.pay` with the rate `max` for the closed loops. The probes were `search.bracket` over `work.probe`.
 The row with uniform accounts is `synod load --skew=uniform --style=interactive --for-update`. `bench/run --rows main,for-update` measures the same at full length.
+For the later fixes, the rows are `main,inserts-first,for-update,five-trips,reads`.
