@@ -140,6 +140,13 @@ struct Before {
     system_tables: SystemTables,
 }
 
+impl Before {
+    /// A `RENAME TABLE` that fails renames its tables back, and with them the keys that named a missing table.
+    fn has_same_foreign_keys(&self, provider: &ProviderState) -> bool {
+        read(provider, FOREIGN_KEYS).is_some_and(|now| self.foreign_keys == Some(now))
+    }
+}
+
 #[derive(Default)]
 enum SystemTables {
     /// The change does not write them.
@@ -176,6 +183,10 @@ impl Observer {
         self.before.lock().system_tables.are_kept(provider)
     }
 
+    pub fn has_kept_foreign_keys(&self, provider: &ProviderState) -> bool {
+        self.before.lock().has_same_foreign_keys(provider)
+    }
+
     pub fn has_touched_triggers(&self) -> bool {
         self.has_touched_triggers.load(SeqCst)
     }
@@ -198,16 +209,13 @@ impl Observer {
         if let Err(error) = written.sync(data_directory()) {
             provider.process.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
         }
-        // A `RENAME TABLE` that fails renames its tables back, and with them the keys that named a missing table.
-        let has_kept_foreign_keys =
-            || read(provider, FOREIGN_KEYS).is_some_and(|now| before.foreign_keys == Some(now));
         let changes = files.sure_changes_since(&before.files);
         // An adopted table may have no file of InnoDB's, so its loss would not be among the changes.
         let has_kept_tables = changes.is_empty() && !provider.schema.has_dropped_tables();
         // A success may have changed rows alone, as `TRUNCATE` does.
         let is_without_effect = !errors.is_empty()
             && has_kept_tables
-            && has_kept_foreign_keys()
+            && before.has_same_foreign_keys(provider)
             && before.system_tables.are_kept(provider);
         // Their way raises false alarms only for triggers and databases, and after a failure.
         let digest = if is_for_earlier_build && errors.is_empty() && changes.are_of_tables() {
