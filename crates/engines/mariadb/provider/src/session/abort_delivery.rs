@@ -12,13 +12,15 @@ use wsrep::Thread;
 use crate::client_error::{self, ClientError};
 use crate::rules::expressions::is_listed;
 use crate::session::answers::refuse;
-use crate::session::statements::has_end;
+use crate::session::statements::{count_ends, sets_autocommit};
 use crate::session::{Local, with};
 
 const TEXT: u8 = 3;
 pub const PING: u8 = 14;
 /// The server notes the types of its values even if it drops it. It does not for a batch, whose retry leaves them out.
 const EXECUTION: u8 = 23;
+/// A change of user, and a reset of the connection.
+const RESETS: [u8; 2] = [17, 31];
 
 /// Whether an error in answer to this request reaches the program, and leaves nothing behind.
 pub fn is_heard(command: u8, text: &[u8], database: &[u8], has_sent_values: bool) -> bool {
@@ -82,24 +84,44 @@ fn unquoted(name: &[u8]) -> &[u8] {
     }
 }
 
+/// Whether the current statement leaves the transaction that its client had open.
+fn is_end(thread: &Thread) -> bool {
+    let turns_autocommit_on =
+        || thread.is_setting() && thread.is_autocommitting() && thread.with_query(sets_autocommit);
+    !thread.is_in_prepare_request()
+        && (thread.is_beginning() || thread.is_ending_transaction() || turns_autocommit_on())
+}
+
+/// Whether the client still has to end a transaction that it has lost, once the current statement has succeeded.
+pub fn awaits_end(thread: &Thread) -> bool {
+    with(thread, |local| local.is_cut_off) && !is_end(thread) && !RESETS.contains(&command(thread))
+}
+
 impl Local {
     /// A statement has ended. Notes whether the client may now go on in a transaction that it has lost.
     pub(super) fn track_cut(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
-        let sets_autocommit = || {
-            thread.is_setting()
-                && thread.is_autocommitting()
-                && thread.with_query(|text| {
-                    tokens(text).any(|it| it.to_ascii_lowercase().ends_with(b"autocommit"))
-                })
-        };
-        let has_ended = || {
-            thread.is_beginning()
-                || thread.is_ending_transaction()
-                || (ends_request && (self.request.has_end || self.request.prepared_end.is_some()))
-                || sets_autocommit()
-        };
-        let is_told = failed && ends_request && (self.is_owed_abort || self.request.has_met_abort);
-        self.is_cut_off = (self.is_cut_off || (is_told && self.was_left_in_transaction)) && !has_ended();
+        let is_clients_success = !failed && !thread.is_nested();
+        if is_clients_success && thread.is_ending_transaction() && self.last_run != thread.statement() {
+            self.request.ends_ahead = self.request.ends_ahead.saturating_sub(1);
+        }
+        let is_told = failed && ends_request;
+        self.is_cut_off |= is_told && self.is_owed_abort && self.seems_in_transaction;
+        // Such a client sends no other end, and a pool's next user would be refused.
+        let is_given_up =
+            is_told && (self.request.ends_ahead > 0 || self.request.has_lost_programs_transaction);
+        let is_prepared_end = ends_request && self.request.prepared_end.is_some();
+        if self.is_cut_off && (is_given_up || is_prepared_end || is_end(thread)) {
+            self.is_cut_off = false;
+            if self.is_in_transaction && thread.has_written() {
+                thread.deny_transaction();
+            }
+        }
+        if ends_request || !failed || self.is_in_transaction || thread.is_ending_transaction() {
+            self.seems_in_transaction = self.is_in_transaction;
+        }
+        if ends_request || is_clients_success {
+            self.was_left_in_transaction = self.is_in_transaction;
+        }
     }
 
     pub(super) fn is_heard(&self, thread: &Thread) -> bool {
@@ -126,11 +148,13 @@ pub fn report_abort(thread: &Thread) {
         local.dropped_command = (is_unheard && thread.is_idle()).then(|| command(thread));
         if thread.is_idle() && !thread.is_nested() {
             // The server drops this request, so no statement of it will end.
-            let ends = thread.with_request(|command, text| command == TEXT && has_end(text));
+            let ends = thread.with_request(|command, text| command == TEXT && count_ends(text) > 0);
             local.was_left_in_transaction &= !ends;
+            local.seems_in_transaction &= !ends;
             local.is_cut_off = local.was_left_in_transaction;
-        } else {
-            local.request.has_met_abort = true;
+        } else if local.seems_in_transaction && !local.is_cut_off {
+            local.is_cut_off = true;
+            local.request.has_lost_programs_transaction = !local.was_left_in_transaction;
         }
     });
 }

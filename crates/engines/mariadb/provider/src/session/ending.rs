@@ -49,13 +49,13 @@ impl Local {
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.program.end_statement(thread);
         self.has_sent_values |= thread.is_taking_value();
+        // A request without an answer tells the client nothing of an abort that has come before it.
+        self.is_in_transaction =
+            !thread.is_autocommitting() || (self.is_in_transaction && thread.gives_no_answer());
         self.track_cut(thread, failed, ends_request);
         if self.is_owed_abort && failed && client_error::tells_of_abort(thread.error()) {
             self.is_owed_abort = self.must_hear_abort && !self.is_heard(thread);
         }
-        // A request without an answer tells the client nothing of an abort that has come before it.
-        self.is_in_transaction =
-            !thread.is_autocommitting() || (self.is_in_transaction && thread.gives_no_answer());
         if failed && ends_request && self.is_in_transaction {
             // After an error that tells of an abort, a transaction without changes is already the client's next one.
             let is_denial = match client_error::tells_of_abort(thread.error()) {
@@ -112,7 +112,6 @@ impl Local {
             is_autocommitting: thread.is_autocommitting(),
         });
         if ends_request {
-            self.was_left_in_transaction = self.is_in_transaction;
             self.show_doubt(self.id.is_open());
             self.freshness = Freshness::default();
             self.has_had_role = self.session.admission.get().is_some();

@@ -18,7 +18,7 @@ use crate::session::confirmation::{self, confirm_late};
 use crate::session::ending::end_statement;
 use crate::session::held_id::HeldId;
 use crate::session::statements::{
-    addresses, commits_row_by_row, has_denial, has_end, is_commit, is_unsound_write, only_reads,
+    addresses, commits_row_by_row, count_ends, has_denial, is_commit, is_unsound_write, only_reads,
 };
 use crate::session::{LOCAL, Local, last_call, verdict, with};
 use crate::state::ProviderState;
@@ -123,8 +123,9 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
             local.request.is_constant =
                 thread.with_query(|query| reads_no_rows(query) && !query.contains(&b'@'));
             local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
-            local.request.has_end =
-                (local.was_left_in_transaction || local.is_cut_off) && thread.with_query(has_end);
+            if local.request.may_have_many || local.was_left_in_transaction || local.is_cut_off {
+                local.request.ends_ahead = thread.with_query(count_ends);
+            }
         }
         local.session.is_busy.store(true, SeqCst);
         local.request.is_one_shot = is_one_shot;

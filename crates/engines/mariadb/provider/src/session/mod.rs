@@ -63,8 +63,10 @@ pub struct Local {
     must_hear_abort: bool,
     /// Synod has aborted a transaction that the client has yet to end. What it sends until then is the rest of that, and must not commit.
     pub is_cut_off: bool,
-    /// Whether its last request left it where a `COMMIT` is needed.
+    /// Whether the client's own last statement left it where a `COMMIT` is needed.
     was_left_in_transaction: bool,
+    /// The same for a program's statements too. A failure that a handler may take does not change it.
+    seems_in_transaction: bool,
     /// The command of a request that the server has dropped for that abort, until its answer is due.
     dropped_command: Option<u8>,
     /// Whether it has ever sent a value ahead. The server keeps those if it drops the execution.
@@ -92,10 +94,10 @@ struct Request {
     /// Its text reads no rows and no variables. By the time of an answer, the server may show the text of a prepared statement
     /// or of a program's statement in its place.
     is_constant: bool,
-    /// Its text ends the transaction that the client had open, whether or not it runs that far.
-    has_end: bool,
-    /// Synod has aborted a transaction during it.
-    has_met_abort: bool,
+    /// How many of the ends of a transaction in its text have not run yet.
+    ends_ahead: usize,
+    /// Synod has aborted a transaction that one of its programs had begun, so the client may not know that there was one.
+    has_lost_programs_transaction: bool,
     /// A part of its answer has come to the gate.
     has_sent: bool,
     /// It has run as far as a table, so it could lose its transaction on a stock server too.
@@ -155,6 +157,7 @@ impl Local {
             must_hear_abort: false,
             is_cut_off: false,
             was_left_in_transaction: false,
+            seems_in_transaction: false,
             dropped_command: None,
             has_sent_values: false,
             last_run: 0,

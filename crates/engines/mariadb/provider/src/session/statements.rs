@@ -20,19 +20,43 @@ pub(super) fn only_explains(statement: &[u8]) -> bool {
         .any(|word| is_listed("desc describe explain", word))
 }
 
-/// Whether `text` begins with a `COMMIT`.
-pub(super) fn is_commit(text: &[u8]) -> bool {
-    tokens(text).next().is_some_and(|verb| is_listed("commit", verb))
+fn words(text: &[u8]) -> Vec<&[u8]> {
+    Vec::from_iter(tokens(text).take(if text.contains(&b';') { usize::MAX } else { 3 }))
 }
 
-/// Whether any statement of `text` ends the open transaction in so many words.
-pub(super) fn has_end(text: &[u8]) -> bool {
-    let words = Vec::from_iter(tokens(text).take(if text.contains(&b';') { usize::MAX } else { 3 }));
-    words.split(|word| word == b";").any(|statement| match statement {
-        [verb, rest @ ..] => {
-            is_listed("begin commit rollback start", verb) && !rest.iter().any(|it| is_listed("not to", it))
+/// Whether `text` comes to a `COMMIT` before any other end or beginning of a transaction.
+pub(super) fn is_commit(text: &[u8]) -> bool {
+    let words = words(text);
+    let mut verbs = words.split(|word| word == b";").filter_map(<[_]>::first);
+    verbs.find(|it| is_listed("begin commit rollback start", it)).is_some_and(|it| is_listed("commit", it))
+}
+
+/// How many statements of `text` end a transaction in so many words. None counts if the text goes on to work in a
+/// transaction that it leaves open.
+pub(super) fn count_ends(text: &[u8]) -> usize {
+    let (mut ends, mut has_begun, mut has_work) = (0, false, false);
+    for statement in words(text).split(|word| word == b";") {
+        let [verb, rest @ ..] = statement else { continue };
+        // The `BEGIN` of a block has a statement behind it.
+        let begins = is_listed("start", verb)
+            || (is_listed("begin", verb) && rest.iter().all(|it| is_listed("work", it)));
+        if begins {
+            (has_begun, has_work) = (true, false);
+        } else if is_listed("commit rollback", verb) && !rest.iter().any(|it| is_listed("to", it)) {
+            (ends, has_begun) = (ends + 1, false);
+        } else {
+            has_work = true;
         }
-        [] => false,
+    }
+    if has_begun && has_work { 0 } else { ends + usize::from(has_begun) }
+}
+
+/// Whether `statement`, which is a `SET`, gives a value to the server's `autocommit`.
+pub(super) fn sets_autocommit(statement: &[u8]) -> bool {
+    let words = Vec::from_iter(tokens(statement).take_while(|word| word != b";"));
+    words.windows(2).enumerate().any(|(at, pair)| {
+        let is_users = words[..at].ends_with(&[b"@"]) && !words[..at].ends_with(&[b"@", b"@"]);
+        is_listed("autocommit .autocommit", pair[0]) && is_listed("= :", pair[1]) && !is_users
     })
 }
 

@@ -160,6 +160,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
             },
             may_answer: |thread| provider::<P>().may_answer(thread),
             may_send: |thread, is_last| provider::<P>().may_send(thread, is_last),
+            awaits_end: |thread| provider::<P>().awaits_end(thread),
             greet: |thread| provider::<P>().greet(thread),
             check_login: |thread, is_right| provider::<P>().check_login(thread, is_right),
         });

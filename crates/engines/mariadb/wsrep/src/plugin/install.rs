@@ -59,6 +59,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         sequence_defaults::install()?;
         returning::install()?;
         cleared::install()?;
+        crate::session::status::install()?;
         lookups::install()?;
         // Both replace one entry, and the second calls the first.
         row_types::install()?;

@@ -233,6 +233,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// The same for any part of an answer, of which this `is_last` or not. It may wait.
     fn may_send(&self, thread: &Thread, is_last: bool) -> bool;
 
+    /// Whether the answer that is being written must show an open transaction, even if the server has none.
+    fn awaits_end(&self, thread: &Thread) -> bool;
+
     /// A client that came over TCP is about to be greeted. Returns whether its session will be a primary's.
     fn greet(&self, thread: &Thread) -> bool;
 
@@ -254,6 +257,7 @@ pub(crate) struct Calls {
     pub take_snapshot: fn(&Thread, &mut dyn FnMut()) -> u64,
     pub log_sequence_step: LogSequenceStep,
     pub may_answer: fn(&Thread) -> bool,
+    pub awaits_end: fn(&Thread) -> bool,
     pub may_send: fn(&Thread, bool) -> bool,
     pub greet: fn(&Thread) -> bool,
     pub check_login: fn(&Thread, bool) -> Result<(), Refusal>,

@@ -8,3 +8,4 @@ pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;
 pub(crate) mod returning;
+pub(crate) mod status;

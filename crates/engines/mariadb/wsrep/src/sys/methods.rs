@@ -45,6 +45,14 @@ pub(crate) type AsText = unsafe extern "C" fn(Opaque, Opaque) -> Opaque;
 pub(crate) type ReadByKey = unsafe extern "C" fn(Opaque, Opaque, Opaque, c_ulong, c_int) -> c_int;
 /// The server's `handler::create`.
 pub(crate) type Create = unsafe extern "C" fn(Opaque, *const c_char, Opaque, Opaque) -> c_int;
+/// It takes the status, the number of warnings and of rows, the insert ID and a message.
+pub(crate) type SendOk = unsafe extern "C" fn(Opaque, c_uint, c_uint, u64, u64, *const c_char) -> bool;
+/// It takes the status and the number of warnings, and ends a result.
+pub(crate) type SendEnd = unsafe extern "C" fn(Opaque, c_uint, c_uint) -> bool;
+
+// Answers.
+pub(crate) const SEND_OK: Method<SendOk> = Method::new("Protocol_text", "_ZN8Protocol7send_okEjjyyPKc");
+pub(crate) const SEND_END: Method<SendEnd> = Method::new("Protocol_text", "_ZN8Protocol8send_eofEjj");
 
 // Statements.
 pub(crate) const RUN_CREATION: Method<RunStatement> =
