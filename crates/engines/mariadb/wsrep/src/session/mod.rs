@@ -8,4 +8,5 @@ pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;
 pub(crate) mod returning;
+pub(crate) mod status;
 pub(crate) mod switch;
