@@ -2715,3 +2715,23 @@ Each check was made by somebody who had not written the change.
 - **`tests/known-bugs/run`** became `tests/scenes/run`, which plays the fixed bugs too. A script's limit rose from 300 s to 600 s. *Check: as strict.*
 - **The outside check** no longer excuses a cancel after a `CALL` has committed its note on PostgreSQL, and its doctor was adapted. *Check: stricter on D21, and weaker in two points.* It let 08007 pass without a commit, which is mended. A `DROP DATABASE` may still read `unclear`.
 - **`older_folders/record`** was changed to record the folders of 97bbc832. *Check: as strict.* It only adds PostgreSQL.
+
+## The fixes of wrong answers, since 97bbc832
+
+Each check was made by somebody who had not written the change.
+
+- **`session::reordering`** became `session::busy_rows`, and lost the tests that counted reordered requests. *Check: weaker,* since three checks of a waiting request still applied. They are back.
+- **`escapes::besiege`** turns strong reads off inside transactions, whose requests would otherwise never reach the gate. *Check: as strict.*
+- **Tests of schema changes that fail halfway** demand 1180 in place of the server's error. *Check: a little weaker,* since they no longer see the inner error. One of them demands that again.
+- **`a_do_does_not_swallow_the_deadlock_...`** demands 1213 for the lost transaction's `COMMIT`, which said OK. *Check: stricter.*
+- **`MANUAL | ID | SET autocommit = 1`** demands `unclear` in place of `committed`, on MariaDB and the row store. *Check: as exact.* A pool sends these very requests between two users, so this records a cost of the fix.
+- **`schema::builds`** said `FORCE` for its endless index. *Check: weaker, and it failed.* It has its old text again.
+- **`false_alarms::rows_are_compared_though_...`** makes three tables outside the log, since they are now refused. **`configured_users`** holds its lock on the socket file. *Check: as strict.*
+- **`postgres::adoption`**, `postgres-cut-over-leaves-one-writer.py` and `moving.py` pass the closed server's new bar on logins. *Check: as strict or stricter.*
+- **`two-cut-overs-at-once-found-two-clusters.py`** demands that exactly one cluster takes writes. *Check: stricter there, but it waited 15 s in place of 60, and its control let either win.* Both are undone.
+- **Three scripts follow a new refusal's advice,** and keep their verdicts: those of an abandoned force, of a void of a like name, and of ignored options. *Check: as strict.*
+- **The unit test of two clocks** demanded the earlier one, which was a bug. *Check: as exact.*
+- **The test of renewing every certificate** demands the new certificate's own serial in place of `0.1`. *Check: as strict.*
+- **The SQL fuzzer** takes an event's own error, and the warning of an overdue event, as routine. *Check: as strict for the earlier seeds,* which run no events. The second hides a known issue. A line about an event that is killed while it is parsed was added on the advice of that grammar's author.
+- **The SQL fuzzer's client** asks for its ID again after a failure before its first mark, as the manual says. *Check: a little weaker.* It would miss an ID that is needlessly replaced there.
+- **The outside check** judges a PostgreSQL sequel apart from its commit, and lost its excuse for a primary's snapshots. *Check: stricter there.* It takes `void` for any logged MariaDB change that was unanswered and had no effect.

@@ -195,3 +195,5 @@ With these changes, 150056, 700014, 700020 and 700021 ran for two rounds each, a
 - I took it for the model's mistake that `DO` swallows even a deadlock. But the `COMMIT` then said OK for a transaction that was gone, and it now gets 1213.
 - Two findings were the model's. A failed statement inside a function is not undone if a handler takes the
   error, on a stock server too. With autocommit off, a savepoint can exist while `@@in_transaction` is 0.
+
+The run was stopped after 39 minutes, since its build was out of date. By then 39 seeds were clean. A twelfth, 3000026, had failed with the same warning as 3000012. No hour has been clean yet.

@@ -71,6 +71,23 @@ It found six bugs, of which the fixes had caused two.
 In 28 shapes of request on PostgreSQL, no foreign `COPY` or `dblink` write read `aborted`. `synod txn` was right for 37 IDs on MariaDB, through a switchover, a crash and stopped stores.
 All 24 attempts by the Python recipes got the right outcome. Three scenes of pruning each showed a bug. It found six in all, of which the fixes had caused three.
 
-## What has only been read
+## A second hour of fresh testers
 
-Nobody has yet tried to break the second fixes of moving a MariaDB in, the third of voids and of the PostgreSQL cut-over, the shared sync of dropped tables, or PostgreSQL's doubtful IDs.
+At bc67e875, three testers had an hour each. [One checked its record](promises-at-bc67e875.md) against the promises, and the others also tried [the earlier leads](leads.md).
+With pgJDBC, Connector/J, PyMySQL and four Node drivers, each of 658,175 payments was made once through 470 faults, and none of 614,791 reads was seen to be stale. That tester wrote 16 scripts, and 97bbc832 had each of its finds.
+The operator's tools lost none of 68,825 payments through 92 faults, with upgrades, rollbacks and a failing bucket, and 15 restores were exact. About 580 rounds of drops and rewrites raised no alarm about page notes. That tester found six bugs, of which the fixes had caused one.
+
+## Strong reads, the tail, and the end of reordering
+
+None of 23 ways to open or end a snapshot gave a stale read. About 35,000 rounds beside 179 changes of the schema and of accounts never hung, 4,500 logins across failovers succeeded, and 12,000 reads on PostgreSQL agreed by position.
+It found eleven bugs, of which the fixes had caused five. Most came of deciding by a statement's text whether it must wait.
+
+## Online changes, events and accounts
+
+The indexes were sound after 24 kinds of `ALTER` beside a writer. Of 23 changes on MariaDB, 19 gave older snapshots the right rows or 1412. None of 29 ways for an event to end stopped a replica.
+It found nine bugs, of which the fixes had caused four. Two of those stopped all writes, and came of rewriting a statement's text.
+
+## Aborts, forces, clocks and the PostgreSQL cut-over
+
+Of 13,205 payments that ignored an error beside schema changes and kills, none was half made. Of 84 scripted sequences around an abort, 74 stayed whole. Pruning was only read, and its scripts replayed.
+It found seven bugs, of which the fixes had caused or worsened four.
