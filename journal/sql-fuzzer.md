@@ -98,6 +98,7 @@ The last seven are [excused by their causes](fault-test-changes.md#the-sql-fuzze
 Seeds 61000 to 61039 then ran for 20 minutes with those excuses. Only 61033 failed, on `DDL_LOG: Failed to write entry`, from a primary whose power was being cut. That excuse now goes by time and not by words.
 With it, 61033 was replayed once and found nothing, though the line need not have come again. 61000 to 61003 ran last, with it too. A first start of those four was stopped within two minutes, without a verdict.
 So there is still no clean hour.
+The run was stopped after 39 minutes, since its build was out of date. By then 39 seeds were clean, and 3000026 had also failed, with the same warning as 3000012.
 
 ## At 3ec20c8f
 
@@ -195,5 +196,3 @@ With these changes, 150056, 700014, 700020 and 700021 ran for two rounds each, a
 - I took it for the model's mistake that `DO` swallows even a deadlock. But the `COMMIT` then said OK for a transaction that was gone, and it now gets 1213.
 - Two findings were the model's. A failed statement inside a function is not undone if a handler takes the
   error, on a stock server too. With autocommit off, a savepoint can exist while `@@in_transaction` is 0.
-
-The run was stopped after 39 minutes, since its build was out of date. By then 39 seeds were clean. A twelfth, 3000026, had failed with the same warning as 3000012. No hour has been clean yet.
