@@ -2726,7 +2726,7 @@ Each check was made by somebody who had not written the change.
 - **`a_do_does_not_swallow_the_deadlock_...`** demands 1213 for the lost transaction's `COMMIT`, which said OK. *Check: stricter.*
 - **`MANUAL | ID | SET autocommit = 1`** demands `unclear` in place of `committed`, on MariaDB and the row store. *Check: as exact.* A pool sends these very requests between two users, so this records a cost of the fix.
 - **`schema::builds`** said `FORCE` for its endless index. *Check: weaker, and it failed.* It has its old text again.
-- **`false_alarms::rows_are_compared_though_...`** makes three tables outside the log, since they are now refused. **`configured_users`** holds its lock on the socket file. *Check: as strict.*
+- **`false_alarms::rows_are_compared_though_...`** makes three tables outside the log, since they are now refused. *Check: as strict.*
 - **`postgres::adoption`**, `postgres-cut-over-leaves-one-writer.py` and `moving.py` pass the closed server's new bar on logins. *Check: as strict or stricter.*
 - **`two-cut-overs-at-once-found-two-clusters.py`** demands that exactly one cluster takes writes. *Check: stricter there, but it waited 15 s in place of 60, and its control let either win.* Both are undone.
 - **Three scripts follow a new refusal's advice,** and keep their verdicts: those of an abandoned force, of a void of a like name, and of ignored options. *Check: as strict.*

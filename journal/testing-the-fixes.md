@@ -91,3 +91,14 @@ It found nine bugs, of which the fixes had caused four. Two of those stopped all
 
 Of 13,205 payments that ignored an error beside schema changes and kills, none was half made. Of 84 scripted sequences around an abort, 74 stayed whole. Pruning was only read, and its scripts replayed.
 It found seven bugs, of which the fixes had caused or worsened four.
+
+## The second fixes of aborts, reads and partitions
+
+Sixteen failing `RENAME`s, 24 builds of an index on a virtual column, and 24 sequences of IDs all held. It found nine bugs, of which the fixes had caused six.
+
+## What was taken back, and what has only been read
+
+The merge 981176be chose a rebuild's donors more carefully, refused writes beside the log, and had `verify` compare eight settings. It was reverted, since its refusal of `LOCK TABLES` in `mysql` broke a fault test in `holdups`.
+By reading, it would also raise a false alarm during a rolling upgrade, could hold a repair up without a limit, and could still copy a donor that it had failed to compare.
+
+Nobody has tried to break the fixes of keys and of ignored options. By reading, `fleet export` refuses a machine's own share once a member has left that machine.

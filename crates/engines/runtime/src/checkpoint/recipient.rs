@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use synod_net::{Connection, Credentials, dial};
-use synod_types::{DiskSpace, MemberId, MemberKind, Position};
+use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3;
@@ -116,14 +116,8 @@ impl From<io::Error> for Failure {
 }
 
 impl<E: Engine> Recipient<'_, E> {
-    /// Tries each of `donors` in turn. No comparison vouches for a standby's rows, so one is asked only if no full member has
-    /// any, or those that may have some have been silent for longer than a reboot takes. `silent_since` carries that from
-    /// one attempt to the next.
-    pub async fn fetch(
-        &self,
-        mut donors: Vec<(MemberId, MemberKind, String)>,
-        silent_since: &mut Option<Instant>,
-    ) -> Result<Fetched, Error> {
+    /// Tries each of `donors` in turn.
+    pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Fetched, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join(DONOR_FILE))?;
         if donors.is_empty() {
             tracing::warn!("the log cannot bring the rows up to date, and no other member has any to send");
@@ -131,23 +125,12 @@ impl<E: Engine> Recipient<'_, E> {
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
         // By chance among equals, so that no one donor is always asked first.
         donors.shuffle(&mut rand::rng());
-        donors.sort_by_key(|&(id, kind, _)| (!kind.is_full(), Some(id) != begun_with, Some(id) == primary));
-        let (mut may_have_rows, mut awaits_full_member) = (false, false);
-        let earlier_silence = silent_since.take();
-        for (donor, kind, address) in donors {
-            if awaits_full_member && !kind.is_full() {
-                tracing::warn!("no standby is asked for its rows while a full member may have some");
-                break;
-            }
+        donors.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
+        let mut may_have_rows = false;
+        for (donor, address) in donors {
             match self.fetch_with_retries(donor, &address).await {
                 Ok(()) => return Ok(Fetched::Checkpoint(self.dir().files())),
                 Err(Failure::Disk(error)) => return Err(error.into()),
-                Err(Failure::Unreachable(why)) if kind.is_full() => {
-                    tracing::warn!("no checkpoint from member {donor}: {why}");
-                    let since = silent_since.get_or_insert(earlier_silence.unwrap_or_else(Instant::now));
-                    may_have_rows = true;
-                    awaits_full_member |= since.elapsed() < MAX_WAIT_FOR_DONOR;
-                }
                 Err(Failure::Unreachable(why) | Failure::Damaged(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     may_have_rows = true;
@@ -156,7 +139,6 @@ impl<E: Engine> Recipient<'_, E> {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     let is_no_better = why == STOPPED_COPY && *self.state.has_stopped_copy.lock();
                     may_have_rows |= why != NO_ROWS && !is_no_better;
-                    awaits_full_member |= kind.is_full() && why != NO_ROWS && why != STOPPED_COPY;
                 }
             }
         }

@@ -76,10 +76,6 @@ struct Carryover {
     needs_checkpoint_at: Option<Position>,
     /// When doubted rows first found no donor.
     lacks_donor_since: Option<Instant>,
-    /// Since when some full member has not answered any call for its rows.
-    donor_silent_since: Option<Instant>,
-    /// Whether the rebuild that is under way has compared its donors, as far as it must.
-    has_compared_donors: bool,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
@@ -360,19 +356,8 @@ impl<E: Engine> Supervisor<E> {
             oldest,
         };
         let with_stores = donors.into_iter().filter(|(id, _)| carryover.membership.kind(*id).has_store());
-        let donors =
-            Vec::from_iter(with_stores.map(|(id, at)| (id, carryover.membership.kind(id), at.store)));
-        if !carryover.has_compared_donors && !self.config.store.compare_interval.is_zero() {
-            let full = donors
-                .iter()
-                .filter(|(_, kind, _)| kind.is_full())
-                .map(|(id, _, at)| (*id, at.clone()))
-                .collect();
-            self.interruptible(self.until_donors_agree(full)).await?;
-            carryover.has_compared_donors = true;
-        }
-        let fetching = recipient.fetch(donors, &mut carryover.donor_silent_since);
-        let fetched = self.interruptible(fetching).await?.map_err(Interruption::Fatal)?;
+        let donors = with_stores.map(|(id, at)| (id, at.store)).collect();
+        let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
             if self.files.folder().is_doubted() {
                 return self.do_without_donor(carryover, matches!(fetched, Fetched::NobodyHasRows)).await;

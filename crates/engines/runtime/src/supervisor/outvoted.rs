@@ -1,22 +1,16 @@
 //! What a store does once it has seen that a majority of the voters has other rows.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use synod_types::{MemberId, Position};
 use tokio::time::sleep;
 
 use super::{Carryover, Supervisor};
 use crate::error::blocking;
 use crate::folder::Divergence;
-use crate::verify::Sweep;
 use crate::{Engine, Error, Fault};
 
 /// How often a store that waits for the operator looks whether its old rows are gone.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// A comparison of the donors goes on without one that has made it fail, once failures have cost this much time.
-const WAIT_FOR_FAILING_DONOR: Duration = Duration::from_secs(5);
-const COMPARE_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl<E: Engine> Supervisor<E> {
     /// Sets the rows aside, and has the next cycle fetch a peer's. Applying the log again could repeat what went wrong.
@@ -24,7 +18,6 @@ impl<E: Engine> Supervisor<E> {
         let subject = self.state.comparison.outvoted().await;
         self.state.withdraw();
         carryover.forget_engine();
-        carryover.has_compared_donors = false;
         self.donor.end_all().await;
         tokio::select! {
             waited = self.until_none_kept_for(&subject) => waited?,
@@ -39,44 +32,6 @@ impl<E: Engine> Supervisor<E> {
         self.state.replace_engine(self.files.reset(engine, fault).await?);
         self.state.comparison.set_verdict(None);
         Ok(())
-    }
-
-    /// If the rows that are to be replaced were outvoted, waits until the `donors` have been found alike in all of theirs. The
-    /// vote was on one row, and a donor may be wrong in a later one, which this store had right.
-    pub(super) async fn until_donors_agree(&self, mut donors: Vec<(MemberId, String)>) {
-        let files = self.files.clone();
-        let kept = blocking(move || files.folder().kept_rows()).await.unwrap_or_default();
-        if self.state.engine().position() > Position(0) || kept.iter().all(|it| it.outvoted_in.is_none()) {
-            return;
-        }
-        while let [(first, _), _, ..] = donors[..] {
-            tracing::info!("comparing the rows of {} members before one of them is copied", donors.len());
-            let (mut sweep, mut lost, mut has_told) = (Sweep::of(first), Duration::ZERO, false);
-            let failing = loop {
-                let (began, steps) = (Instant::now(), sweep.steps());
-                match sweep.run(&self.credentials, &donors, true).await {
-                    Ok(Ok(_)) => return,
-                    Ok(Err(difference)) => {
-                        if !std::mem::replace(&mut has_told, true) {
-                            tracing::error!(
-                                "the other members differ in {}: copying none until they agree",
-                                difference.subject
-                            );
-                        }
-                        sleep(LOOK_EVERY).await;
-                    }
-                    Err(error) => {
-                        sleep(COMPARE_AGAIN_AFTER).await;
-                        lost += if sweep.steps() == steps { began.elapsed() } else { COMPARE_AGAIN_AFTER };
-                        if lost > WAIT_FOR_FAILING_DONOR {
-                            break error;
-                        }
-                    }
-                }
-            };
-            tracing::warn!("a donor cannot be compared: {failing}");
-            donors.retain(|(member, _)| *member != failing.member);
-        }
     }
 
     /// Waits while the store keeps rows that were outvoted in the same place. Another rebuild might mend no more than the

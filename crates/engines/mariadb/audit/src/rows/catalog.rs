@@ -81,20 +81,6 @@ const VIEWS: (&str, &str, &str) = (
      FROM information_schema.views WHERE table_schema {theirs}",
 );
 
-/// The global variables that bear on the value of a virtual column or on the result of a schema change, with their defaults.
-/// One that has another value is an entry. It is local, since a rebuild would not change it.
-const SETTINGS: [(&str, &str); 8] = [
-    ("default_regex_flags", ""),
-    ("default_week_format", "0"),
-    ("div_precision_increment", "4"),
-    ("lc_time_names", "en_US"),
-    ("lower_case_table_names", "0"),
-    ("old_mode", "UTF8_IS_UTF8MB3"),
-    ("sql_mode", "STRICT_TRANS_TABLES,ERROR_FOR_DIVISION_BY_ZERO,NO_AUTO_CREATE_USER,NO_ENGINE_SUBSTITUTION"),
-    ("time_zone", "SYSTEM"),
-];
-const SETTING: &str = "the setting ";
-
 const NO_SUCH_TABLE: u32 = 1146;
 
 /// Errors that say that a table's rows are missing. They are shown as its definition.
@@ -112,8 +98,7 @@ const LOCAL: &str = "WITH local AS (SELECT CONCAT(user, '@', host) AS name FROM 
 
 /// The starts of the names of what may reach every member outside the log: a mounted folder, what an owner installs, and
 /// what an upgrade of the server writes anew.
-const UNLOGGED: [&str; 8] = [
-    SETTING,
+const UNLOGGED: [&str; 7] = [
     "database ",
     "function ",
     "plugin ",
@@ -159,16 +144,7 @@ impl Catalog {
             };
             entries.insert(format!("the definition of {database}.{name}").into(), definition);
         }
-        let globals = SETTINGS.map(|(name, _)| format!("@@GLOBAL.{name}")).join(", ");
-        for ((name, default), value) in
-            SETTINGS.into_iter().zip(sql.query(&format!("SELECT {globals}"))?.concat())
-        {
-            let value = text(value.as_deref());
-            if value != default {
-                entries.insert(format!("{SETTING}{name}").into(), value);
-            }
-        }
-        let local = texts(sql, LOCAL)?.into_iter().map(|[name]| name).chain([SETTING.into()]).collect();
+        let local = texts(sql, LOCAL)?.into_iter().map(|[name]| name).collect();
         Ok(Self { entries, local })
     }
 

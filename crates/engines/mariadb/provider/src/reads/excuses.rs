@@ -67,6 +67,8 @@ fn is_excused(words: &[&[u8]], circumstances: Circumstances) -> bool {
     let has = |wanted| rest.iter().any(|word| is_listed(wanted, word));
     if is("begin start") {
         rest.iter().all(|word| is_listed("work transaction read only write ,", word))
+    } else if is("do select") && reads_no_rows(&joined(words)) {
+        true
     } else if circumstances.is_at_chosen_moment && (is("show use") || is_query(words)) {
         is_plain_read(words)
     } else if is("show") {
@@ -87,7 +89,7 @@ fn is_excused(words: &[&[u8]], circumstances: Circumstances) -> bool {
     } else if is_query(words) && circumstances.has_snapshot {
         is_plain_read(words) && !has("information_schema `information_schema` \"information_schema\"")
     } else {
-        is(CONTROLS) || (is("do select") && reads_no_rows(&joined(words)))
+        is(CONTROLS)
     }
 }
 

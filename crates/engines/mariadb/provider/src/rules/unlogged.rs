@@ -1,11 +1,9 @@
-//! Stops the statements that would change the schema or the accounts on this member alone, since the server does not offer them to the log.
+//! Stops the statements that would change the schema on this member alone, since the server does not offer them to the log.
 //!
 //! The server offers `CREATE TABLE ... SELECT` only as rows, after it has made the table. It also goes on with a
 //! `CREATE OR REPLACE` that it has refused for its engine. Neither is looked for: no table is made or dropped outside
 //! a logged change, whatever the statement is. But a crash would finish a drop that is stopped only at the last moment, so
 //! those two are also stopped before they open a table.
-
-use std::path::Path;
 
 use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
@@ -20,9 +18,6 @@ use crate::session::{self, Local, answers};
 
 /// The server's errors for an engine that it does not know, and for one that it does not replicate.
 const WRONG_ENGINE: [u32; 2] = [1286, 4165];
-
-/// The tables of `mysql` that each member fills by itself, also in the midst of a client's statement.
-const OF_EACH_MEMBER: &str = "column_stats general_log gtid_slave_pos index_stats slow_log table_stats";
 
 /// Whether the thread's statement works on tables, and the other members know nothing of it.
 fn is_changing_tables(thread: &Thread) -> bool {
@@ -136,25 +131,6 @@ pub fn before_table(thread: &Thread) {
             thread,
             ClientError::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
         );
-    }
-}
-
-/// The thread has locked a table for writing. The rows of Aria's and MyISAM's tables in `mysql` are in no write set, so only
-/// the statements that every member runs may write those.
-pub fn before_writing(thread: &Thread, [database, table]: [&[u8]; 2]) {
-    // A `SET` and a `CREATE TEMPORARY TABLE` can call stored functions.
-    let is_of_loggable_kind =
-        || thread.subject().is_some() && !thread.is_setting() && !thread.is_creating_table();
-    let has_file = |ending| Path::new(&format!("mysql/{}.{ending}", table.escape_ascii())).exists();
-    if database == b"mysql"
-        && (thread.is_remote() || thread.is_event())
-        && !thread.is_changing_schema()
-        && !is_of_loggable_kind()
-        && !is_listed(OF_EACH_MEMBER, table)
-        && ["MAI", "MYI"].into_iter().any(has_file)
-    {
-        let why = "it would write a table of mysql on one member; use a statement such as DROP USER or GRANT";
-        stop(thread, ClientError::unrepeatable(why));
     }
 }
 

@@ -9,4 +9,3 @@ pub(crate) mod locking_reads;
 pub(crate) mod logins;
 pub(crate) mod returning;
 pub(crate) mod status;
-pub(crate) mod switch;

@@ -1,0 +1,46 @@
+"""On MariaDB, a payment is acknowledged and absent, if a handler hides its abort and its `COMMIT` is not a request of its own.
+
+The request is `BEGIN; debit; credit; CALL take_note(); COMMIT`, as in the recipe "one round trip". The procedure does not mind if
+its note fails. A column is added to the accounts while the note waits for a row.
+
+Expected: an error, or the payment. Seen: OK, and no payment. The control has no schema change.
+The other cases send each statement alone, and commit by `SET autocommit = 1` or by the next `BEGIN`.
+
+More cases: autocommit, begin
+It is played on request.
+"""
+
+import sys
+import threading
+
+from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
+
+NOTE = "UPDATE note SET seen = seen + 1"
+payment = [
+    "UPDATE account SET balance = balance - 30 WHERE id = 1",
+    "UPDATE account SET balance = balance + 30 WHERE id = 2",
+    "CALL take_note()",
+]
+requests = ["; ".join(["BEGIN", *payment, "COMMIT"])]
+if "autocommit" in sys.argv:
+    requests = ["SET autocommit = 0", *payment, "SET autocommit = 1"]
+if "begin" in sys.argv:
+    requests = ["BEGIN", *payment, "BEGIN", "COMMIT"]
+
+cluster = Cluster().create("--lease", "3s", members=1)
+cluster.sql(
+    ACCOUNTS,
+    "CREATE TABLE note (id INT PRIMARY KEY, seen INT); INSERT note VALUES (1, 0)",
+    f"CREATE PROCEDURE take_note() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; {NOTE}; END",
+)
+session, answers = cluster.connect(), []
+with cluster.connect() as holder:
+    must(holder, "BEGIN", NOTE)
+    client = threading.Thread(target=lambda: answers.extend(run(session, it) or "OK" for it in requests))
+    client.start()
+    waiting = "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'UPDATE note%'"
+    wait_for("the note", lambda: cluster.sql(waiting))
+    cluster.sql("DO 0" if CONTROL else "ALTER TABLE account ADD remark TEXT")
+client.join()
+[(balance,)] = cluster.sql("SELECT balance FROM account WHERE id = 1")
+verdict(balance != 70 and not any(map(failed, answers)), f"the answers were {answers}; the balance is {balance}, of 70")
