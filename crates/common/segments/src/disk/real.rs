@@ -87,7 +87,7 @@ impl Folder for RealFolder {
         // The folder itself is locked, because a lock file could be deleted under its holder.
         let handle = fs::File::open(&self.path).map_err(failed("open", &self.path))?;
         handle.try_lock().map_err(|error| failed("lock", &self.path)(error.into()))?;
-        Ok(Box::new(handle))
+        Ok(Box::new(Locked(handle)))
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -158,6 +158,15 @@ impl File for RealFile {
     }
 }
 
+/// Closing alone would not end the lock while a child that another thread has just forked shares the descriptor.
+struct Locked(fs::File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
+}
+
 /// The size and the free space of the disk that `file` lies on.
 pub(super) fn space_of(file: &fs::File) -> io::Result<Space> {
     let mut stats = MaybeUninit::<libc::statvfs>::uninit();
@@ -178,5 +187,21 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_with_its_holder_though_its_descriptor_is_shared() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = RealFolder::open(dir.path()).unwrap();
+        let lock = folder.lock().unwrap();
+        let _childs = lock.downcast_ref::<Locked>().unwrap().0.try_clone().unwrap();
+        assert_eq!(folder.lock().unwrap_err().kind(), ErrorKind::WouldBlock);
+        drop(lock);
+        folder.lock().unwrap();
     }
 }
