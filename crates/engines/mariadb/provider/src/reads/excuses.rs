@@ -125,6 +125,7 @@ mod tests {
             ("SET sql_mode = CONCAT(@@sql_mode, ';'); BEGIN; ROLLBACK", None, None),
             ("SET STATEMENT wsrep_sync_wait = 0 FOR CALL p()", None, None),
             ("SELECT * FROM t; SELECT f()", Some(0), Some(1)),
+            ("SELECT * FROM t; SELECT * FROM u", Some(0), None),
             ("COMMIT; SELECT * FROM t", Some(1), Some(1)),
             ("SELECT 1; SHOW WARNINGS; CALL p()", Some(2), Some(2)),
             ("SELECT * FROM information_schema.TABLES", Some(0), Some(0)),
