@@ -2735,4 +2735,6 @@ Each check was made by somebody who had not written the change.
 - **The SQL fuzzer** takes an event's own error, and the warning of an overdue event, as routine. *Check: as strict for the earlier seeds,* which run no events. The second hides a known issue. A line about an event that is killed while it is parsed was added on the advice of that grammar's author.
 - **The SQL fuzzer's client** asks for its ID again after a failure before its first mark, as the manual says. *Check: a little weaker.* It would miss an ID that is needlessly replaced there.
 - **The outside check** judges a PostgreSQL sequel apart from its commit, and lost its excuse for a primary's snapshots. *Check: stricter there.* It takes `void` for any logged MariaDB change that was unanswered and had no effect.
-- **The unit test of `reads/excuses.rs`** let a stored function run in a snapshot without a wait, which was a bug. It demands the wait. *Check: pending.*
+- **The unit test of `reads/excuses.rs`** let a stored function run in a snapshot without a wait, which was a bug. It demands the wait. *Check: stricter there, but no row was left to show that a snapshot's excuse lasts into a second statement.* One is added.
+- **`restore-to-a-time-picks-another-point.py`** was split into its fixed and its open cases. *Check: as strict.*
+- **`a_statement_about_accounts_does_not_stand_in_...`** gives up its loop after 90 s, where it [hung](bugs/doubtful-members-outvote-the-right-accounts.md).

@@ -6,7 +6,7 @@
 //! `CREATE USER`, and `guest` by a `GRANT`, so nothing in the log tells `guest` from `gone`.
 
 use std::fs::File;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_mysql_protocol::client::{Connection, Options};
 
@@ -178,8 +178,13 @@ async fn a_statement_about_accounts_does_not_stand_in_for_the_first_logging_of_t
     let (_lock, cluster) = without_rows(&[2, 3]).await;
     start(&cluster);
     let grants = "GRANT RELOAD ON *.* TO app;".repeat(100);
+    let began = Instant::now();
     while as_owner(&cluster, 1, &grants).await.code != Some(0) {
-        assert!(cluster.pid(store(1)).is_some(), "{}", cluster.output(store(1)));
+        assert!(
+            cluster.pid(store(1)).is_some() && began.elapsed() < PATIENCE,
+            "{}",
+            cluster.output(store(1))
+        );
     }
     cluster.wait_for_output(store(1), "logging the configured users").await;
     cluster.write("REPLACE INTO words VALUES (2, 'b')").await;
@@ -187,6 +192,17 @@ async fn a_statement_about_accounts_does_not_stand_in_for_the_first_logging_of_t
     for member in cluster.members() {
         assert_as_recorded(&cluster, member, "own").await;
     }
+}
+
+/// Two of them would otherwise outvote a primary that is slow to log its users.
+#[tokio::test]
+async fn members_that_have_replayed_old_passwords_are_not_compared() {
+    let (_lock, cluster) = without_rows(&[1, 2]).await;
+    cluster.folder.processes().into_iter().filter(|&it| it != store(3)).for_each(|it| cluster.spawn(it));
+    for member in [1, 2] {
+        cluster.wait_for_output(store(member), "may have old passwords").await;
+    }
+    cluster.synod("verify --skip-unready").await.fails(1, "may have old accounts");
 }
 
 /// Members 2 and 3 have missed a `GRANT` to `gone` and `app`. Only member 3 has come back without the entry of `gone`.

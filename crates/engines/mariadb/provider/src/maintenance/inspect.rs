@@ -160,7 +160,12 @@ pub fn snapshot_at(
             if block_on_unless(provider.order.shown(position), is_unwanted).is_err() {
                 return;
             }
-            let begun = audit::begin_snapshot(sql);
+            // Two members that have replayed the same old accounts would outvote the one that has the right ones.
+            let begun = if provider.schema.roster.is_in_doubt() && !provider.is_replaying {
+                Err(io::Error::other("it may have old accounts until the primary has logged its own"))
+            } else {
+                audit::begin_snapshot(sql)
+            };
             drop(hold);
             if block_on_unless(provider.order.reached(position), is_unwanted).is_err() {
                 return;
