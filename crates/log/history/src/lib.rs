@@ -234,6 +234,7 @@ impl<H: Host> History<H> {
     ///
     /// The answer is "committed" as soon as the ID is among the chosen ones. It is "aborted" only if
     /// `last_chance` is known, the outcomes are complete up to there, and the ID has no [sequel](TxnId::sequel).
+    /// "Unclear" needs `last_chance` too: the client will look at its rows, so its attempt must be over.
     pub fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> io::Result<Outcome> {
         // While this node was away, a forced recovery may have given its log up.
         if !self.0.has_joined.load(Relaxed) {
@@ -256,7 +257,8 @@ impl<H: Host> History<H> {
             return Ok(own);
         }
         Ok(match outcome_of(id.sequel())? {
-            Outcome::Committed => Outcome::Unclear,
+            Outcome::Committed if is_over => Outcome::Unclear,
+            Outcome::Committed => Outcome::Pending,
             sequels if own == Outcome::Aborted => sequels,
             _ => own,
         })

@@ -10,6 +10,9 @@
 //!
 //! The session and the store both leave `held` by a compare-and-swap, so exactly one of them wins. A number that has been
 //! drawn and is in no slot can therefore enter the log no more, unless it is sequenced already.
+//!
+//! An ID that has a sequel, and so will read `unclear`, stays as a *former* one for as long as its attempt may go on. It is
+//! `committing` whenever the session has a commit or a sequel that is not chosen, and can be fenced at all other times.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -23,11 +26,14 @@ const DRAWING: u64 = 0;
 const HELD: u64 = 1;
 const COMMITTING: u64 = 2;
 const FENCED: u64 = 3;
+/// The earliest former ID gives way if a session has more.
+const FORMERS: usize = 8;
 
 /// The slot of one server process. It passes to a later process when this one exits.
 #[repr(C, align(64))]
 pub struct Slot {
     claim: AtomicU64,
+    formers: [AtomicU64; FORMERS],
     /// The role that has logged in, by its OID.
     owner: AtomicU32,
     /// The session's process, or 0 once it has exited or has been told to.
@@ -58,6 +64,7 @@ impl Slot {
     pub fn occupy(&self, pid: u32, owner: u32) {
         self.pid.store(0, SeqCst);
         let _ = self.claim.fetch_update(SeqCst, SeqCst, |claim| (claim & 3 != COMMITTING).then_some(FREE));
+        self.formers.iter().for_each(|former| former.store(FREE, SeqCst));
         self.owner.store(owner, SeqCst);
         self.pid.store(pid, SeqCst);
     }
@@ -71,7 +78,7 @@ impl Slot {
     pub fn draw(&self, memory: &Memory) -> Option<u64> {
         assert!(memory.chosen() >= self.last_commit(), "a fence must find an ID until it is sequenced");
         let drawing = (memory.last_number() + 1) << 2 | DRAWING;
-        self.change(|claim| (claim & 3 != FENCED).then_some(drawing)).then(|| {
+        self.change(|claim| (!self.is_fenced() && claim & 3 != FENCED).then_some(drawing)).then(|| {
             let number = memory.draw_number();
             self.claim.store(number << 2 | HELD, SeqCst);
             number
@@ -100,15 +107,62 @@ impl Slot {
         self.change(|claim| (claim & 3 == HELD).then_some(FREE));
     }
 
+    /// The commit that was begun is a sequel. So `number` becomes a former ID, which is committing.
+    pub fn make_former(&self, number: u64) {
+        // A fenced one must stay, and if all are, the session commits nothing anyway.
+        let open = self.formers.iter().filter(|former| former.load(SeqCst) & 3 != FENCED);
+        if let Some(earliest) = open.min_by_key(|former| former.load(SeqCst)) {
+            change(earliest, |claim| (claim & 3 != FENCED).then_some(number << 2 | COMMITTING));
+        }
+        self.claim.store(FREE, SeqCst);
+    }
+
+    /// Returns whether the former IDs let the session commit. None can then be fenced until they are settled.
+    pub fn commit_under_formers(&self) -> bool {
+        self.formers.iter().all(|former| {
+            change(former, |claim| (claim & 3 == HELD).then_some(claim & !3 | COMMITTING));
+            former.load(SeqCst) & 3 != FENCED
+        })
+    }
+
+    /// Whether any former ID is committing.
+    pub fn has_unsettled_formers(&self) -> bool {
+        self.formers.iter().any(|former| former.load(SeqCst) & 3 == COMMITTING)
+    }
+
+    /// All that the session has committed is chosen. Its former IDs can be fenced again if they `stay`, and are given up otherwise.
+    pub fn settle_formers(&self, stay: bool) {
+        for former in &self.formers {
+            let next = |claim: u64| if stay { claim & !3 | HELD } else { FREE };
+            change(former, |claim| matches!(claim & 3, HELD | COMMITTING).then(|| next(claim)));
+        }
+    }
+
+    /// Gives up `number`, if it is a former ID that could be fenced.
+    pub fn release_former(&self, number: u64) {
+        for former in &self.formers {
+            change(former, |claim| (claim == number << 2 | HELD).then_some(FREE));
+        }
+    }
+
     /// Whether the store has promised somebody that this session's transaction will not commit.
     pub fn is_fenced(&self) -> bool {
-        self.claim.load(SeqCst) & 3 == FENCED
+        self.claims().any(|claim| claim.load(SeqCst) & 3 == FENCED)
+    }
+
+    /// A number is among the former ones before it leaves the first, so they must be read in this order.
+    fn claims(&self) -> impl Iterator<Item = &AtomicU64> {
+        std::iter::once(&self.claim).chain(&self.formers)
     }
 
     /// Gives `None` if this slot has nothing to do with `number`.
     pub(crate) fn fence(&self, number: u64, asker: Option<u32>) -> Option<Fencing> {
+        self.claims().find_map(|word| self.fence_in(word, number, asker))
+    }
+
+    fn fence_in(&self, word: &AtomicU64, number: u64, asker: Option<u32>) -> Option<Fencing> {
         loop {
-            let claim = match self.claim.load(SeqCst) {
+            let claim = match word.load(SeqCst) {
                 // It may be drawing this very number.
                 drawing if drawing & 3 == DRAWING && drawing != FREE && drawing >> 2 <= number => {
                     return Some(Fencing::Open);
@@ -119,15 +173,19 @@ impl Slot {
             let may_abort = asker.is_none_or(|role| role == self.owner.load(SeqCst));
             match claim & 3 {
                 FENCED => return Some(Fencing::Closed),
-                HELD if may_abort => self.change(|now| (now == claim).then_some(claim | FENCED)),
+                HELD if may_abort => change(word, |now| (now == claim).then_some(claim | FENCED)),
                 _ => return Some(Fencing::Open),
             };
         }
     }
 
     fn change(&self, next: impl FnMut(u64) -> Option<u64>) -> bool {
-        self.claim.fetch_update(SeqCst, SeqCst, next).is_ok()
+        change(&self.claim, next)
     }
+}
+
+fn change(word: &AtomicU64, next: impl FnMut(u64) -> Option<u64>) -> bool {
+    word.fetch_update(SeqCst, SeqCst, next).is_ok()
 }
 
 #[cfg(test)]
@@ -161,6 +219,27 @@ mod tests {
         assert_eq!(memory.fence(number, Some(10)), Fencing::Closed);
         slot.release();
         assert_eq!((slot.begin_commit(number), slot.draw(&memory)), (false, None));
+    }
+
+    #[test]
+    fn a_former_id_stops_its_sessions_commits_until_it_is_given_up() {
+        let (memory, _) = Mapping::create().unwrap();
+        let slot = memory.take_slot(0);
+        slot.occupy(1, 10);
+        let replace = |stay| {
+            let number = slot.draw(&memory).unwrap();
+            assert!(slot.begin_commit(number));
+            slot.make_former(number);
+            assert_eq!(memory.fence(number, None), Fencing::Open, "its sequel is not chosen");
+            slot.settle_formers(stay);
+            number
+        };
+        assert_eq!((memory.fence(replace(false), None), slot.is_fenced()), (Fencing::Closed, false));
+        let [first, _] = [true; 2].map(replace);
+        assert_eq!(memory.fence(first, Some(11)), Fencing::Open);
+        assert_eq!(memory.fence(first, Some(10)), Fencing::Closed);
+        slot.settle_formers(false);
+        assert_eq!((slot.commit_under_formers(), slot.draw(&memory)), (false, None));
     }
 
     #[test]

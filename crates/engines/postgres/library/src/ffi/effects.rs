@@ -74,9 +74,11 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
         }
         match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
-                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => {
+                pg::TRANS_STMT_COMMIT => {
+                    server::or_raise(work::before_own_commit());
                     work::note(Deed::Ends)
                 }
+                pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => work::note(Deed::Ends),
                 pg::TRANS_STMT_COMMIT_PREPARED | pg::TRANS_STMT_ROLLBACK_PREPARED => acts_early(),
                 _ => {}
             },

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use synod_postgres_shared::{IdNote, Lsn};
 use synod_types::TxnId;
 
-use super::own_slot;
+use super::{former_ids, own_slot};
 use crate::ffi::{effects, server, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
@@ -91,18 +91,20 @@ pub fn name_commit(is_proof: bool) -> Result<(), Refusal> {
         HELD.set(Some(Held { is_committing: true, ..held }));
         wal::insert_noop(&IdNote { number: held.id.number }.encode());
     } else {
-        wal::insert_noop(&IdNote { number: held.id.sequel().number }.encode());
-        own_slot().finish_commit(wal::reserved());
+        former_ids::add(held.id);
         HELD.set(None);
+        // It may have taken the place of none, if the session is fenced.
+        check_not_fenced()?;
+        wal::insert_noop(&IdNote { number: held.id.sequel().number }.encode());
     }
     Ok(())
 }
 
-/// Returns once any ID that is held reads `unclear` for good.
+/// Returns once any ID that is held can only read `unclear`.
 pub fn make_unclear() -> Result<(), Refusal> {
     if is_held() {
         name_commit(false)?;
-        store::wait_chosen(own_slot().last_commit());
+        former_ids::settle(true);
     }
     Ok(())
 }
@@ -156,6 +158,12 @@ fn forget_work() {
 /// The client's own statement ends a transaction, or passes the session on.
 pub fn let_go() {
     IS_LET_GO.set(true);
+    // A block that has failed has had its end already.
+    if server::is_in_transaction() {
+        former_ids::end_attempt()
+    } else {
+        former_ids::settle(false)
+    }
     forget_work();
 }
 
@@ -169,6 +177,7 @@ pub fn end_request() {
 
 /// The session looks `id` up, which would close it if it still held that.
 pub fn before_lookup(id: TxnId) {
+    former_ids::before_lookup(id);
     if HELD.get().is_some_and(|held| held.is_spent && held.id == id) {
         release();
     }
@@ -184,7 +193,7 @@ pub fn release() {
     }
 }
 
-fn fenced() -> Refusal {
+pub fn fenced() -> Refusal {
     let why = "this session's transaction was aborted, because somebody has asked for its outcome";
     Refusal::fatal(SqlState::TERMINATED, why)
 }

@@ -1,5 +1,6 @@
 //! A client's session: its login, its statements and its transactions.
 
+mod former_ids;
 pub mod functions;
 mod id;
 pub mod late_errors;
@@ -147,4 +148,5 @@ pub fn leave() {
         slot.answering.set(Lsn(0));
     }
     id::release();
+    former_ids::settle(false);
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use synod_postgres_shared::Lsn;
 
-use super::{functions, id, late_errors, visibility, work};
+use super::{former_ids, functions, id, late_errors, visibility, work};
 use crate::ffi::server::{self, CommitMode};
 use crate::ffi::wal;
 use crate::refusal::{Refusal, SqlState};
@@ -74,18 +74,16 @@ pub fn after(end: End) {
     if let Some(mode) = own_mode {
         server::replace_commit_mode(mode);
     }
-    let (spends_id, prepared) = (work::end(), FINISHES_PREPARED.take());
+    let (spends_id, prepared) = (work::end(end == End::Aborted), FINISHES_PREPARED.take());
     let finishes_prepared = prepared.is_some();
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
     functions::after_transaction();
     let has_effects = end != End::Aborted && (server::has_xid() || finishes_prepared);
     gate::note_transaction(commit, has_effects);
-    if has_effects && super::DOOR.get().is_some() {
-        late_errors::after_commit();
-    }
     if end == End::Aborted {
         visibility::end_commit();
-        return id::after_abort();
+        id::after_abort();
+        return former_ids::after_transaction();
     }
     // The server does not say where the records of a prepared transaction end, so a later LSN stands in.
     let written = commit.or_else(|| (own_mode.is_some() || finishes_prepared).then(wal::reserved));
@@ -104,4 +102,8 @@ pub fn after(end: End) {
     }
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));
     id::after_commit(LAST_COMMIT.get(), spends_id);
+    former_ids::after_transaction();
+    if has_effects && super::DOOR.get().is_some() {
+        late_errors::after_commit();
+    }
 }

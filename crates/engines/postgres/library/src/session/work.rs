@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use super::id;
+use super::{former_ids, id};
 use crate::ffi::effects::{self, Rows};
 use crate::ffi::server;
 use crate::refusal::Refusal;
@@ -19,6 +19,8 @@ thread_local! {
     static CALLS_WRITER: Cell<bool> = const { Cell::new(false) };
     static HAS_OTHER_EFFECT: Cell<bool> = const { Cell::new(false) };
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
+    /// Whether it is no mere step before a payment.
+    static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
     static BOUND: Cell<u32> = const { Cell::new(0) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
@@ -89,17 +91,23 @@ pub fn discard(run: impl FnOnce()) {
 /// The transaction will take effect before its commit record is written, so any ID is made `unclear` first.
 pub fn before_early_effect() -> Result<(), Refusal> {
     HAS_EARLY_EFFECT.set(true);
-    id::make_unclear()
+    id::make_unclear()?;
+    if server::is_in_block() { Ok(()) } else { before_own_commit() }
+}
+
+/// The client's `COMMIT` begins, or a statement that needs none. Another server may commit before this one is asked.
+pub fn before_own_commit() -> Result<(), Refusal> {
+    if HAS_EARLY_EFFECT.get() { former_ids::before_effect() } else { Ok(()) }
 }
 
 /// The same goes for an ID that it is given later.
 pub fn after_asking() -> Result<(), Refusal> {
-    if HAS_EARLY_EFFECT.get() { id::make_unclear() } else { Ok(()) }
+    if HAS_EARLY_EFFECT.get() { before_early_effect() } else { Ok(()) }
 }
 
 /// Whether the transaction, which is about to end well, writes a record of that. It is made to if an ID must tell of its effect.
 pub fn needs_record() -> bool {
-    if HAS_OTHER_EFFECT.get() && id::is_held() {
+    if HAS_OTHER_EFFECT.get() && (id::is_held() || former_ids::has_any()) {
         effects::take_xid();
     }
     server::has_xid()
@@ -107,9 +115,10 @@ pub fn needs_record() -> bool {
 
 /// Names the record with which the transaction is about to commit, or else to be prepared, unless it has no effect.
 pub fn name(commits: bool) -> Result<(), Refusal> {
-    if !id::is_held() {
+    if !id::is_held() && !former_ids::has_any() {
         return Ok(());
     }
+    former_ids::before_effect()?;
     // A read that only steps a sequence commits too, and leaves the ID to the next transaction.
     SPENDS_ID.set(SPENDS_ID.get() || server::count_writes() > 0);
     let Rows { all, in_pairs } = effects::changed_rows().expect("its savepoints have ended");
@@ -119,11 +128,19 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
     let is_whole = commits && !effects::is_between_steps() && BOUND.get() <= MOST_BOUND;
-    id::name_commit(changed > doubtful && is_whole && !effects::may_be_only_scratch())
+    let is_scratch = effects::may_be_only_scratch();
+    // Anything else may be only a check before the payment.
+    if !is_scratch && (changed > 0 || !CALLS_WRITER.get()) {
+        IS_LAST_OF_ATTEMPT.set(true);
+    }
+    if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }
 }
 
 /// The transaction has ended. Returns whether that spends the ID.
-pub fn end() -> bool {
+pub fn end(has_failed: bool) -> bool {
+    if (IS_LAST_OF_ATTEMPT.take() || (HAS_EARLY_EFFECT.get() && !CALLS_WRITER.get())) && !has_failed {
+        former_ids::end_attempt();
+    }
     if CALLS_WRITER.take() {
         id::cast_doubt();
     }

@@ -1,6 +1,5 @@
 """On PostgreSQL, a payment that has asked for its ID again commits after the first ID has read `unclear`.
 
-It is played on request.
 Expected: the lookup aborts the open transaction. With `control` the payment does not ask again.
 """
 

@@ -4,7 +4,6 @@ A client takes an ID, and calls a function that only checks, by way of a table `
 is delayed. It looks the ID up, hears `unclear`, finds no payment in its own data, and pays again. Then the first `COMMIT` arrives.
 
 Expected: the lookup aborts the open transaction, so there is one payment. In the control the check has no temporary table.
-It is played on request.
 """
 
 import contextlib
