@@ -68,12 +68,12 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     if IS_PASSING.take() {
         return socket::put(kind, body);
     }
+    session::note_message(kind, body);
     match kind {
         b'Z' => {
             session::end_request();
             session::strong_reads::before_request();
         }
-        b'2' => session::work::note_bound(),
         b'C' => session::strong_reads::before_statement(),
         b'E' => visibility::end_commit(),
         _ => {}

@@ -1,5 +1,6 @@
 //! A client's session: its login, its statements and its transactions.
 
+mod batch;
 mod former_ids;
 pub mod functions;
 mod id;
@@ -92,6 +93,14 @@ fn begin_work() {
 /// A statement is about to run. In a pipeline it may have been received before the last answer left.
 pub fn before_executing() {
     SLOT.get().inspect(|slot| slot.is_at_work.store(1, SeqCst));
+}
+
+/// A message goes to the client.
+pub fn note_message(kind: u8, body: &[u8]) {
+    batch::note_message(kind);
+    if matches!(kind, b'C' | b'E') {
+        work::note_answer(body, kind == b'C');
+    }
 }
 
 /// The server is ready for the client's next request.

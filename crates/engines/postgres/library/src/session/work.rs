@@ -5,13 +5,10 @@
 
 use std::cell::Cell;
 
-use super::{former_ids, id};
+use super::{batch, former_ids, id};
 use crate::ffi::effects::{self, Rows};
 use crate::ffi::server;
 use crate::refusal::Refusal;
-
-/// With more statements than this and no `COMMIT`, a transaction may be just the first part of a batch. pgJDBC cuts one after about 255.
-const MOST_BOUND: u32 = 16;
 
 thread_local! {
     /// Whether it spends the session's ID even if it changes nothing.
@@ -21,7 +18,6 @@ thread_local! {
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
     /// Whether it is no mere step before a payment.
     static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
-    static BOUND: Cell<u32> = const { Cell::new(0) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
     /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
@@ -51,7 +47,7 @@ pub fn note(deed: Deed) {
         }
         Deed::Ends => {
             id::let_go();
-            BOUND.set(0);
+            batch::end();
             &SPENDS_ID
         }
         Deed::OtherEffect => &HAS_OTHER_EFFECT,
@@ -67,9 +63,18 @@ pub fn note_reset() {
     SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
 }
 
-/// A statement of the extended protocol has been bound.
-pub fn note_bound() {
-    BOUND.set(BOUND.get().saturating_add(1));
+/// The client is told that its statement has succeeded, with this `tag`, or that it has failed.
+///
+/// A write's count shows the client its whole effect, so no driver tries it again. It spends the ID even if a rule has left nothing to run.
+pub fn note_answer(tag: &[u8], is_success: bool) {
+    let verbs: [&[u8]; 4] = [b"INSERT ", b"UPDATE ", b"DELETE ", b"MERGE "];
+    let is_write = is_success && verbs.iter().any(|verb| tag.starts_with(verb));
+    id::note_answer(is_write && !batch::is_possible());
+    match (is_write, server::is_in_transaction()) {
+        (true, true) => note(Deed::Writes),
+        (true, false) => id::spend(),
+        (false, _) => {}
+    }
 }
 
 /// A statement will call a function that is neither built in nor Synod's, and so may be the retry of a payment.
@@ -127,7 +132,7 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
-    let is_whole = commits && !effects::is_between_steps() && BOUND.get() <= MOST_BOUND;
+    let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
     let is_scratch = effects::may_be_only_scratch();
     // Anything else may be only a check before the payment.
     if !is_scratch && (changed > 0 || !CALLS_WRITER.get()) {
@@ -148,6 +153,6 @@ pub fn end(has_failed: bool) -> bool {
         flag.set(false);
     }
     DISCARDED.set(0);
-    BOUND.set(0);
+    batch::end();
     SPENDS_ID.take()
 }

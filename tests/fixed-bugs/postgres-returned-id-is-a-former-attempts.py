@@ -4,7 +4,6 @@ A connection takes an ID, and its debit, with autocommit on, matches no row. The
 `INSERT ... RETURNING synod_txn_id()` and `COMMIT`.
 
 Expected: an ID of its own, which reads `committed`. The control has no earlier attempt.
-It is played on request.
 """
 
 from lib import ACCOUNTS, CONTROL, verdict
