@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_int, c_void};
 
 use super::{pg, server, wal};
+use crate::session::batch;
 use crate::session::work::{self, Deed};
 
 /// The OIDs of `pg_notify`, and of each form of `setval` and `pg_logical_emit_message`. Their names in the headers vary by version.
@@ -132,6 +133,9 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
             return;
         }
         work::note(Deed::Writes);
+        if batch::is_possible() && !query.sourceText.is_null() {
+            batch::note_write(CStr::from_ptr(query.sourceText).to_bytes());
+        }
         let speculates = |node: *mut pg::Plan| {
             node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable)
                 && (*node.cast::<pg::ModifyTable>()).onConflictAction != pg::ONCONFLICT_NONE

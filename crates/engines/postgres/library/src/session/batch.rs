@@ -24,6 +24,15 @@ pub fn note_message(kind: u8) {
     }
 }
 
+/// The client's write begins. pgJDBC ends its `text` in one of two ways if it is to return the keys.
+pub fn note_write(text: &[u8]) {
+    let returned =
+        text.rsplit(|&byte| byte == b'\n').next().and_then(|line| line.strip_prefix(b"RETURNING "));
+    if MAY_BE_ROW.get() && matches!(returned, Some([b'*'] | [b'"', .., b'"'])) {
+        BOUND.set(u32::MAX);
+    }
+}
+
 /// Whether there is reason to think that more of it will follow.
 pub fn is_likely() -> bool {
     BOUND.get() > MOST_BOUND

@@ -1,6 +1,6 @@
 //! A client's session: its login, its statements and its transactions.
 
-mod batch;
+pub mod batch;
 mod former_ids;
 pub mod functions;
 mod id;

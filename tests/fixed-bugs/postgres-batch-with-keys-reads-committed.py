@@ -1,6 +1,5 @@
 """On PostgreSQL, the ID of a pgJDBC batch that returns its keys reads `committed` though a part is missing. Needs libpostgresql-jdbc-java and a JDK.
 
-It is played on request.
 A client with default settings takes an ID, and sends one `executeBatch()` of 10 payments with autocommit on and
 `RETURN_GENERATED_KEYS`. The table has a `text` column, so the driver puts a Sync after each. The primary crashes while payment 6 waits for a lock.
 
