@@ -60,6 +60,7 @@ PREPARE = ["BEGIN", PAY, "PREPARE TRANSACTION '#'"]
 # The last ID that was fetched is looked up.
 EXACT = [
     ([FAIL, ID, PAY], "committed"),
+    (["PREPARE f# AS SELECT (SELECT CASE WHEN false THEN pay(#) END)", "EXECUTE f#", ID, "EXECUTE f#", PAY], "unclear"),
     (["SELECT checks()", ID, PAY], "committed"),
     (["BEGIN", "SELECT checks()", PAY, "COMMIT"], "committed"),
     ([f"{ID}, checks()", PAY], "unclear"),

@@ -14,7 +14,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h \
-    catalog/pg_tablespace_d.h";
+    catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -53,11 +53,22 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
+    planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
     disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
     CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
     ParseAbortRecord XLOG_XACT_ABORT XLOG_XACT_ABORT_PREPARED DEFAULTTABLESPACE_OID";
+
+/// Since PostgreSQL 16 the walkers of trees are macros, around functions with a longer name.
+#[derive(Debug)]
+struct WalkerNames;
+
+impl bindgen::callbacks::ParseCallbacks for WalkerNames {
+    fn item_name(&self, item: bindgen::callbacks::ItemInfo) -> Option<String> {
+        item.name.strip_suffix("_impl").filter(|name| name.ends_with("_tree_walker")).map(String::from)
+    }
+}
 
 fn main() {
     println!("cargo::rerun-if-env-changed=PG_CONFIG");
@@ -81,6 +92,7 @@ fn main() {
         // PostgreSQL 16 has renamed this field.
         .clang_arg("-Dxnodes=xlocators")
         .allowlist_item(ITEMS.split_whitespace().collect::<Vec<_>>().join("|"))
+        .parse_callbacks(Box::new(WalkerNames))
         .prepend_enum_name(false)
         .generate_comments(false)
         .layout_tests(false)

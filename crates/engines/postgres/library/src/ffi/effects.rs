@@ -29,7 +29,7 @@ unsafe extern "C" fn on_access(
     part: c_int,
     details: *mut c_void,
 ) {
-    // SAFETY: the arguments are passed on as they came. The catalogs may be read here, and the name is a copy.
+    // SAFETY: the arguments are passed on as they came. The catalogs may be read here.
     unsafe {
         { NEXT_ACCESS }.inspect(|next| next(access, class, object, part, details));
         if access != pg::OAT_FUNCTION_EXECUTE {
@@ -40,22 +40,33 @@ unsafe extern "C" fn on_access(
         } else if FUNCTIONS_OF_FLUSHED_WAL.contains(&object) && !server::is_in_recovery() {
             // A commit is acknowledged once it is chosen, which is before this server writes it.
             wal::flush(wal::reserved());
-        } else if object >= pg::FirstNormalObjectId {
-            let name = pg::get_func_name(object);
-            if name.is_null() {
-                return;
-            }
-            let starts_with = |start: &str| CStr::from_ptr(name).to_bytes().starts_with(start.as_bytes());
-            let (is_synods, is_dblink) = (starts_with("synod_"), starts_with("dblink"));
-            pg::pfree(name.cast());
-            if !is_synods {
-                work::note_function(pg::func_volatile(object) as u8 == VOLATILE);
-            }
-            if is_dblink {
+        } else if let Some(function) = users_function(object) {
+            work::note_function(function.may_write);
+            if function.is_dblink {
                 // The other server commits by itself.
                 server::or_raise(work::before_early_effect());
             }
         }
+    }
+}
+
+pub(super) struct Function {
+    pub may_write: bool,
+    is_dblink: bool,
+}
+
+/// Gives `None` for one that is built in or Synod's. The catalogs must be readable.
+pub(super) unsafe fn users_function(oid: pg::Oid) -> Option<Function> {
+    if oid < pg::FirstNormalObjectId {
+        return None;
+    }
+    // SAFETY: the name is a copy, or a null pointer.
+    unsafe {
+        let name = std::ptr::NonNull::new(pg::get_func_name(oid))?.as_ptr();
+        let starts_with = |start: &str| CStr::from_ptr(name).to_bytes().starts_with(start.as_bytes());
+        let (is_synods, is_dblink) = (starts_with("synod_"), starts_with("dblink"));
+        pg::pfree(name.cast());
+        (!is_synods).then(|| Function { may_write: pg::func_volatile(oid) as u8 == VOLATILE, is_dblink })
     }
 }
 
@@ -129,7 +140,11 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
     unsafe {
         let plan = &*query.plannedstmt;
         let is_read = query.operation == pg::CMD_SELECT && !plan.hasModifyingCTE && plan.rowMarks.is_null();
-        if is_read || flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+        let is_run = flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0;
+        if is_run && super::folded::names_writer(plan) {
+            work::note_function(true);
+        }
+        if is_read || !is_run {
             return;
         }
         work::note(Deed::Writes);

@@ -53,6 +53,7 @@ extern "C" fn _PG_init() {
     socket::install();
     yielding::install();
     effects::install();
+    super::folded::install();
     super::utility::install();
     super::redo::install();
     super::roles::watch();

@@ -3,13 +3,14 @@
 //! - `server`, `wal`, `snapshot`, `socket`, `memory`, `roles` and `process` are safe calls into the server and the C library.
 //! - `own_session` and `sums` serve Synod's own sessions, so that these run nothing of a user's.
 //! - `hooks`, `interposed`, `sleeping` and `sql` are the ways in which the server calls the library. They only translate.
-//! - `effects` goes both ways, to learn what a transaction has done. So does `replaced`, to keep a snapshot from a table that is too new.
+//! - `effects` goes both ways, to learn what a transaction has done, with the help of `folded`. So does `replaced`, to keep a snapshot from a table that is too new.
 //!
 //! Unless a comment says more, a call is sound because the process has one thread, and because the bindings were made from
 //! the headers of the major version that has loaded the library. The server checks the latter by [`hooks::Pg_magic_func`].
 
 pub mod effects;
 mod files;
+mod folded;
 mod hooks;
 mod interposed;
 pub mod memory;

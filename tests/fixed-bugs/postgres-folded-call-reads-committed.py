@@ -1,6 +1,5 @@
 """On PostgreSQL, a declined payment reads `committed` if the planner has folded the call of its function away.
 
-It is played on request.
 Steps, with autocommit on: take an ID, and call an SQL function that checks a limit before it calls the one that pays. It declines.
 The connection's next user pays without an ID. A `STRICT` function that is given `NULL` does the same.
 Expected: `aborted` or `unclear`, since "a volatile function that is not built in counts as a write" (using/postgres.md).
