@@ -5,7 +5,7 @@
 
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_postgres_shared::{Bell, Inheritance, Lsn};
 
@@ -15,12 +15,15 @@ use crate::{planted, store};
 
 /// The pause before the tap looks again at a record that it needs, and that is still being copied into the buffers.
 const INSERTION_PAUSE: Duration = Duration::from_micros(50);
+/// The pause before a fenced session that is still there is told again to end.
+const SIGNAL_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Runs for as long as the server does. On a standby it only shows that the server is alive.
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
+    let mut signalled = None;
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
@@ -56,7 +59,7 @@ pub fn run() -> ! {
         }
         memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
         report_progress();
-        end_fenced_sessions();
+        end_fenced_sessions(&mut signalled);
     }
 }
 
@@ -82,10 +85,18 @@ fn report_progress() {
 
 /// A fenced session can never commit again, so its locks only stand in the way of its client's next attempt. The store
 /// leaves the signal to the server, because it may have more rights than the server should be able to borrow.
-fn end_fenced_sessions() {
-    if store::memory().has_fenced.swap(0, SeqCst) != 0 {
-        for slot in store::memory().slots().iter().filter(|slot| slot.is_fenced()) {
-            process::terminate(slot.pid.swap(0, SeqCst));
+///
+/// The session sends its last message before it rolls back. If its client does not read, only a further signal ends that write.
+fn end_fenced_sessions(signalled: &mut Option<Instant>) {
+    let is_overdue = signalled.is_some_and(|at| at.elapsed() >= SIGNAL_AGAIN_AFTER);
+    if store::memory().has_fenced.swap(0, SeqCst) != 0 || is_overdue {
+        *signalled = None;
+        // A new session clears the fence before it gives its own process.
+        let slots = store::memory().slots().iter();
+        let fenced = slots.filter_map(|slot| Some(slot.pid.load(SeqCst)).filter(|_| slot.is_fenced()));
+        for pid in fenced.filter(|&pid| pid != 0) {
+            process::terminate(pid);
+            *signalled = Some(Instant::now());
         }
     }
 }

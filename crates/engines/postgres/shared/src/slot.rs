@@ -36,7 +36,7 @@ pub struct Slot {
     formers: [AtomicU64; FORMERS],
     /// The role that has logged in, by its OID.
     owner: AtomicU32,
-    /// The session's process, or 0 once it has exited or has been told to.
+    /// The session's process, or 0 once it has begun to exit.
     pub pid: AtomicU32,
     /// Set from the arrival of a request until an answer has left outside a transaction.
     pub is_at_work: AtomicU32,
