@@ -74,6 +74,7 @@ pub fn after(end: End) {
     if let Some(mode) = own_mode {
         server::replace_commit_mode(mode);
     }
+    let has_early_effect = work::has_early_effect();
     let (spends_id, prepared) = (work::end(end == End::Aborted), FINISHES_PREPARED.take());
     let finishes_prepared = prepared.is_some();
     let commit = (own_mode.is_some() && end == End::Committed).then(wal::last_commit_end);
@@ -103,7 +104,7 @@ pub fn after(end: End) {
     LAST_COMMIT.set(written.unwrap_or(LAST_COMMIT.get()));
     id::after_commit(LAST_COMMIT.get(), spends_id);
     former_ids::after_transaction();
-    if has_effects && super::DOOR.get().is_some() {
+    if (has_effects || has_early_effect) && super::DOOR.get().is_some() {
         late_errors::after_commit();
     }
 }

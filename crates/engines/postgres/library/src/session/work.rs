@@ -105,7 +105,11 @@ pub fn before_own_commit() -> Result<(), Refusal> {
     if HAS_EARLY_EFFECT.get() { former_ids::before_effect() } else { Ok(()) }
 }
 
-/// The same goes for an ID that it is given later.
+pub fn has_early_effect() -> bool {
+    HAS_EARLY_EFFECT.get()
+}
+
+/// Such a transaction also makes `unclear` an ID that it is given later.
 pub fn after_asking() -> Result<(), Refusal> {
     if HAS_EARLY_EFFECT.get() { before_early_effect() } else { Ok(()) }
 }

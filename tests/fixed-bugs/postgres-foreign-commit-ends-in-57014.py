@@ -5,7 +5,6 @@ The request is `BEGIN; INSERT ...; COMMIT; SELECT ...`, and its last statement r
 Expected: 08007.
 Happens: 57014, which tells the client that it may send the request again.
 The control writes to the table itself.
-It is played on request.
 """
 
 from lib import *
