@@ -163,7 +163,7 @@ unsafe extern "C" fn on_utility(
         let node = (*plan).utilityStmt;
         // It reads a table without the executor.
         if (*node).type_ == pg::T_CopyStmt {
-            or_raise(session::functions::check_not_behind());
+            or_raise(session::functions::check_not_behind(true));
             super::replaced::before_copy(&*node.cast());
         }
         effects::before_utility(node, context == pg::PROCESS_UTILITY_TOPLEVEL);
@@ -223,9 +223,9 @@ unsafe extern "C" fn on_transaction_redo(reader: *mut pg::XLogReaderState) {
 
 unsafe extern "C" fn on_executor_start(query: *mut pg::QueryDesc, flags: c_int) {
     session::before_executing();
-    or_raise(session::functions::check_not_behind());
-    // SAFETY: the arguments are passed on as they came.
+    // SAFETY: the query has a plan, and the arguments are passed on as they came.
     unsafe {
+        or_raise(session::functions::check_not_behind(!(*(*query).plannedstmt).relationOids.is_null()));
         super::snapshot::retake_until(&mut *query, session::functions::can_tell_position);
         super::replaced::before_query(&*query, flags);
         effects::before_query(&*query, flags);

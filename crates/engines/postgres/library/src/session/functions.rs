@@ -135,10 +135,10 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
 }
 
 /// Fails if the statement that begins would miss a commit that [`wait`] has promised it.
-pub fn check_not_behind() -> Result<(), Refusal> {
+pub fn check_not_behind(reads_table: bool) -> Result<(), Refusal> {
     let why = "this transaction took its snapshot before it waited; send synod_wait as a request of its own";
     let lacks = |wanted| position().is_ok_and(|it| it < wanted);
-    if IS_BEHIND.get() || WAITED_FOR.get().is_some_and(lacks) {
+    if IS_BEHIND.get() || (reads_table && WAITED_FOR.get().is_some_and(lacks)) {
         Err(Refusal::error(SqlState::NOT_SUPPORTED, why))
     } else {
         Ok(())

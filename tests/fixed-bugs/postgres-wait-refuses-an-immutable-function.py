@@ -3,7 +3,6 @@
 That helper only formats a number, by a `SELECT` of no table.
 
 Expected: the new balance. Seen: 0A000, whenever there was something to wait for. The control calls no helper.
-It is played on request.
 """
 
 from lib import ACCOUNTS, CONTROL, need, verdict, wait_for
