@@ -12,6 +12,28 @@ pub fn shows() -> Option<impl Fn(u32) -> bool> {
     unsafe { pg::ActiveSnapshotSet().then_some(|xid| !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot())) }
 }
 
+/// Enough to compare two snapshots of one session.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Age {
+    /// It never falls. While it stays, the transactions before it can only end.
+    first_unended: u32,
+    running: (u32, i32),
+}
+
+impl Age {
+    /// That of the statement's snapshot, if it has one.
+    pub fn now() -> Option<Self> {
+        // SAFETY: the snapshot is alive.
+        let snapshot = unsafe { pg::ActiveSnapshotSet().then(|| &*pg::GetActiveSnapshot()) }?;
+        Some(Self { first_unended: snapshot.xmax, running: (snapshot.xcnt, snapshot.subxcnt) })
+    }
+
+    /// True only if this snapshot shows all that the `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self.first_unended.wrapping_sub(other.first_unended).cast_signed() > 0
+    }
+}
+
 /// Has the session forget the definitions that have changed. Can raise an error.
 pub fn refresh_definitions() {
     // SAFETY: the server makes the same call whenever a statement locks a table.

@@ -16,6 +16,8 @@ thread_local! {
     static IS_BEHIND: Cell<bool> = const { Cell::new(false) };
     /// What it has waited for under a snapshot that may lack it. A `STABLE` caller, however far out, goes on to read from its own.
     static WAITED_FOR: Cell<Option<Position>> = const { Cell::new(None) };
+    /// A snapshot that is known to have that position, so that the store need not be asked about later ones.
+    static HAS_IT: Cell<Option<snapshot::Age>> = const { Cell::new(None) };
 }
 
 /// `synod_role()`
@@ -130,6 +132,7 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
     IS_BEHIND.set(is_kept);
     if seen < Position(position) {
         WAITED_FOR.set(WAITED_FOR.get().max(Some(Position(position))));
+        HAS_IT.set(None);
     }
     Ok(reached)
 }
@@ -137,12 +140,24 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
 /// Fails if the statement that begins would miss a commit that [`wait`] has promised it.
 pub fn check_not_behind(reads_table: bool) -> Result<(), Refusal> {
     let why = "this transaction took its snapshot before it waited; send synod_wait as a request of its own";
-    let lacks = |wanted| position().is_ok_and(|it| it < wanted);
     if IS_BEHIND.get() || (reads_table && WAITED_FOR.get().is_some_and(lacks)) {
         Err(Refusal::error(SqlState::NOT_SUPPORTED, why))
     } else {
         Ok(())
     }
+}
+
+/// Whether the statement's snapshot is known to lack `wanted`.
+fn lacks(wanted: Position) -> bool {
+    let age = snapshot::Age::now();
+    if age.zip(HAS_IT.get()).is_some_and(|(age, known)| age.covers(known)) {
+        return false;
+    }
+    let Ok(position) = position() else { return false };
+    if position >= wanted {
+        HAS_IT.set(age);
+    }
+    position < wanted
 }
 
 /// The transaction has ended, and so has its snapshot.

@@ -3,7 +3,6 @@
 On the primary that happens even if there was nothing to wait for.
 
 Expected: a loop of lookups is about as fast after a wait. Seen: it takes 15 to 70 times as long. The control does not wait.
-It is played on request.
 """
 
 import time
