@@ -54,7 +54,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
     planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
-    disable_timeout QueryCancelPending \
+    debug_query_string disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
     CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \

@@ -49,12 +49,13 @@ pub unsafe fn retake_until(query: &mut pg::QueryDesc, is_fit: impl Fn(&[u8], &dy
     const TRIES: usize = 100;
     // SAFETY: such a portal runs from the snapshot that its query has registered, and has read nothing yet.
     unsafe {
-        // A function's portal has a name, and may have to keep its caller's snapshot.
+        // A function's portal has another text than the client's, and may have to keep its caller's snapshot.
         let is_clients = pg::ActivePortal.as_ref().is_some_and(|it| {
             it.strategy == pg::PORTAL_ONE_SELECT
                 && it.status == pg::PORTAL_DEFINED
                 && it.sourceText == query.sourceText
-                && CStr::from_ptr(it.name).is_empty()
+                && !pg::debug_query_string.is_null()
+                && CStr::from_ptr(it.sourceText) == CStr::from_ptr(pg::debug_query_string)
         });
         if !is_clients || server::is_above_read_committed() || query.snapshot.is_null() {
             return;
