@@ -3,13 +3,14 @@
 //! No cancel, signal or timeout ends a wait for the log. If the term ends first, or the store dies, the process exits
 //! without a word. Its client then knows nothing, which is the truth.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::num::NonZeroU32;
 use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_postgres_shared::{Answer, Bell, Call, Inheritance, Lsn, Mapping, Memory};
 use synod_types::codec;
@@ -19,6 +20,7 @@ use crate::refusal::{Refusal, SqlState};
 
 /// How long a wait goes on before it checks that the store is alive.
 pub const CHECK_STORE_EVERY: Duration = Duration::from_millis(100);
+const MOST_ANSWER_BYTES: usize = 64;
 
 /// Set in the postmaster, and inherited by all its children.
 static LINK: OnceLock<(Mapping, Inheritance)> = OnceLock::new();
@@ -46,12 +48,20 @@ fn link() -> &'static (Mapping, Inheritance) {
 
 /// Returns once every record that ends by `lsn` is chosen.
 pub fn wait_chosen(lsn: Lsn) {
+    wait_chosen_by(lsn, None);
+}
+
+/// The same, but returns false soon after a `deadline`.
+pub fn wait_chosen_by(lsn: Lsn, deadline: Option<Instant>) -> bool {
     let memory = memory();
     if memory.chosen() < lsn {
         memory.want(lsn);
         let (bell, channel) = memory.chosen_bells.of(lsn);
-        wait_until(bell, channel, || memory.chosen() >= lsn);
+        wait_until(bell, channel, || {
+            memory.chosen() >= lsn || deadline.is_some_and(|it| Instant::now() >= it)
+        });
     }
+    memory.chosen() >= lsn
 }
 
 /// One round in which a majority vouches for this server's epoch. Once it has, no later primary had acknowledged any commit
@@ -144,39 +154,40 @@ pub fn is_worth_retrying(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
 }
 
-/// Asks the store. Unlike the waits above, this one can be cancelled.
-pub fn call(call: Call) -> Result<Answer, Refusal> {
-    loop {
-        match try_call(call) {
-            Ok(Some(answer)) => return Ok(answer),
-            // The socket is closed by now, so the server may jump away from here.
-            Ok(None) => server::handle_interrupts(),
-            Err(error) => {
-                return Err(Refusal::fatal(
-                    SqlState::TERMINATED,
-                    format!("this member has stopped serving: {error}"),
-                ));
-            }
-        }
-    }
+/// Asks the store. Unlike the waits above, this one can be cancelled. It gives `None` if there is no answer by a `deadline`.
+pub fn call(call: Call, deadline: Option<Instant>) -> Result<Option<Answer>, Refusal> {
+    try_call(call, deadline).map_err(|error| {
+        Refusal::fatal(SqlState::TERMINATED, format!("this member has stopped serving: {error}"))
+    })
 }
 
-/// Gives `None` if the server has an interrupt to handle first.
-fn try_call(call: Call) -> io::Result<Option<Answer>> {
+fn try_call(call: Call, deadline: Option<Instant>) -> io::Result<Option<Answer>> {
+    thread_local! {
+        /// The socket lies here while the server may jump away. If it does, the next call closes it.
+        static PARKED: Cell<Option<UnixStream>> = const { Cell::new(None) };
+    }
+    drop(PARKED.take());
     let mut stream = connect(Inheritance::CALL_SOCKET)?;
     stream.write_all(&codec::encode(&call))?;
     stream.shutdown(Shutdown::Write)?;
-    let (mut answer, mut part) = (Vec::new(), [0; 64]);
+    let (mut answer, mut length) = ([0; MOST_ANSWER_BYTES], 0);
     // `read_to_end` would begin its wait anew after each signal, and replay sends one every 5 ms until its cancel has worked.
     loop {
         // A replica's session may be waiting for replay here. If it kept its snapshot, replay would wait for it and then cancel it.
-        match snapshot::release_during(|| stream.read(&mut part)) {
+        match snapshot::release_during(|| stream.read(&mut answer[length..])) {
             Ok(0) => break,
-            Ok(length) => answer.extend(&part[..length]),
+            Ok(more) => length += more,
             Err(error) if !is_worth_retrying(&error) => return Err(error),
-            Err(_) if server::has_interrupt() => return Ok(None),
-            Err(_) => {}
+            Err(error) => {
+                drop(error);
+                PARKED.set(Some(stream));
+                server::handle_interrupts();
+                stream = PARKED.take().expect("no signal's handler calls the store");
+                if deadline.is_some_and(|it| Instant::now() >= it) {
+                    return Ok(None);
+                }
+            }
         }
     }
-    codec::decode(&answer).map(Some).map_err(|_| ErrorKind::UnexpectedEof.into())
+    codec::decode(&answer[..length]).map(Some).map_err(|_| ErrorKind::UnexpectedEof.into())
 }

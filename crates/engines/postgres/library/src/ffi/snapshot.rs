@@ -120,8 +120,19 @@ fn released<T>(wait: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Whether the client's whole statement is the running call of a Synod function, and its snapshot is the session's only one.
+/// Whether the statement is a [lone call](is_lone_call), and its snapshot is the session's only one.
 fn is_unused() -> bool {
+    // SAFETY: these only look at the session's own snapshots, and drop one that is taken again when it is needed.
+    is_lone_call()
+        && !server::is_above_read_committed()
+        && unsafe {
+            pg::InvalidateCatalogSnapshot();
+            pg::ThereAreNoPriorRegisteredSnapshots()
+        }
+}
+
+/// Whether the client's whole statement is the running call of a Synod function.
+pub fn is_lone_call() -> bool {
     // SAFETY: the active portal's query and plan are alive while it runs. A target list holds target entries.
     unsafe {
         let Some(query) = pg::ActivePortal.as_ref().and_then(|portal| portal.queryDesc.as_ref()) else {
@@ -129,14 +140,11 @@ fn is_unused() -> bool {
         };
         let (statement, plan) = (&*query.plannedstmt, &*(*query.plannedstmt).planTree);
         let Some(column) = pg::only_item::<pg::TargetEntry>(plan.targetlist) else { return false };
-        pg::InvalidateCatalogSnapshot();
         (*column).expr.cast() == sql::running_call()
             && statement.relationOids.is_null()
             && statement.subplans.is_null()
             && plan.type_ == pg::T_Result
             && plan.lefttree.is_null()
             && pg::goes_to_client(query)
-            && pg::XactIsoLevel < pg::XACT_REPEATABLE_READ as i32
-            && pg::ThereAreNoPriorRegisteredSnapshots()
     }
 }

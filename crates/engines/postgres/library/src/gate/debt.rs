@@ -24,12 +24,22 @@ pub struct Debt {
     is_due: bool,
     /// Whether the answer that ends the open transaction must, whatever it says.
     is_due_at_end: bool,
+    /// Whether only the last message must, and that describes the columns of a result.
+    is_due_for_columns: bool,
+    /// Whether the next message is an error that says nothing about rows.
+    is_excused: bool,
     freshness: Freshness,
 }
 
 impl Debt {
-    pub const NONE: Self =
-        Self { commit: Lsn(0), is_due: false, is_due_at_end: false, freshness: Freshness::NEW };
+    pub const NONE: Self = Self {
+        commit: Lsn(0),
+        is_due: false,
+        is_due_at_end: false,
+        is_due_for_columns: false,
+        is_excused: false,
+        freshness: Freshness::NEW,
+    };
 
     /// After bytes have come from the client.
     pub fn after_receiving(self) -> Self {
@@ -44,12 +54,26 @@ impl Debt {
     /// After any other transaction. One that has been prepared, or has only sent a notification, still `has_effects`.
     pub fn after_transaction(self, has_effects: bool) -> Self {
         let is_due = self.is_due || self.is_due_at_end || has_effects;
-        Self { is_due, is_due_at_end: false, freshness: self.freshness.after_transaction(), ..self }
+        Self {
+            is_due,
+            is_due_at_end: false,
+            is_due_for_columns: false,
+            freshness: self.freshness.after_transaction(),
+            ..self
+        }
+    }
+
+    /// Before the error of a statement that has only waited, in vain. Its columns are those of that function.
+    pub fn before_timeout(self) -> Self {
+        Self { is_due: self.is_due && !self.is_due_for_columns, is_excused: true, ..self }
     }
 
     /// After one more message.
-    pub fn after_message(self, kind: u8, body: &[u8]) -> Self {
+    pub fn after_message(mut self, kind: u8, body: &[u8]) -> Self {
+        self.is_due_for_columns = kind == b'T' && !self.is_due;
+        let is_excused = std::mem::take(&mut self.is_excused);
         match kind {
+            b'E' if is_excused => self,
             // These say that a request was parsed, bound or closed, that it has no rows, and that the next may come.
             b'1' | b'2' | b'3' | b'n' | b'Z' => self,
             b'C' if TRANSACTION_TAGS.contains(&body) => self,

@@ -59,6 +59,11 @@ pub fn note_transaction(commit: Option<Lsn>, has_effects: bool) {
     DEBT.set(commit.map_or(debt.after_transaction(has_effects), |lsn| debt.after_commit(lsn)));
 }
 
+/// The running statement has only waited, and is about to fail for lack of time. That must be told even without a majority.
+pub fn excuse_error() {
+    DEBT.set(DEBT.get().before_timeout());
+}
+
 /// Takes a message for the client.
 pub fn put(kind: u8, body: &[u8]) -> Status {
     if kind == PROBE {

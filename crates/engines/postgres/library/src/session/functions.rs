@@ -1,7 +1,7 @@
 //! Synod's SQL functions.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_postgres_shared::{Answer, Call, Door, Lsn, NoExtent};
 use synod_types::{Outcome, Position, TxnId};
@@ -9,7 +9,10 @@ use synod_types::{Outcome, Position, TxnId};
 use super::{DOOR, id, transaction, visibility};
 use crate::ffi::{server, snapshot, wal};
 use crate::refusal::{Refusal, SqlState};
-use crate::store;
+use crate::{gate, store};
+
+/// The store keeps a wait's time limit. One that is paused or has no majority does not, and is given up on this much later.
+const STORES_SLACK: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Whether the open transaction keeps a snapshot that lacks a position for which it has waited.
@@ -43,7 +46,9 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
     id::before_lookup(id);
-    let Answer::Outcome(outcome) = store::call(Call::Outcome { id, asker: server::ordinary_user() })? else {
+    let Some(Answer::Outcome(outcome)) =
+        store::call(Call::Outcome { id, asker: server::ordinary_user() }, None)?
+    else {
         unreachable!("the store answers what it is asked")
     };
     if outcome == Outcome::Committed {
@@ -60,7 +65,7 @@ pub fn last_commit() -> Result<Position, Refusal> {
         return Ok(Position(0));
     }
     store::wait_chosen(lsn);
-    position_from(Call::PositionOf(lsn))
+    position_from(Call::PositionOf(lsn), None)
 }
 
 fn extent_of(shows: impl Fn(u32) -> bool, is_on_primary: bool) -> Result<Lsn, NoExtent> {
@@ -83,6 +88,10 @@ pub fn can_tell_position(query: &[u8], shows: &dyn Fn(u32) -> bool) -> bool {
 
 /// `synod_position()`: the statement's snapshot shows every commit up to it, and none beyond.
 pub fn position() -> Result<Position, Refusal> {
+    position_within(None)
+}
+
+fn position_within(deadline: Option<Instant>) -> Result<Position, Refusal> {
     let is_on_primary = is_on_primary()?;
     let why = "there is no snapshot here; call synod_position in a query";
     let shows = snapshot::shows().ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))?;
@@ -96,10 +105,10 @@ pub fn position() -> Result<Position, Refusal> {
             "this snapshot was taken while one commit overtook another, so it has no position; try the transaction again",
         ),
     })?;
-    if is_on_primary {
-        store::wait_chosen(extent);
+    if is_on_primary && !store::wait_chosen_by(extent, deadline) {
+        return Err(timed_out());
     }
-    position_from(Call::PositionBy(extent))
+    position_from(Call::PositionBy(extent), deadline)
 }
 
 /// `synod_wait(position, ms)`: the session's next statement sees every commit up to the result.
@@ -112,21 +121,29 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
         let why = "this transaction has its snapshot already; call synod_wait before BEGIN";
         return Err(Refusal::error(SqlState::NOT_SUPPORTED, why));
     }
+    let limit = Duration::from_millis(milliseconds);
+    let deadline = Instant::now().checked_add(limit + STORES_SLACK);
     // Even with no `BEGIN`, a pipeline or a function can go on to read from this statement's snapshot.
     let is_kept = server::is_above_read_committed();
     // A replica's store learns late how far its server has come, and the result must not fall below what a snapshot has reported.
-    let seen = if is_kept || !is_on_primary { self::position().unwrap_or(Position(0)) } else { Position(0) };
+    let seen = if is_kept || !is_on_primary {
+        position_within(deadline).unwrap_or(Position(0))
+    } else {
+        Position(0)
+    };
     if is_kept && seen >= Position(position) {
         return Ok(seen);
     }
-    let reached =
-        position_from(Call::Reach(Position(position), Duration::from_millis(milliseconds)))?.max(seen);
-    if reached < Position(position) {
-        return Err(Refusal::error(
-            SqlState::TIMED_OUT,
-            format!("this member has not reached position {position}"),
-        ));
-    }
+    let reached = match store::call(Call::Reach(Position(position), limit), deadline)? {
+        Some(Answer::Position(reached)) => Some(reached.max(seen)),
+        _ => None,
+    };
+    let Some(reached) = reached.filter(|&it| it >= Position(position)) else {
+        if snapshot::is_lone_call() {
+            gate::excuse_error();
+        }
+        return Err(timed_out());
+    };
     visibility::wait_for_commits(store::memory().proposed());
     snapshot::refresh_definitions();
     IS_BEHIND.set(is_kept);
@@ -172,9 +189,15 @@ fn is_on_primary() -> Result<bool, Refusal> {
     DOOR.get().map(|door| door == Door::Primary).ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))
 }
 
-fn position_from(call: Call) -> Result<Position, Refusal> {
-    match store::call(call)? {
-        Answer::Position(position) => Ok(position),
-        Answer::Outcome(_) => unreachable!("the store answers what it is asked"),
+/// It does not name the position, which may have been read from rows that are not chosen.
+fn timed_out() -> Refusal {
+    Refusal::error(SqlState::TIMED_OUT, "this member has not reached that position in time")
+}
+
+fn position_from(call: Call, deadline: Option<Instant>) -> Result<Position, Refusal> {
+    match store::call(call, deadline)? {
+        Some(Answer::Position(position)) => Ok(position),
+        Some(Answer::Outcome(_)) => unreachable!("the store answers what it is asked"),
+        None => Err(timed_out()),
     }
 }

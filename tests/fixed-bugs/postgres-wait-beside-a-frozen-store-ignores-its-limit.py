@@ -3,7 +3,6 @@
 Expected: 55P03 after half a second.
 Happens: no answer in ten seconds, though the server itself runs.
 The control pauses nothing.
-It is played on request.
 """
 
 from lib import *
