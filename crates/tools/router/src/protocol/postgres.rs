@@ -1,8 +1,8 @@
 //! PostgreSQL's protocol, in which the client speaks first.
 //!
 //! A request to cancel a statement comes on a connection of its own. It is relayed like a login, and so reaches the primary
-//! that has the session. After a failover it reaches one that does not know its key, and has no effect. From the readers' port
-//! it goes to every member.
+//! that has the session. After a failover it reaches one that does not know its key, and has no effect. From the readers' port,
+//! or while no primary takes connections, it goes to every member.
 
 use std::io;
 use std::time::Duration;

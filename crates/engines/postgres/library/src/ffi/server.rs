@@ -211,6 +211,22 @@ pub fn has_interrupt() -> bool {
     unsafe { (&raw const pg::InterruptPending).read_volatile() != 0 }
 }
 
+/// Whether a cancel does.
+pub fn has_cancel() -> bool {
+    // SAFETY: as above.
+    unsafe { (&raw const pg::QueryCancelPending).read_volatile() != 0 }
+}
+
+/// Cancels the running statement, which raises an error.
+pub fn cancel() {
+    // SAFETY: the server's own handler of that signal sets the same flags.
+    unsafe {
+        (&raw mut pg::QueryCancelPending).write_volatile(1);
+        (&raw mut pg::InterruptPending).write_volatile(1);
+    }
+    handle_interrupts();
+}
+
 /// Drops any cancel that waits, and the statement's time limit.
 pub fn forget_cancel() {
     // SAFETY: the server does the same after an error. Signal handlers write the flag, so it is written as volatile.

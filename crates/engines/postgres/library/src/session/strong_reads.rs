@@ -21,19 +21,23 @@ struct Arrival {
     bytes: usize,
     confirmation: Confirmation,
     at: Instant,
+    /// Whether a cancel was waiting then, which cannot have been meant for them.
+    had_cancel: bool,
 }
 
 thread_local! {
     static UNREAD: Cell<Option<Arrival>> = const { Cell::new(None) };
     /// The first request may come together with the password. And more may follow a `COMMIT` that ends a lasting snapshot.
     static HAS_UNCONFIRMED_BYTES: Cell<bool> = const { Cell::new(true) };
+    /// Whether the request was cancelled while it waited. The server drops a cancel that comes before it has read a request.
+    static IS_CANCELLED: Cell<bool> = const { Cell::new(false) };
 }
 
 impl Arrival {
     fn of(bytes: usize) -> Self {
         let confirmation = Confirmation::next();
         confirmation.request();
-        Self { bytes, confirmation, at: Instant::now() }
+        Self { bytes, confirmation, at: Instant::now(), had_cancel: server::has_cancel() }
     }
 
     /// Waits for a moment at most. Gives `None` if it has waited in vain, and has told the session to end.
@@ -65,6 +69,7 @@ pub fn before_login() {
 
 /// The server is ready for a request. Can raise an error.
 pub fn before_request() {
+    IS_CANCELLED.set(false);
     if are_on() {
         snapshot::close_finished_query();
     }
@@ -80,6 +85,13 @@ pub fn before_statement() {
         // A login that has asked by an option was checked against the roles of a replica that had not caught up.
         roles::refuse_stale_login();
         HAS_UNCONFIRMED_BYTES.set(false);
+    }
+}
+
+/// A query is about to run. Can raise an error.
+pub fn before_executing() {
+    if IS_CANCELLED.take() {
+        server::cancel();
     }
 }
 
@@ -101,6 +113,7 @@ pub fn receive(in_socket: impl FnOnce() -> usize, read: impl FnOnce(usize) -> is
     }
     let mut unread = UNREAD.get().filter(|it| it.bytes > 0).unwrap_or_else(|| Arrival::of(in_socket()));
     let is_confirmed = snapshot::let_replay_pass(|| unread.is_confirmed());
+    IS_CANCELLED.set(IS_CANCELLED.get() || (server::has_cancel() && !unread.had_cancel));
     let read = (is_confirmed == Some(true)).then(|| read(unread.bytes));
     unread.bytes -= read.unwrap_or(0).max(0) as usize;
     UNREAD.set(Some(unread));

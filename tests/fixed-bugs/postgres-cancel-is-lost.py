@@ -7,7 +7,6 @@ In `reader` there is no switchover: a slow query at the readers' port is cancell
 Expected: 57014.
 Happens: the statement runs to its end.
 The control sends the cancel with no switchover, or no lag.
-It is played on request.
 """
 
 from lib import *
