@@ -254,6 +254,22 @@ pub fn runs_statement() -> bool {
     unsafe { !pg::ActivePortal.is_null() }
 }
 
+/// Whether the running call of a Synod function is a column of what the client's own write returns.
+pub fn returns_call() -> bool {
+    // SAFETY: the active portal and its plans are alive, and a node's tag says which structure it is.
+    unsafe {
+        pg::ActivePortal
+            .as_ref()
+            .into_iter()
+            .flat_map(|portal| pg::items::<pg::PlannedStmt>(portal.stmts))
+            .map(|plan| (*plan).planTree)
+            .filter(|node| node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable))
+            .flat_map(|write| pg::items::<pg::List>((*write.cast::<pg::ModifyTable>()).returningLists))
+            .flat_map(|columns| pg::items::<pg::TargetEntry>(columns))
+            .any(|column| (*column).expr.cast() == super::sql::running_call())
+    }
+}
+
 /// Whether the running statement is a plain query.
 pub fn runs_query() -> bool {
     // SAFETY: the active portal is alive.

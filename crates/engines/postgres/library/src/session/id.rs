@@ -43,10 +43,13 @@ pub fn get() -> Result<TxnId, Refusal> {
     // A default, a trigger or a procedure that asks is part of the old attempt. Only the client's own query begins a new one.
     let begins_attempt = !MAY_BE_PAYING.get() && effects::runs_query();
     // A block that writes and then asks may be a retry, or the payment of a pool's next user, who needs an ID of its own.
-    // But a write that only stores the ID keeps the old one, by which a lookup can still abort it.
+    // But a write that only stores the ID keeps the old one, by which its client will look for the row.
     let may_be_its_payment = match begins_attempt {
         true => HELD.get().is_some_and(|held| held.is_doubtful),
-        false => server::is_in_block() && !CALLS_FUNCTION.get() && effects::runs_query(),
+        false => {
+            effects::returns_call()
+                || (server::is_in_block() && !CALLS_FUNCTION.get() && effects::runs_query())
+        }
     };
     if is_spent() && may_be_its_payment {
         make_unclear()?;

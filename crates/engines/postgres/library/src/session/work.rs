@@ -138,8 +138,8 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
     let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
     let is_scratch = effects::may_be_only_scratch();
-    // Anything else may be only a check before the payment.
-    if !is_scratch && (changed > 0 || !CALLS_WRITER.get()) {
+    // Anything else may be only a check before the payment, or a part of it.
+    if !is_scratch && !batch::is_likely() && (changed > 0 || !CALLS_WRITER.get()) {
         IS_LAST_OF_ATTEMPT.set(true);
     }
     if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }
