@@ -25,6 +25,11 @@ pub enum Call {
     Reach(Position, Duration),
 }
 
+impl Call {
+    /// How long a lookup waits for an outcome before it says `pending`.
+    pub const OUTCOME_WAIT: Duration = Duration::from_secs(5);
+}
+
 /// The store's answer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Answer {

@@ -21,8 +21,6 @@ use tokio::task::JoinSet;
 use crate::instance::Instance;
 use crate::{Error, Postgres};
 
-/// How long a lookup waits for an outcome before it says `pending`.
-const OUTCOME_WAIT: Duration = Duration::from_secs(5);
 const MOST_CALL_BYTES: u64 = 256;
 /// The pause after a call could not be accepted, as for lack of descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -171,7 +169,7 @@ async fn take_call(
     let answer = match call {
         Call::Outcome { id, asker } => {
             let asker = asker.map(|role| role.to_string());
-            Answer::Outcome(runtime.outcome(id, asker.as_deref(), OUTCOME_WAIT).await)
+            Answer::Outcome(runtime.outcome(id, asker.as_deref(), Call::OUTCOME_WAIT).await)
         }
         Call::PositionOf(lsn) => Answer::Position(instance.progress.position_of(lsn)),
         Call::PositionBy(lsn) => Answer::Position(instance.progress.position_by(lsn)),

@@ -46,10 +46,11 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
     id::before_lookup(id);
-    let Some(Answer::Outcome(outcome)) =
-        store::call(Call::Outcome { id, asker: server::ordinary_user() }, None)?
-    else {
-        unreachable!("the store answers what it is asked")
+    let deadline = Instant::now() + Call::OUTCOME_WAIT + STORES_SLACK;
+    let outcome = match store::call(Call::Outcome { id, asker: server::ordinary_user() }, Some(deadline))? {
+        Some(Answer::Outcome(outcome)) => outcome,
+        Some(Answer::Position(_)) => unreachable!("the store answers what it is asked"),
+        None => Outcome::Pending,
     };
     if outcome == Outcome::Committed {
         visibility::wait_for_commits(store::memory().proposed());
