@@ -1,11 +1,14 @@
-# A batch that returns its keys reads `committed` after its first row (open)
+# A batch that returns its keys read `committed` after its first row
 
-**Found by** an independent test of PostgreSQL's transaction IDs. With autocommit on, `RETURN_GENERATED_KEYS` and a `text` column, pgJDBC sends a Sync after each row. After a crash the ID read `committed`, with 5 rows of 10.
+**Found by** an independent test of PostgreSQL's transaction IDs.
 
-**Why the server cannot mend it.** The driver waits for each answer before it sends the next row. Up to the first commit the server therefore gets what a single payment would send, and the primary can crash just then.
-The two must get the same answer, and a single payment must read `committed`.
+**Problem.** With autocommit on, `RETURN_GENERATED_KEYS` and a `text` column, pgJDBC sends a Sync after each row. After a crash the ID read `committed`, with 5 rows of 10.
 
-**Considered, and not tried.** A lower limit than 16 statements does nothing, since the first part has one. Withdrawing `committed` at the session's next commit changes an answer that somebody may have read, and misses a crash between two rows.
-`unclear` for every write with autocommit on that returns rows would take the definite answer from ordinary payments.
+**Cause.** The first row is a transaction of its own, and the server took it for a single payment.
 
-The manual says that the ID speaks only for the first part, and to send batches inside a transaction. `tests/known-bugs/postgres-batch-with-keys-reads-committed.py` shows it.
+**Fix.** We first held that the two cannot be told apart. But the driver parses a batch's statement in an earlier request, has each row's portal described, and adds a last line `RETURNING *` or `RETURNING "id"`. A write with all three marks and no `BEGIN` reads `unclear`.
+A lower limit than 16 statements does nothing, since the first part has one. Withdrawing `committed` later changes an answer that somebody may have read. `unclear` for every write that returns rows would take the definite answer from ordinary payments.
+
+**Cost.** This knows one driver's habits. A batch with a `RETURNING` of the client's own has only two of the marks, as a single prepared statement of libpq has, and its ID still speaks for the first row. Such a statement of libpq reads `unclear` if it ends in that very line.
+
+**Tests.** `tests/fixed-bugs/postgres-batch-with-keys-reads-committed.py`.

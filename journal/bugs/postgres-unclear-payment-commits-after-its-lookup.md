@@ -6,8 +6,8 @@
 
 **Cause.** Storing the ID made the old one `unclear` and drew another, which no client knew. So no lookup could abort the transaction.
 
-**Fix.** A write that asks gets the old ID, and commits under its sequel. Until then a lookup fences it. A transaction with `dblink` or a foreign table, and one whose client has asked for a new ID, still outlive the lookup of the old one: `tests/known-bugs/postgres-replaced-id-aborts-nothing.py`. That needs `unclear` to wait for a fence, and a slot that holds two numbers, which was not tried.
+**Fix.** A write that asks gets the old ID, and commits under its sequel. Until then a lookup fences it. A transaction with `dblink` or a foreign table, and one whose client has asked for a new ID, were [mended later](postgres-replaced-id-aborts-nothing.md).
 
-**Cost.** After a declined payment, a pool's next user who gets its ID only by `RETURNING` reads `unclear`.
+**Cost.** After a declined payment, a pool's next user who gets its ID only by `RETURNING` read `unclear`, until [that was mended too](postgres-returned-id-is-a-former-attempts.md).
 
 **Tests.** `tests/fixed-bugs/postgres-unclear-payment-commits-after-its-lookup.py`.

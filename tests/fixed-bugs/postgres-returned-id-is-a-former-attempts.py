@@ -21,7 +21,9 @@ cluster.sql(ACCOUNTS, "CREATE TABLE payment (invoice INT)")
 session = cluster.connect()
 first = None if CONTROL else one(session, "SELECT synod_txn_id()")
 with contextlib.suppress(psycopg.DataError):
-    session.execute(f"UPDATE account SET balance = balance - 500 WHERE balance >= 500 / {int('failed' not in sys.argv)}")
+    session.execute(
+        f"UPDATE account SET balance = balance - 500 WHERE balance >= 500 / {int('failed' not in sys.argv)}"
+    )
 with session.transaction():
     second = one(session, "INSERT INTO payment VALUES (2) RETURNING synod_txn_id()")
 status = status_of(cluster, second)
