@@ -41,7 +41,7 @@ for key, (steps, commits_first) in enumerate(itertools.product(STEPS, (False, Tr
     askers = ({}, root) if commits_first else (root,)
     said = {cluster.sql(f"SELECT synod_txn_status('{txn}')", **it)[0][0] for it in askers}
     answer = Background(lambda: session.execute("COMMIT")).within(60)
-    rows = cluster.sql(f"SELECT FROM payment WHERE key = {key}", **root)
+    rows = cluster.sql(f"SELECT key FROM payment WHERE key = {key}", **root)
     if (said, answer == "ok", bool(rows)) != ({"unclear"}, commits_first, commits_first):
         wrong.append(f"after {steps} the ID read {said}, a COMMIT got {answer}, and {len(rows)} payments exist")
     session.close()
