@@ -14,8 +14,10 @@
 //! An ID that has a sequel, and so will read `unclear`, stays as a *former* one for as long as its attempt may go on. It is
 //! `committing` whenever the session has a commit or a sequel that is not chosen, and can be fenced at all other times.
 
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Instant;
 
 use crate::lsn::SharedLsn;
 use crate::{Lsn, Memory};
@@ -28,12 +30,16 @@ const COMMITTING: u64 = 2;
 const FENCED: u64 = 3;
 /// The earliest former ID gives way if a session has more.
 const FORMERS: usize = 8;
+/// For so long after the first lookup of a former ID, work under a new one may go on. It may be that of a pool's next user.
+const SPARED_SECONDS: u32 = 10;
 
 /// The slot of one server process. It passes to a later process when this one exits.
 #[repr(C, align(64))]
 pub struct Slot {
     claim: AtomicU64,
     formers: [AtomicU64; FORMERS],
+    /// When that sparing ends, by the store's clock, or 0 if it has not begun.
+    spared_until: AtomicU32,
     /// The role that has logged in, by its OID.
     owner: AtomicU32,
     /// The session's process, or 0 once it has begun to exit.
@@ -109,6 +115,7 @@ impl Slot {
 
     /// The commit that was begun is a sequel. So `number` becomes a former ID, which is committing.
     pub fn make_former(&self, number: u64) {
+        self.spared_until.store(0, SeqCst);
         // A fenced one must stay, and if all are, the session commits nothing anyway.
         let open = self.formers.iter().filter(|former| former.load(SeqCst) & 3 != FENCED);
         if let Some(earliest) = open.min_by_key(|former| former.load(SeqCst)) {
@@ -173,10 +180,23 @@ impl Slot {
             let may_abort = asker.is_none_or(|role| role == self.owner.load(SeqCst));
             match claim & 3 {
                 FENCED => return Some(Fencing::Closed),
-                HELD if may_abort => change(word, |now| (now == claim).then_some(claim | FENCED)),
+                HELD if may_abort && !self.is_spared_by(number) => {
+                    change(word, |now| (now == claim).then_some(claim | FENCED))
+                }
                 _ => return Some(Fencing::Open),
             };
         }
+    }
+
+    /// Whether the session is at work under a later ID than `number`, and has time left.
+    fn is_spared_by(&self, number: u64) -> bool {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        if self.claim.load(SeqCst) >> 2 <= number || self.is_at_work.load(SeqCst) == 0 {
+            return false;
+        }
+        let now = START.elapsed().as_secs() as u32;
+        let _ = self.spared_until.compare_exchange(0, now + SPARED_SECONDS, SeqCst, SeqCst);
+        now < self.spared_until.load(SeqCst)
     }
 
     fn change(&self, next: impl FnMut(u64) -> Option<u64>) -> bool {
