@@ -12,6 +12,28 @@ pub fn shows() -> Option<impl Fn(u32) -> bool> {
     unsafe { pg::ActiveSnapshotSet().then_some(|xid| !pg::XidInMVCCSnapshot(xid, pg::GetActiveSnapshot())) }
 }
 
+/// Enough to compare two snapshots of one session.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Age {
+    /// It never falls. While it stays, the transactions before it can only end.
+    first_unended: u32,
+    running: (u32, i32),
+}
+
+impl Age {
+    /// That of the statement's snapshot, if it has one.
+    pub fn now() -> Option<Self> {
+        // SAFETY: the snapshot is alive.
+        let snapshot = unsafe { pg::ActiveSnapshotSet().then(|| &*pg::GetActiveSnapshot()) }?;
+        Some(Self { first_unended: snapshot.xmax, running: (snapshot.xcnt, snapshot.subxcnt) })
+    }
+
+    /// True only if this snapshot shows all that the `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self.first_unended.wrapping_sub(other.first_unended).cast_signed() > 0
+    }
+}
+
 /// Has the session forget the definitions that have changed. Can raise an error.
 pub fn refresh_definitions() {
     // SAFETY: the server makes the same call whenever a statement locks a table.
@@ -27,12 +49,13 @@ pub unsafe fn retake_until(query: &mut pg::QueryDesc, is_fit: impl Fn(&[u8], &dy
     const TRIES: usize = 100;
     // SAFETY: such a portal runs from the snapshot that its query has registered, and has read nothing yet.
     unsafe {
-        // A function's portal has a name, and may have to keep its caller's snapshot.
+        // A function's portal has another text than the client's, and may have to keep its caller's snapshot.
         let is_clients = pg::ActivePortal.as_ref().is_some_and(|it| {
             it.strategy == pg::PORTAL_ONE_SELECT
                 && it.status == pg::PORTAL_DEFINED
                 && it.sourceText == query.sourceText
-                && CStr::from_ptr(it.name).is_empty()
+                && !pg::debug_query_string.is_null()
+                && CStr::from_ptr(it.sourceText) == CStr::from_ptr(pg::debug_query_string)
         });
         if !is_clients || server::is_above_read_committed() || query.snapshot.is_null() {
             return;
@@ -97,8 +120,19 @@ fn released<T>(wait: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Whether the client's whole statement is the running call of a Synod function, and its snapshot is the session's only one.
+/// Whether the statement is a [lone call](is_lone_call), and its snapshot is the session's only one.
 fn is_unused() -> bool {
+    // SAFETY: these only look at the session's own snapshots, and drop one that is taken again when it is needed.
+    is_lone_call()
+        && !server::is_above_read_committed()
+        && unsafe {
+            pg::InvalidateCatalogSnapshot();
+            pg::ThereAreNoPriorRegisteredSnapshots()
+        }
+}
+
+/// Whether the client's whole statement is the running call of a Synod function.
+pub fn is_lone_call() -> bool {
     // SAFETY: the active portal's query and plan are alive while it runs. A target list holds target entries.
     unsafe {
         let Some(query) = pg::ActivePortal.as_ref().and_then(|portal| portal.queryDesc.as_ref()) else {
@@ -106,14 +140,11 @@ fn is_unused() -> bool {
         };
         let (statement, plan) = (&*query.plannedstmt, &*(*query.plannedstmt).planTree);
         let Some(column) = pg::only_item::<pg::TargetEntry>(plan.targetlist) else { return false };
-        pg::InvalidateCatalogSnapshot();
         (*column).expr.cast() == sql::running_call()
             && statement.relationOids.is_null()
             && statement.subplans.is_null()
             && plan.type_ == pg::T_Result
             && plan.lefttree.is_null()
             && pg::goes_to_client(query)
-            && pg::XactIsoLevel < pg::XACT_REPEATABLE_READ as i32
-            && pg::ThereAreNoPriorRegisteredSnapshots()
     }
 }

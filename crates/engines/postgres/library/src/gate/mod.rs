@@ -59,6 +59,11 @@ pub fn note_transaction(commit: Option<Lsn>, has_effects: bool) {
     DEBT.set(commit.map_or(debt.after_transaction(has_effects), |lsn| debt.after_commit(lsn)));
 }
 
+/// The running statement has only waited, and is about to fail for lack of time. That must be told even without a majority.
+pub fn excuse_error() {
+    DEBT.set(DEBT.get().before_timeout());
+}
+
 /// Takes a message for the client.
 pub fn put(kind: u8, body: &[u8]) -> Status {
     if kind == PROBE {
@@ -68,12 +73,12 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     if IS_PASSING.take() {
         return socket::put(kind, body);
     }
+    session::note_message(kind, body);
     match kind {
         b'Z' => {
             session::end_request();
             session::strong_reads::before_request();
         }
-        b'2' => session::work::note_bound(),
         b'C' => session::strong_reads::before_statement(),
         b'E' => visibility::end_commit(),
         _ => {}
