@@ -73,6 +73,8 @@ struct ConsensusView {
     chosen: Base,
     /// The log node that this one follows.
     leader: Option<MemberId>,
+    /// The member whose log this one has adopted, if it leads.
+    source: Option<MemberId>,
     /// Every other member, with the address of its log node.
     peers: Vec<(MemberId, String)>,
     /// How far the stores have got.
@@ -171,6 +173,7 @@ impl<H: Host> History<H> {
         let consensus = ConsensusView {
             chosen: core.base().clone(),
             leader: core.leader(),
+            source: core.source_of_log(),
             peers,
             retention: core.retention(),
             in_stores: core.in_stores(),
@@ -301,11 +304,14 @@ impl<H: Host> Shared<H> {
     }
 
     /// The other members, in the order in which to ask them. The leader comes late, since it has the
-    /// least time to spare. Those that were silent come last, since each costs seconds of waiting.
+    /// least time to spare. Those that were silent come last, since each costs seconds of waiting. A new leader
+    /// begins with the source of its log, since writes may be waiting for its store.
     fn peers(&self) -> Vec<(MemberId, String)> {
         let consensus = self.consensus.borrow();
         let (mut peers, silent) = (consensus.peers.clone(), self.silent.lock());
-        peers.sort_by_key(|(member, _)| (silent.contains(member), Some(*member) == consensus.leader));
+        peers.sort_by_key(|&(id, _)| {
+            (silent.contains(&id), Some(id) != consensus.source, Some(id) == consensus.leader)
+        });
         peers
     }
 

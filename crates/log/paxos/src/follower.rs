@@ -82,6 +82,9 @@ impl Core {
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), &heartbeat, now, &self.local.config);
         self.local.health.sick = heartbeat.sick;
+        if heartbeat.stand_back.contains(&self.local.member()) {
+            self.local.health.standing_back.begin(now, &self.local.config, true);
+        }
         Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
         // Across a recovery, the same positions may mean other transactions.
@@ -110,6 +113,7 @@ impl Core {
         }
         if self.follower.leader.replace(leader).is_none() {
             self.election_timer.reset(now + self.local.config.heartbeat());
+            self.local.health.standing_back.times = 0;
             self.local.emit(Event::Following { epoch, leader });
         }
         true

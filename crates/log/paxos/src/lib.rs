@@ -177,7 +177,7 @@ pub use config::{Config, Time};
 pub use confirm::Ticket;
 pub use disk::WriteId;
 pub use health::{Delay, Vitals};
-pub use leader::{Change, ChangeRefused, RouterShare};
+pub use leader::{Change, ChangeRefused, Complaints};
 pub use message::{
     Accept, Ack, Envelope, Fork, Heartbeat, LeaseState, LogSlice, LogSummary, MatchHint, Message,
 };

@@ -234,6 +234,9 @@ pub struct Heartbeat {
     /// The leader waits for its CPU, and asks the followers' stores to take part in the rehearsal.
     #[serde(default, with = "Added::<810>")]
     pub is_starved: bool,
+    /// The leader gives way to a store that it does not hear. Routers cannot reach these members, so they should not stand.
+    #[serde(default, with = "Added::<113>")]
+    pub stand_back: Vec<MemberId>,
 }
 
 /// A follower's progress in one epoch. Sending it also says that the follower has promised no higher

@@ -92,6 +92,9 @@ pub enum Event {
         epoch: Epoch,
         reason: Reason,
     },
+    GivingWay {
+        to: MemberId,
+    },
     Cut {
         after: Slot,
         entries: u64,
@@ -129,6 +132,9 @@ impl fmt::Display for Event {
             }
             Self::Following { epoch, leader } => write!(f, "following member {leader} in epoch {epoch}"),
             Self::Resigned { epoch, reason } => write!(f, "no longer leading epoch {epoch}: {reason}"),
+            Self::GivingWay { to } => {
+                write!(f, "giving way to member {to}, which the others reach and this member does not hear")
+            }
             Self::Cut { after, entries } => write!(f, "cut {entries} unchosen entries after slot {after}"),
             Self::VoteGiven { node } => write!(f, "member {} has caught up and gets a vote", node.member),
             Self::VoteTaken { node } => write!(f, "member {}'s former disk loses its vote", node.member),

@@ -3,7 +3,7 @@
 use synod_sim::model::{self, Bounds};
 use synod_sim::simulation::{
     self, ARCHIVING_SEEDS, Counts, FETCHING_SEEDS, INHERITING_SEEDS, LASTING_SEEDS, MIXED_SEEDS,
-    REGROUPING_SEEDS, SICK_SEEDS, STOPPING_SEEDS, TURBULENT_SEEDS,
+    REGROUPING_SEEDS, SICK_SEEDS, SITE_SEEDS, STOPPING_SEEDS, TURBULENT_SEEDS,
 };
 
 fn threads() -> usize {
@@ -45,6 +45,13 @@ fn three_hundred_seeds_with_faults_that_last_make_progress() {
     let counts = simulation::run_many(LASTING_SEEDS.start..LASTING_SEEDS.start + 300, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.handovers >= 30, "primaries hardly hand over any more: {counts:?}");
+}
+
+#[test]
+fn two_hundred_seeds_with_a_cut_between_two_sites_make_progress() {
+    let counts = simulation::run_many(SITE_SEEDS.start..SITE_SEEDS.start + 200, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.handovers >= 50, "primaries hardly hand over any more: {counts:?}");
 }
 
 /// The primary's store freezes for 600 ms of every 1,100.

@@ -69,6 +69,7 @@ fn heartbeat(epoch: Epoch) -> Message {
         rehearse: None,
         is_starved: false,
         unheard: Vec::new(),
+        stand_back: Vec::new(),
         epoch,
         round: 1,
         chosen,

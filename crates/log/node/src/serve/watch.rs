@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use synod_client::View;
 use synod_net::{Caller, Connection, Error};
-use synod_paxos::RouterShare;
+use synod_paxos::Complaints;
 use synod_types::MemberId;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -53,14 +53,13 @@ impl Routers {
     }
 
     /// The members that any of them cannot reach.
-    pub fn unreached(&self) -> BTreeMap<MemberId, RouterShare> {
+    pub fn complaints(&self) -> Complaints {
         let (mut roll, mut counts) = (self.0.lock(), BTreeMap::<MemberId, u32>::new());
         roll.complaints.retain(|_, (at, _)| at.elapsed() < COMPLAINT_LASTS);
         for &member in roll.complaints.values().flat_map(|(_, members)| members) {
             *counts.entry(member).or_default() += 1;
         }
-        let share = |count| if count > roll.present / 2 { RouterShare::Most } else { RouterShare::Few };
-        counts.into_iter().map(|(member, count)| (member, share(count))).collect()
+        Complaints { routers: roll.present, against: counts }
     }
 }
 

@@ -52,6 +52,11 @@ impl Adoption {
 }
 
 impl Core {
+    /// The member whose log this node has adopted in order to lead. It has just answered, which others may not.
+    pub fn source_of_log(&self) -> Option<MemberId> {
+        self.leading().map(|leader| leader.source).or_else(|| self.candidate()?.source())
+    }
+
     pub(crate) fn handle_fetch(
         &mut self,
         now: Time,
@@ -74,7 +79,7 @@ impl Core {
             };
             // A large entry would miss the candidate's deadline, and then be in the way when this node sends it again.
             let is_large = slice.entries.iter().any(|entry| config.is_large(entry.bytes()));
-            if is_candidate && (lacks_many || is_large) && self.would_rather_lead() {
+            if is_candidate && (lacks_many || is_large) && self.would_rather_lead(now) {
                 return self.campaign(now);
             }
             self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice, asked_at });
@@ -83,12 +88,13 @@ impl Core {
 
     /// Whether this node should stand in place of a candidate that lacks its log. It does so once for each chosen point,
     /// since it may be unable to lead.
-    fn would_rather_lead(&mut self) -> bool {
+    fn would_rather_lead(&mut self, now: Time) -> bool {
         let Local { log, me, health, disk, .. } = &self.local;
         matches!(self.state, State::Follower)
             && log.membership().is_voter(me.node)
             && !log.membership().candidacy(me.node.member).is_barred()
             && !health.is_sick(me.node.member)
+            && now >= health.standing_back.until(false)
             && disk.is_idle()
             && self.election_timer.stood_in_at.replace(log.chosen()) != Some(log.chosen())
     }

@@ -63,7 +63,7 @@ pub(super) enum Transition {
     /// A majority has promised `epoch`, so promise it too and adopt the highest log of `count`.
     Adopt { epoch: Epoch, count: Count },
     /// This node has the highest log, so open the epoch, with the `forced` membership if there is one.
-    Lead { has_primary: bool, forced: Option<Membership> },
+    Lead { source: MemberId, has_primary: bool, forced: Option<Membership> },
 }
 
 impl Candidate {
@@ -201,7 +201,7 @@ impl Candidate {
             local.log.membership().revoking(&forced.revoked).forced(local.generation, &forced.voters)
         });
         let has_primary = !self.vacant && local.store.progress(now).stands();
-        Some(Transition::Lead { has_primary, forced })
+        Some(Transition::Lead { source: adoption.source(), has_primary, forced })
     }
 
     /// The answers to its probe, while it is probing.
@@ -217,6 +217,11 @@ impl Candidate {
     /// Whether it lacks only the highest log, or is waiting for a slow disk that a rival would wait for too.
     pub(super) fn is_about_to_lead(&self) -> bool {
         matches!(self.phase, Phase::Adopting { .. } | Phase::Preparing { waits_since: Some(_), .. })
+    }
+
+    /// The member that it fetches from, while it is adopting.
+    pub(super) fn source(&self) -> Option<MemberId> {
+        if let Phase::Adopting { adoption, .. } = &self.phase { Some(adoption.source()) } else { None }
     }
 
     /// Its adoption and the deadline for that, while it is adopting.

@@ -77,8 +77,8 @@ impl Core {
                 self.election_timer.fetch(&self.local, now, count.best.height());
                 self.if_candidate(|candidate, local| candidate.adopt(local, now, &count));
             }
-            Transition::Lead { has_primary, forced } => {
-                self.open_epoch(now, has_primary, forced);
+            Transition::Lead { source, has_primary, forced } => {
+                self.open_epoch(now, source, has_primary, forced);
                 self.end_survey();
             }
         }

@@ -117,7 +117,8 @@ impl Core {
         );
         let expires_at = self.local.leader_lease.expires_at(vacant);
         let earliest = if vacant { expires_at + self.local.config.vacancy_delay() } else { expires_at };
-        let earliest = earliest.max(self.election_timer.not_before);
+        let earliest =
+            earliest.max(self.election_timer.not_before).max(self.local.health.standing_back.until(vacant));
         Some((earliest + self.turn() + self.yield_to_holders(earliest), vacant))
     }
 

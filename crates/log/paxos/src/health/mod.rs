@@ -25,8 +25,9 @@ use synod_types::{MemberId, Symptom};
 pub(crate) use self::meter::{DelayMeter, Frequency};
 pub(crate) use self::reach::Reach;
 pub(crate) use self::rehearsal::Rehearsal;
+use crate::leader::StandingBack;
 use crate::local::Local;
-use crate::{Config, Core, Time};
+use crate::{Complaints, Config, Core, Time};
 
 /// For how many lease periods a member that has handed over counts as sick. It doubles with each relapse,
 /// because a member that is sick only under a primary's load looks well as soon as it has handed over.
@@ -70,6 +71,9 @@ pub struct Vitals {
     /// The members that have just answered its pings.
     #[serde(default, with = "Added::<110>")]
     pub reaches: Vec<MemberId>,
+    /// What its routers say, if any of them complains.
+    #[serde(default, with = "Added::<112>")]
+    pub complaints: Complaints,
 }
 
 /// What a node has measured of itself.
@@ -79,8 +83,13 @@ pub(crate) struct Health {
     meters: [DelayMeter; Symptom::ALL.len()],
     probation: Option<Probation>,
     trials: Option<Trials>,
+    pub standing_back: StandingBack,
     /// Whether the local store had hundreds of threads when it was last looked at.
     pub is_store_crowded: bool,
+    /// Whether the local store has lately been too busy to renew its lease.
+    pub is_store_overloaded: bool,
+    /// What this node's routers say.
+    pub complaints: Complaints,
     /// The sick members, according to the last heartbeat.
     pub sick: Vec<(MemberId, Symptom)>,
 }
@@ -155,6 +164,10 @@ impl Health {
                 .delay(now, config, Frequency::Occasionally)
                 .map_or(Duration::ZERO, |it| it.length),
             probation: self.probation.filter(|it| now < it.until).map(|it| it.symptom),
+            complaints: match self.complaints.against.is_empty() {
+                true => Complaints::default(),
+                false => self.complaints.clone(),
+            },
             ..Vitals::default()
         }
     }

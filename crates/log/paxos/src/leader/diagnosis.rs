@@ -154,7 +154,7 @@ impl Leader {
         peer.is_live(now) && well.any(|unheard| peer.vitals.reaches.contains(&unheard.member))
     }
 
-    fn unheard_voters(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
+    pub(super) fn unheard_voters(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
         self.peers.iter().filter(move |peer| {
             peer.is_silent_for(local.config.liveness_timeout(), now)
                 && local.log.membership().voters().any(|voter| voter.member == peer.member)
@@ -163,7 +163,12 @@ impl Leader {
 
     /// Whether the followers that pass a test are a majority without this leader. One that the leader does not hear
     /// cannot speak for itself, so it counts if one that passes reaches it.
-    fn is_true_of_a_majority(&self, local: &Local, now: Time, test: impl Fn(&Progress) -> bool) -> bool {
+    pub(super) fn is_true_of_a_majority(
+        &self,
+        local: &Local,
+        now: Time,
+        test: impl Fn(&Progress) -> bool,
+    ) -> bool {
         let is_spoken_for = |member| {
             self.unheard_voters(local, now).any(|peer| peer.member == member)
                 && self.peers.iter().any(|peer| test(peer) && peer.vitals.reaches.contains(&member))

@@ -7,6 +7,7 @@
 mod append;
 mod copies;
 mod diagnosis;
+mod giving_way;
 mod headroom;
 mod lease;
 mod membership;
@@ -20,10 +21,11 @@ use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot
 
 use self::copies::Holdback;
 use self::diagnosis::Rehearsals;
+pub(crate) use self::giving_way::StandingBack;
 use self::lease::Lease;
 pub use self::membership::{Change, ChangeRefused};
 use self::progress::Progress;
-pub use self::unreached::RouterShare;
+pub use self::unreached::Complaints;
 use self::unreached::Unreached;
 use crate::confirm::ReadRequest;
 use crate::local::Local;
@@ -37,6 +39,8 @@ pub(crate) struct Leader {
     pub opened_at: Slot,
     /// When that record was proposed.
     began_at: Time,
+    /// The member whose log it adopted.
+    pub source: MemberId,
     pub peers: Vec<Progress>,
     /// The number of heartbeats sent.
     pub round: u64,
@@ -55,6 +59,10 @@ pub(crate) struct Leader {
     /// The voters that the next heartbeat names as unheard. Only periodic ones do, since strong reads send thousands.
     unheard: Vec<MemberId>,
     unreached: Unreached,
+    /// A store that could serve if this leader gave way, and since when there has been one.
+    shut_out: Option<(MemberId, Time)>,
+    /// The members that the next heartbeat asks to stand back.
+    stand_back: Vec<MemberId>,
     heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
@@ -69,7 +77,13 @@ pub(crate) struct Leader {
 impl Core {
     /// Becomes the leader of the promised epoch, and proposes its epoch record. The lease is granted
     /// later, when that record is chosen.
-    pub(crate) fn open_epoch(&mut self, now: Time, has_primary: bool, forced: Option<Membership>) {
+    pub(crate) fn open_epoch(
+        &mut self,
+        now: Time,
+        source: MemberId,
+        has_primary: bool,
+        forced: Option<Membership>,
+    ) {
         assert_eq!(
             self.local.disk.durable().promised,
             self.local.promised,
@@ -80,6 +94,7 @@ impl Core {
         let mut leader = Box::new(Leader {
             opened_at: self.local.log.end().next(),
             began_at: now,
+            source,
             peers: Vec::new(),
             round: 0,
             read_requests: Vec::new(),
@@ -91,6 +106,8 @@ impl Core {
             deaf_since: None,
             unheard: Vec::new(),
             unreached: Unreached::default(),
+            shut_out: None,
+            stand_back: Vec::new(),
             heartbeat_at: now,
             notice_at: None,
             recently_chosen: [self.local.log.end().next(); _],
@@ -203,6 +220,8 @@ impl Leader {
     fn tick(&mut self, local: &mut Local, now: Time) {
         self.diagnose(local, now, now - self.heartbeat_at);
         self.weigh_complaints(local, now);
+        self.look_for_shut_out_store(local, now);
+        self.give_way_if_vacant(local, now);
         self.consider_handover(local, now);
         // Heartbeats are nearly all that an idle cluster costs, so it sends half as many. Under load
         // the full rate leaves the lease more slack for stalls.
@@ -240,6 +259,7 @@ impl Leader {
             rehearse: self.rehearsal_bytes(now),
             is_starved: self.starved_since.is_some(),
             unheard: std::mem::take(&mut self.unheard),
+            stand_back: std::mem::take(&mut self.stand_back),
         };
         let followers: Vec<_> = self.peers.iter().map(|peer| peer.member).collect();
         local.leader_lease.observe(now, &local.config, local.me.node.member, heartbeat.lease);

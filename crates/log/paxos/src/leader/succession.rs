@@ -70,7 +70,7 @@ impl Leader {
         })
     }
 
-    fn is_reached(&self, peer: &Progress) -> bool {
+    pub(super) fn is_reached(&self, peer: &Progress) -> bool {
         !self.unreached.complaints.contains_key(&peer.member)
     }
 
@@ -84,7 +84,11 @@ impl Leader {
         if !matches!(self.lease, Lease::Held { .. }) || self.handover_by.is_some() {
             return;
         }
-        let Some((to, cause)) = self.due_handover(local, now) else { return };
+        let mut due = self.due_handover(local, now);
+        if due.is_none() && self.unreached.keeps_clients_from(local.member(), now) {
+            due = self.give_way_as_primary(local, now).map(|to| (to, HandoverCause::Unreached));
+        }
+        let Some((to, cause)) = due else { return };
         match cause {
             HandoverCause::Sick(delay) => Self::blame_itself(local, now, delay.symptom),
             HandoverCause::Unreached => {}
@@ -107,7 +111,7 @@ impl Leader {
             return Some((self.best_of(better, local, now)?.member, HandoverCause::Sick(delay)));
         }
         let wish = |member| local.log.base().membership.candidacy(member).in_effect();
-        // The cluster still commits at full speed, so this is no reason to go against the operator's wishes.
+        // Clients still reach this primary, so this is no reason to go against the operator's wishes.
         if let Some(delay) = self.deafness(local, now) {
             let better = self.ready_peers(local, now).filter(|peer| {
                 can_serve(peer)

@@ -2,10 +2,12 @@
 //!
 //! Nothing inside the cluster shows that fault: the store renews its lease, and has no commit to be slow at. Only the
 //! routers can tell. One of them may be at fault itself, so a few move the lease only if nobody else commits either.
+//! A router that has lost the way to the leader's whole machine can tell only the followers, so they pass on what they hear.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use synod_types::{MemberId, Position};
 
 use super::Leader;
@@ -17,9 +19,18 @@ use crate::{Core, Time};
 /// half of that time, so neither a lost packet nor a store's restart is held against it.
 const COUNTS_AFTER: Duration = Duration::from_secs(3);
 
+/// What the routers that are connected to one log node say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Complaints {
+    /// How many routers there are.
+    pub routers: u32,
+    /// How many of them cannot reach each member, if any.
+    pub against: BTreeMap<MemberId, u32>,
+}
+
 /// How many of the routers cannot reach a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum RouterShare {
+pub(super) enum RouterShare {
     /// Half of them at most.
     Few,
     /// More than half.
@@ -36,9 +47,10 @@ pub(super) struct Unreached {
 }
 
 impl Core {
-    /// Says which members the routers cannot reach now.
-    pub fn handle_unreached(&mut self, complaints: BTreeMap<MemberId, RouterShare>) {
-        self.if_leading(|leader, _| leader.unreached.complaints = complaints);
+    /// Says which members this node's routers cannot reach now. If the local store `is_overloaded`, no complaint counts
+    /// against it as the primary: its queue of connections fills up, as the next primary's would.
+    pub fn handle_complaints(&mut self, complaints: Complaints, is_overloaded: bool) {
+        (self.local.health.complaints, self.local.health.is_store_overloaded) = (complaints, is_overloaded);
     }
 
     /// The members that some router has long failed to reach, though their stores are ready. Only a leader knows.
@@ -54,6 +66,11 @@ impl Core {
 
 impl Leader {
     pub(super) fn weigh_complaints(&mut self, local: &Local, now: Time) {
+        let heard = self.peers.iter().filter(|peer| peer.is_live(now)).map(|peer| &peer.vitals.complaints);
+        self.unreached.complaints = shares(heard.chain([&local.health.complaints]));
+        if local.health.is_store_overloaded {
+            self.unreached.complaints.remove(&local.member());
+        }
         let is_ready = |member| match member == local.member() {
             true => matches!(self.lease, Lease::Held { .. }),
             false => self.ready_peers(local, now).any(|peer| peer.member == member),
@@ -66,6 +83,19 @@ impl Leader {
             self.unreached.last_commit = (chosen, now);
         }
     }
+}
+
+/// Each router is connected to every log node that it reaches, so accounts overlap, and the highest numbers count.
+fn shares<'a>(accounts: impl Iterator<Item = &'a Complaints> + Clone) -> BTreeMap<MemberId, RouterShare> {
+    let routers = accounts.clone().map(|it| it.routers).max().unwrap_or(0);
+    let mut shares = BTreeMap::new();
+    for (&member, &count) in accounts.flat_map(|it| &it.against) {
+        let share = shares.entry(member).or_insert(RouterShare::Few);
+        if count > routers / 2 {
+            *share = RouterShare::Most;
+        }
+    }
+    shares
 }
 
 impl Unreached {
@@ -83,6 +113,17 @@ impl Unreached {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_share_is_of_the_most_routers_that_any_log_node_has() {
+        let primary = MemberId::new(1);
+        let share = |accounts: &[(u32, u32)]| {
+            let account = |&(routers, count)| Complaints { routers, against: [(primary, count)].into() };
+            shares(Vec::from_iter(accounts.iter().map(account)).iter())[&primary]
+        };
+        assert_eq!(share(&[(1, 1), (5, 1)]), RouterShare::Few);
+        assert_eq!(share(&[(5, 4), (1, 1)]), RouterShare::Most);
+    }
 
     #[test]
     fn a_few_routers_count_only_while_nobody_commits() {

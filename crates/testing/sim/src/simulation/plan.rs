@@ -38,6 +38,9 @@ pub const MIXED_SEEDS: Range<u64> = 280_000_000_000..FETCHING_SEEDS.start;
 /// In these seeds a member stops in order while a minority is away, and a copy of its disk is started a second time.
 pub const STOPPING_SEEDS: Range<u64> = 270_000_000_000..MIXED_SEEDS.start;
 
+/// In these seeds the link between two sites is cut for good, and the members at one of them serve nobody.
+pub const SITE_SEEDS: Range<u64> = 260_000_000_000..STOPPING_SEEDS.start;
+
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
@@ -175,6 +178,11 @@ impl Plan {
         }
         if LASTING_SEEDS.contains(&seed) {
             return Self { seed, ..Self::calm(pick(random, &[3, 3, 5])) };
+        }
+        if SITE_SEEDS.contains(&seed) {
+            let [full, log_only] = pick(random, &[[2, 1], [3, 0], [3, 2], [4, 1], [5, 0]]);
+            let layout = [vec![MemberKind::Full; full], vec![MemberKind::LogOnly; log_only]].concat();
+            return Self { seed, ..Self::calm(layout.len() as u8).laid_out(&layout) };
         }
         let kinds: Vec<_> = FaultKind::iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;

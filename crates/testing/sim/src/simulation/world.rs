@@ -138,6 +138,8 @@ pub struct World {
     pub(super) ambushed: Option<MemberId>,
     /// The last epoch in which a majority's outcomes were lost or damaged at once.
     pub(super) outcomes_lost_in: Option<Epoch>,
+    /// The members that the router cannot reach, and that have no other clients.
+    pub(super) far_site: Vec<MemberId>,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
 }
@@ -179,6 +181,7 @@ impl World {
             archived,
             ambushed: None,
             outcomes_lost_in: None,
+            far_site: Vec::new(),
             queue,
             scheduled,
         };
@@ -339,6 +342,8 @@ impl World {
         if !matches!(input, Input::Wake | Input::Report | Input::Work | Input::Upkeep) {
             self.note(|| format!("{member} <- {}", describe(&input)));
         }
+        let complaints = matches!(input, Input::Report).then(|| self.complaints_at(member));
+        let has_clients = !self.far_site.contains(&member);
         let machine = &mut self.machines[usize::from(member.get() - 1)];
         let (now, database_runs) = (machine.clock.read(self.now), self.now >= machine.database_stopped_until);
         let Process { core, storage, is_syncing, wakes_at, database, .. } =
@@ -369,6 +374,7 @@ impl World {
             Input::Upkeep => return self.run_upkeep(member),
             Input::Report | Input::Work if machine.is_given_up => {}
             Input::Report => {
+                core.handle_complaints(complaints.unwrap_or_default(), false);
                 // A sole voter waits for an operator after every reboot. This one knows which disks have gone back.
                 if core.awaited() == Some(vec![member]) && !machine.has_lost_vote {
                     core.vouch();
@@ -381,7 +387,7 @@ impl World {
             }
             Input::Work => {
                 let think = around(&mut self.random, self.plan.think);
-                let batches = database.as_mut().filter(|_| database_runs).map(|database| {
+                let batches = database.as_mut().filter(|_| database_runs && has_clients).map(|database| {
                     let forged =
                         database.forge(core.status(now).tip).filter(|_| self.random.random_bool(0.05));
                     database.write(&mut self.random).into_iter().chain(forged).collect::<Vec<_>>()

@@ -6,7 +6,6 @@ two sites apart. Members 2 and 3 are a sound majority with a store, and the rout
 Expected: a new primary takes writes within about 10 s (the brief; guarantee 17).
 Happens: member 1 keeps the lease through member 3, and no write succeeds for as long as the cut lasts.
 With `control` member 3 is an ordinary full member, and takes over. It needs nftables.
-It is played on request.
 
 More cases: barred
 """

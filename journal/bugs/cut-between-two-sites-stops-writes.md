@@ -1,0 +1,18 @@
+# One cut link between two sites stopped all writes
+
+**Found by** an independent test of the log.
+
+**Problem.** The primary's site lost its link to the site with the other store and the routers. Both reached a third site, whose member was log-only or barred. Writes stopped for as long as the cut lasted.
+
+**Cause.** The third member honoured the lease, so the sound store's probes were never granted. The leader [heard no complaint](primary-cut-off-from-the-routers-keeps-the-lease.md), and it hands over only to a ready peer that it hears.
+
+**Fix.** The complaints now reach it, which moves the lease to a barred member. If there is no successor at all, it *gives way* to a full member that it does not hear, that a majority reaches, and of which no router complains.
+It ends its lease, and does not stand for four periods. Its last heartbeat asks the same of every member that routers complain of. Otherwise a second store at its site would win, being up to date.
+If that was in vain, it waits twice as long the next time, since it may have a few clients left.
+
+The first version failed in the simulator (seed 260000000088). The new leader had a hole in its log, and asked the two members beyond the cut for it first, which took 2 s each. By then one of them had taken the lease back.
+A new leader now asks the member whose log it has adopted first.
+
+**Cost.** An added field in one heartbeat. Clients that still reach the old primary wait for up to four periods, if the other store turns out not to be ready. Clients without a router still cannot report the fault.
+
+**Tests.** `fixed-bugs/cut-between-two-sites-stops-writes.py`. The simulator's seeds from 2.6 x 10^11 on cut two sites apart for good, in five layouts, with a router at one of them.
