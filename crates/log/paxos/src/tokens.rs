@@ -189,12 +189,15 @@ impl Core {
         self.step_down(now, Reason::Stopping);
         self.follower = FollowerState::default();
         let Local { log, me, .. } = &self.local;
-        // With fewer than three voters, a majority is everybody.
+        // Among fewer than three, a majority is everybody. But a survey of two voters waits for a learner too.
+        let members = log.membership().members().iter();
+        let may_vote = members.filter(|member| log.membership().kind(member.id).may_vote()).count();
         let may_need_tokens = self.verified
             && log.base().membership.level() >= OrderlyStop::LEVEL
             && !log.is_changing_voters()
             && log.membership().is_voter(me.node)
-            && log.membership().voters().count() >= 3;
+            && log.membership().voters().count() >= 2
+            && may_vote >= 3;
         let asking =
             Asking { tokens: BTreeMap::new(), absent: BTreeSet::new(), began_at: now, resend_at: now };
         self.state = State::Stopping(if may_need_tokens { Stop::Asking(asking) } else { Stop::Done });

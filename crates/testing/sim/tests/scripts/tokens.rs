@@ -192,3 +192,16 @@ fn two_restarts_that_overlap_do_not_wait_for_each_other() {
     cluster.restart(A);
     assert!(votes(&mut cluster, A, &[A, B]) && votes(&mut cluster, B, &[A, B]));
 }
+
+#[test]
+fn one_of_two_voters_reboots_beside_a_learner_that_never_ran_but_only_once_from_one_disk() {
+    let mut cluster = at_the_newest_level(2);
+    assert_eq!(stop(&mut at_the_newest_level(2), B, &[A, B]).durable.orderly_stop, None);
+    cluster.step(A, |core, now| core.change_membership(now, Change::Add(C, Default::default()))).unwrap();
+    cluster.run_for(LEASE, &[A, B]);
+    let disk = stop(&mut cluster, B, &[A, B]);
+    cluster.start_on(B, disk.clone());
+    assert!(votes(&mut cluster, B, &[A, B]));
+    cluster.start_on(B, disk);
+    assert!(!votes(&mut cluster, B, &[A, B]));
+}
