@@ -336,3 +336,50 @@ fn standbys_make_no_majority_and_are_not_missed() -> Verdict {
     [3, 4].into_iter().try_for_each(|id| world.inject(MemberId::new(id), Fault::PowerCut(FOR_GOOD)))?;
     commits_within(&mut world, 5 * LEASE)
 }
+
+/// A cluster of full members and then log-only ones, whose logs have been trimmed.
+fn start_trimmed(full: usize, log_only: usize) -> Result<(World, Vec<MemberId>), String> {
+    let layout = [vec![MemberKind::Full; full], vec![MemberKind::LogOnly; log_only]].concat();
+    let mut plan = Plan::calm(layout.len() as u8).laid_out(&layout);
+    (plan.segment_bytes, plan.history.retention_minimum, plan.config.window_bytes) = (2 << 10, 0, 1 << 10);
+    let mut world = World::new(plan);
+    world.run_for(6 * LEASE)?;
+    assert!(world.counts.trims > 0);
+    let members = world.members();
+    Ok((world, members))
+}
+
+/// A leader that has restarted does not know how far the logs may have been trimmed.
+#[test]
+fn a_log_only_member_regains_its_vote_while_a_store_is_down() -> Verdict {
+    for fault in [Fault::Kill(FOR_GOOD), Fault::KillDatabase(FOR_GOOD)] {
+        for has_restarted in [false, true] {
+            let (mut world, members) = start_trimmed(3, 2)?;
+            world.inject(members[2], fault)?;
+            world.run_for(LEASE)?;
+            for &member in members.iter().filter(|&&member| has_restarted && member != members[2]) {
+                world.inject(member, Fault::Kill(AT_ONCE))?;
+            }
+            world.run_for(3 * LEASE)?;
+            world.inject(members[4], Fault::LoseDisk(Empty, AT_ONCE))?;
+            world.run_until("its vote", 20 * LEASE, |world| world.counts.votes_given == 1)?;
+            world.run_for(LEASE)?;
+            world.inject(members[0], Fault::Kill(FOR_GOOD))?;
+            world.run_for(LEASE)?;
+            commits_within(&mut world, 2 * LEASE)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn three_of_seven_regain_their_votes_whichever_returns_first() -> Verdict {
+    for delays in [[8, 8, 0], [0, 0, 8], [0, 8, 4], [0, 0, 0]] {
+        let (mut world, members) = start_trimmed(4, 3)?;
+        for (index, delay) in [2, 3, 6].into_iter().zip(delays) {
+            world.inject(members[index], Fault::LoseDisk(Empty, delay * LEASE))?;
+        }
+        world.run_until("three votes", 40 * LEASE, |world| world.counts.votes_given == 3)?;
+    }
+    Ok(())
+}
