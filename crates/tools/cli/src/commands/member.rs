@@ -10,6 +10,7 @@ use synod_config::{Config, ConfigFile, Ports, units};
 use synod_types::{Addresses, Identity, Member, MemberId, MemberKind, Preference};
 
 use super::options::parse_ports;
+use super::unfinished::{Notes, Request};
 use super::{Target, Usage, cert, force, stranded, switchover, vouch};
 use crate::layout::{Folder, Host, Process};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Remote};
@@ -145,38 +146,22 @@ impl Newcomer {
     fn kind(&self) -> Option<MemberKind> {
         self.log_only.then_some(MemberKind::LogOnly).or(self.standby.then_some(MemberKind::Standby))
     }
+
+    fn request(&self, replaces: Option<MemberId>) -> Request {
+        Request { replaces, host: self.host.as_ref().map(Host::to_string), kind: self.kind() }
+    }
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add { member, target, newcomer } => {
-            let (id, is_started) = add(&target, member, newcomer.kind(), &newcomer).await?;
-            if is_started { wait_for_vote(&target.remote()?, id, newcomer.wait).await } else { Ok(()) }
+        Command::Add { member, target, newcomer } => grow(&target, member, &newcomer).await,
+        Command::Remove { member, target, wait } => {
+            remove(&target, member, wait).await?;
+            notes(&target)?.remove(member);
+            Ok(())
         }
-        Command::Remove { member, target, wait } => remove(&target, member, wait).await,
         Command::Replace { member, with, target, newcomer } => {
-            ensure!(with != Some(member), Usage("--with must name another member".into()));
-            let poll = poll(&target.remote()?).await?;
-            let is_out = is_out(&target, &poll, member)?;
-            // The interrupted command has added a member already.
-            if is_out && with.is_none() {
-                return remove(&target, member, newcomer.wait).await;
-            }
-            let is_new = with.is_none_or(|id| poll.member(id).is_err());
-            let kind = newcomer.kind().or(is_new.then(|| poll.kind(member)));
-            // One more log-only member may be too many even for a moment, and the full ones are a majority by themselves.
-            if kind == Some(MemberKind::LogOnly) && !poll.kind(member).has_store() {
-                let id = with.or(next_number(&poll)).unwrap_or(member);
-                choose_host(target.folder()?.as_ref(), &poll, &newcomer)?;
-                remove(&target, member, newcomer.wait).await?;
-                say!("If this is interrupted, finish with `synod member add {id} --log-only`.");
-                add(&target, Some(id), kind, &newcomer).await?;
-                return wait_for_vote(&target.remote()?, id, newcomer.wait).await;
-            }
-            let (id, _) = add(&target, with, kind, &newcomer).await?;
-            say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
-            wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
-            remove(&target, member, newcomer.wait).await
+            replace(&target, member, with, &newcomer).await
         }
         Command::Wait { member, target, timeout } => wait_for_vote(&target.remote()?, member, timeout).await,
         Command::Prefer(wish) => set_preference(wish, Preference::Preferred).await,
@@ -186,6 +171,63 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Stranded(args) => stranded::run(args).await,
         Command::Force(args) => force::run(args).await,
     }
+}
+
+fn notes(target: &Target) -> Result<Notes> {
+    Ok(Notes { admin_file: target.file()? })
+}
+
+async fn grow(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<()> {
+    let (notes, request) = (notes(target)?, newcomer.request(None));
+    let wanted = wanted.or(notes.find(&request, None).map(|(id, _)| id));
+    let (id, is_started) = add(target, wanted, newcomer.kind(), newcomer, &request).await?;
+    if is_started {
+        wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
+    }
+    notes.remove(id);
+    Ok(())
+}
+
+async fn replace(target: &Target, old: MemberId, with: Option<MemberId>, newcomer: &Newcomer) -> Result<()> {
+    ensure!(with != Some(old), Usage("--with must name another member".into()));
+    let (remote, notes, request) = (target.remote()?, notes(target)?, newcomer.request(Some(old)));
+    let (poll, begun) = (poll(&remote).await?, notes.find(&request, with));
+    let is_out = match is_out(target, &poll, old) {
+        // Not even the files have the old member any more.
+        Err(_) if begun.is_some() => None,
+        is_out => Some(is_out?),
+    };
+    let with = with.or(begun.map(|(id, _)| id));
+    // A command that was run elsewhere has added a member already.
+    if is_out == Some(true) && with.is_none() {
+        return remove(target, old, newcomer.wait).await;
+    }
+    let present = with.filter(|&id| poll.member(id).is_ok()).map(|id| poll.kind(id));
+    let kind = newcomer.kind().or(begun.map(|(_, kind)| kind)).or(present).unwrap_or(poll.kind(old));
+    let is_in = is_out == Some(false);
+    ensure!(
+        kind.may_vote() || !is_in || !poll.kind(old).may_vote(),
+        "a standby never votes, so it cannot replace member {old}: add a full member. To do with one voter fewer, use \
+         `synod member remove {old}`"
+    );
+    // One more log-only member may be too many even for a moment, and the full ones are a majority by themselves.
+    let is_new = present.is_none() || with == Some(old);
+    let removes_first = !is_in || (is_new && !kind.has_store() && !poll.kind(old).has_store());
+    let with = with.or(next_number(&poll)).or(removes_first.then_some(old));
+    if let Some(id) = with.filter(|_| removes_first && is_out.is_some()) {
+        if is_new {
+            choose_host(target.folder()?.as_ref(), &poll, newcomer)?;
+        }
+        notes.write(&request, id, kind);
+        remove(target, old, newcomer.wait).await?;
+    }
+    let (id, _) = add(target, with, Some(kind), newcomer, &request).await?;
+    wait_for_vote(&remote, id, newcomer.wait).await?;
+    if !removes_first {
+        remove(target, old, newcomer.wait).await?;
+    }
+    notes.remove(id);
+    Ok(())
 }
 
 async fn set_preference(Wish { member, target }: Wish, preference: Preference) -> Result<()> {
@@ -227,6 +269,7 @@ async fn add(
     wanted: Option<MemberId>,
     kind: Option<MemberKind>,
     newcomer: &Newcomer,
+    request: &Request,
 ) -> Result<(MemberId, bool)> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let poll = confirmed_poll(&remote).await?;
@@ -254,6 +297,7 @@ async fn add(
             let kind = kind.unwrap_or_default();
             check_layout(&poll, id, kind)?;
             let addresses = prepare(folder.as_ref(), &poll, id, kind, newcomer)?;
+            notes(target)?.write(request, id, kind);
             remote.insist(TIMEOUT, async |log| log.add_member_as(id, addresses.clone(), kind).await).await?;
             say!(
                 "Member {id} is a {}, at {}.",

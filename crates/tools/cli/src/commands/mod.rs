@@ -26,6 +26,7 @@ mod switchover;
 mod tail;
 mod target;
 mod txn;
+mod unfinished;
 mod up;
 mod verify;
 mod vouch;

@@ -23,8 +23,13 @@ impl Target {
         self.dir.as_ref().map(Folder::open).transpose()
     }
 
-    pub fn remote(&self) -> Result<Remote> {
+    /// The file that says where the members are.
+    pub fn file(&self) -> Result<PathBuf> {
         let file = self.folder()?.map(|folder| folder.admin_file()).or(self.config.clone());
-        Remote::load(&file.expect("the parser requires one of the two"))
+        Ok(file.expect("the parser requires one of the two"))
+    }
+
+    pub fn remote(&self) -> Result<Remote> {
+        Remote::load(&self.file()?)
     }
 }

@@ -6,7 +6,6 @@ Expected: it refuses, or three voters remain.
 Seen: it succeeds, two voters remain, status says healthy, and the next failure stops all writes.
 
 With `control` member 4 is added as a full member.
-It is played on request.
 """
 
 import signal

@@ -4,7 +4,6 @@ Steps: kill the command once it has named its learner, and run it again.
 Expected: the cluster has four members, since the command "can be interrupted and run again".
 Happens: it has five, of which one is down. `member replace` without `--with` does the same.
 With `control` the command names the new member.
-It is played on request.
 """
 
 from lib import *

@@ -1,0 +1,50 @@
+//! The note with which an interrupted `synod member add` or `replace` goes on where it was.
+//!
+//! The cluster cannot tell a second run from an order for one more member, and it forgets the kind of a member that it has
+//! removed. So the note lies beside the operator's file, from before the first change until the command has finished.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use synod_types::{MemberId, MemberKind};
+
+/// What the operator has typed, apart from the newcomer's number.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub replaces: Option<MemberId>,
+    pub host: Option<String>,
+    pub kind: Option<MemberKind>,
+}
+
+/// The notes of one cluster, one for each newcomer.
+pub struct Notes {
+    pub admin_file: PathBuf,
+}
+
+impl Notes {
+    /// The number and the kind of the newcomer of an earlier run, if it is the `wanted` one.
+    pub fn find(&self, request: &Request, wanted: Option<MemberId>) -> Option<(MemberId, MemberKind)> {
+        let numbers = (1..=MemberId::MAX).map(MemberId::new);
+        numbers.filter(|&id| wanted.is_none_or(|wanted| wanted == id)).find_map(|id| {
+            let (earlier, kind): (Request, _) =
+                serde_json::from_slice(&fs::read(self.file(id)).ok()?).ok()?;
+            (earlier == *request).then_some((id, kind))
+        })
+    }
+
+    /// The operator's files may be read-only, which must not keep a member from being added.
+    pub fn write(&self, request: &Request, id: MemberId, kind: MemberKind) {
+        if fs::write(self.file(id), serde_json::json!([request, kind]).to_string()).is_err() {
+            say!("If this is interrupted, name member {id} and its kind when you run it again.");
+        }
+    }
+
+    pub fn remove(&self, id: MemberId) {
+        let _ = fs::remove_file(self.file(id));
+    }
+
+    fn file(&self, id: MemberId) -> PathBuf {
+        self.admin_file.with_added_extension(format!("adding-{id}"))
+    }
+}
