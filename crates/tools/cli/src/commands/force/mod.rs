@@ -24,6 +24,8 @@ use crate::remote::{ClusterPoll, Remote, list};
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// The members take up to two lease periods to see that they have no majority, and two for each of three elections.
+const PERIODS_BEYOND_TIMEOUT: u32 = 9;
 const IDS_PER_LINE: usize = 5;
 
 #[derive(clap::Args)]
@@ -84,7 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
         generation::record(&file, generation)?;
         anyhow::Ok(poll.0[&recovery.source].client.force(generation, keep.clone()).await?)
     };
-    let founded = timeout(TIMEOUT, found).await.context("there was no answer in time").and_then(|it| it);
+    let limit = TIMEOUT + poll.best_log_node()?.1.view.lease * PERIODS_BEYOND_TIMEOUT;
+    let founded = timeout(limit, found).await.context("there was no answer in time").and_then(|it| it);
     let view = founded.context("the recovery may be half done: run this again")?;
     conclude(&args.target, &remote, &view, &recovery.give_up).await
 }
