@@ -1,22 +1,23 @@
 """In a cluster that was ever forced, a member whose disk is replaced as the runbook says never comes back.
 
 Steps: five members lose three, are forced, and get a third member again. Later member 2 loses its disk. As in "A lost or damaged
-disk" of incidents.md, `synod.toml` and `tls` are copied from `ledger/m2` to an empty folder, and both processes are started.
+disk" of incidents.md, `ledger/m2` is copied to an empty folder, and both processes are started. On the operator's
+machine that folder has no `log` or `store`.
 Expected: it copies a checkpoint and the log, and gets its vote back.
-Happens: it is in generation 0, since those steps leave `generation-*` out, and every member refuses it.
-With `control` that file is copied too. If the fix is to the runbook, make `COPIED` what it then says.
-It is played on request.
+Happens: it is in generation 0, if the steps leave `generation-*` out, and every member refuses it.
+With `control` just `synod.toml`, `tls` and that file are copied.
 """
 
 from logkit import *
 
-COPIED = ["synod.toml", "tls"] + ["generation-*"] * CONTROL
+COPIED = ["synod.toml", "tls", "generation-*"] if CONTROL else ["*"]
 
 cluster = Rows().make(members=5, lease="3s").take_over()
 cluster.unplug(3, 4, 5)
 cluster.must("member", "force", "--fenced", "3,4,5", "--yes")
 cluster.must("member", "add", 6)
 cluster.unplug(2)
+cluster.wipe(2)
 os.rename(f"{cluster.dir}/m2", f"{WORK}/ledger-m2")
 os.mkdir(f"{cluster.dir}/m2")
 succeed(
