@@ -68,6 +68,7 @@ sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)
 	cargo run --release --package synod-sim -- run --seeds $$(($(SIM_SEEDS) / 50)) --from 300000000000
 	cargo run --release --package synod-sim -- run --seeds $$(($(SIM_SEEDS) / 50)) --from 280000000000
 	cargo run --release --package synod-sim -- run --seeds $$(($(SIM_SEEDS) / 20)) --from 270000000000
+	cargo run --release --package synod-sim -- run --seeds $$(($(SIM_SEEDS) / 50)) --from 260000000000
 
 .PHONY: model
 model: ## Explore every state of the Paxos core within small bounds
