@@ -121,6 +121,45 @@ pub fn file_ends(outline: &Outline) -> Vec<Point> {
     ends.chain((outline.head == Position(0)).then(Point::default)).collect()
 }
 
+/// A `SELECT` of `columns`, each an expression and its name. They can use the `gtid`, the `server` ID, the `file` and the
+/// `place` in it of the session's position on the primary. That may lie beyond the outline's head, in its last epoch.
+pub fn select_by_position(names: Names, outline: &Outline, columns: &[(&str, &str)]) -> String {
+    // A session's position is in its primary's epoch, or is the last before that.
+    let latest = outline.epochs.last().map(|start| (start.epoch, start.after));
+    let earlier = Vec::from_iter(outline.spans().map(|(epoch, span)| (epoch, span.start().previous())));
+    let epochs = Vec::from_iter(latest.into_iter().chain(earlier.into_iter().rev().take(2)));
+    let by_epoch = |value: &dyn Fn(Point) -> String| {
+        let case = |&(epoch, after)| {
+            format!("WHEN p > {after} THEN {} ", value(Point { epoch, ..Point::default() }))
+        };
+        format!(
+            "CASE WHEN p = 0 THEN {} {}END",
+            value(Point::default()),
+            String::from_iter(epochs.iter().map(case))
+        )
+    };
+    let index = format!("((GREATEST(p, 1) - 1) DIV {SLOTS_PER_FILE})");
+    let file = |first: Point| {
+        let name = names.file(first.file());
+        let (stem, number) = name.split_once('.').expect("a name has a number");
+        format!("CONCAT('{stem}.', {number} + {index})")
+    };
+    let column = |&(value, name): &(&str, &str)| {
+        let server = by_epoch(&|first| first.server_id(0).to_string());
+        let value = match value {
+            "gtid" => format!("IF(p = 0, '', CONCAT('{}-', {server}, '-', p))", names.domain()),
+            "server" => server,
+            "file" => by_epoch(&file),
+            "place" => format!("(p - {index} * {SLOTS_PER_FILE} + 1) * {SLOT_BYTES}"),
+            other => other.into(),
+        };
+        format!("{value} AS {name}")
+    };
+    // The limit has the function called once.
+    let columns = Vec::from_iter(columns.iter().map(column)).join(", ");
+    format!("SELECT {columns} FROM (SELECT synod_position() AS p LIMIT 1) AS synod")
+}
+
 /// Whether a replica's `offset` lies in its own transaction's slot. The last digit tells: 0 between transactions, and 2 between two
 /// events inside their slot. Events that run over end in neither, and only the mark says whose they are.
 pub fn is_resumable(offset: u64) -> bool {

@@ -25,6 +25,10 @@ pub enum Error {
     Denied,
     #[error("The binlog server does not support {0}")]
     Unsupported(&'static str),
+    #[error(
+        "The binlog server cannot give {0} in this statement; use SELECT @@gtid_binlog_pos or SHOW MASTER STATUS"
+    )]
+    Spelling(&'static str),
     #[error(transparent)]
     Stranded(#[from] Stranded),
 }
@@ -91,7 +95,7 @@ impl Error {
             Self::Unavailable(_) | Self::Full => (1040, "08004"),
             Self::Displaced => (4052, "HY000"),
             Self::Denied => (1227, "42000"),
-            Self::Unsupported(_) => (1235, "42000"),
+            Self::Unsupported(_) | Self::Spelling(_) => (1235, "42000"),
             Self::Stranded(_) => (1236, "HY000"),
         };
         Some(ServerError::new(code, state, self.to_string()))

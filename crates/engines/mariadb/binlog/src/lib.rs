@@ -5,7 +5,7 @@
 //!   no state, and any number of them give the same answers.
 //! - Logins and ordinary queries go to the primary. A stream needs only some log node, and outlives failovers.
 //!
-//! `session` logs a reader in and relays its queries, of which `queries` rewrites those about the binlog. `dump`
+//! `session` logs a reader in and forwards its queries, `queries` rewrites those about the binlog, and `relay` passes the answers on. `dump`
 //! takes over when it asks for the stream: `coordinates` finds where to start, `source` reads the log from there,
 //! and `events` encodes it, with the offsets of `layout` and the text that `statement` gives for a schema change.
 
@@ -18,6 +18,7 @@ mod layout;
 mod link;
 mod places;
 mod queries;
+mod relay;
 mod session;
 mod source;
 mod statement;

@@ -12,7 +12,7 @@ use synod_mysql_protocol::client::Tls;
 use synod_mysql_protocol::{
     Done, Greeting, Login, Malformed, PendingLogin, Reader, Stream, capability, command, tune,
 };
-use synod_types::{Epoch, MemberId, Position};
+use synod_types::{Epoch, MemberId};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -22,12 +22,16 @@ use crate::dump::{self, Request, Signs};
 use crate::error::Error;
 use crate::link::Link;
 use crate::queries::Query;
+use crate::relay::Relay;
 
-/// The largest packet of a login, and of a request. Readers send only short queries, and their answers are passed on
-/// in pieces of the third size.
+/// The largest packet of a login, and of a request. Readers send only short queries, but a row
+/// may be as large as the server allows.
 const LOGIN_BYTES: usize = 64 << 10;
 const REQUEST_BYTES: usize = 1 << 20;
-const RELAY_BYTES: usize = 64 << 10;
+const ROW_BYTES: usize = 1 << 30;
+
+/// The primary's errors that come of a fault: not ready, no majority in time, aborted, deposed, interrupted.
+const PASSING: [u16; 5] = [1047, 1205, 1213, 1290, 1317];
 
 /// How long a new connection waits for a primary. It is well within the listener's limit on a login.
 const HOLD: Duration = Duration::from_secs(5);
@@ -52,8 +56,6 @@ struct Session<'a> {
     reader: &'a mut Link,
     primary: Upstream,
     capabilities: u32,
-    /// The position of the consistent snapshot that the session reads in.
-    snapshot: Option<Position>,
     signs: Signs,
 }
 
@@ -75,14 +77,8 @@ pub async fn serve(
 
         let capabilities = Reader(&login).u32()? & primary.greeting.capabilities;
         let (member, epoch, mut routes) = (primary.member, primary.epoch, server.route.clone());
-        let session = Session {
-            server: &server,
-            reader: &mut reader,
-            primary,
-            capabilities,
-            snapshot: None,
-            signs: Signs::default(),
-        };
+        let session =
+            Session { server: &server, reader: &mut reader, primary, capabilities, signs: Signs::default() };
         let request = tokio::select! {
             request = session.relay() => request?,
             _ = async { routes.wait_for(|route| route.deposes(member, epoch)).await.is_ok() } => None,
@@ -151,8 +147,10 @@ async fn dial(server: &Server) -> Upstream {
         let (member, address) = route.primary?;
         let socket = synod_net::connect(&address).await.ok()?;
         tune(&socket).ok()?;
-        let mut link = Link::new(Stream::Plain(socket), REQUEST_BYTES);
-        let greeting = Greeting::decode(&link.read().await.ok()?.payload).ok()?;
+        let mut link = Link::new(Stream::Plain(socket), ROW_BYTES);
+        // A successor greets as a replica until it has applied all that was chosen.
+        let greeting = Some(link.read().await.ok()?.payload).filter(|it| Greeting::is_of_primary(it))?;
+        let greeting = Greeting::decode(&greeting).ok()?;
         Some(Upstream { link, member, epoch: route.epoch, address, greeting })
     };
     loop {
@@ -183,19 +181,13 @@ async fn log_in(reader: &mut Link, primary: &mut Link, login: &[u8]) -> Result<V
 }
 
 impl Session<'_> {
-    /// Relays requests and answers until the reader leaves, or asks for the stream.
+    /// Serves one request after another, until the reader leaves or asks for the stream.
     async fn relay(mut self) -> Result<Option<Request>, Error> {
         loop {
-            let Link { stream, inbox, .. } = &mut self.primary.link;
-            inbox.space().reserve(RELAY_BYTES);
             let packet = tokio::select! {
                 packet = self.reader.read() => packet?,
-                received = stream.receive(inbox) => {
-                    received?;
-                    self.reader.outbox.framed(&inbox.space().split());
-                    self.reader.flush().await?;
-                    continue;
-                }
+                // The primary speaks unasked only to end the session.
+                _ = self.primary.link.read() => return Ok(None),
             };
             let (&command, body) = packet.payload.split_first().ok_or(Malformed("a request is empty"))?;
             match command {
@@ -203,66 +195,49 @@ impl Session<'_> {
                 command::BINLOG_DUMP_GTID => return Err(Error::Unsupported("MySQL's GTIDs: use MariaDB's")),
                 // The new user's privileges would go unchecked.
                 command::CHANGE_USER => return Err(Error::Unsupported("changing the user: connect again")),
-                command::QUERY => match self.rewrite(body).await {
-                    Ok(sql) => {
-                        self.primary
-                            .link
-                            .send_command(command, sql.as_ref().map_or(body, String::as_bytes))
-                            .await?
-                    }
-                    Err(error) => self.fail(error).await?,
-                },
                 _ => {
-                    self.signs.has_registered |= command == command::REGISTER_SLAVE;
-                    self.snapshot.take_if(|_| command == command::RESET_CONNECTION);
-                    self.primary.link.send_command(command, body).await?;
+                    if let Err(error) = self.forward(command, body).await {
+                        self.fail(error).await?;
+                    }
                 }
             }
         }
     }
 
+    async fn forward(&mut self, command: u8, body: &[u8]) -> Result<(), Error> {
+        self.signs.has_registered |= command == command::REGISTER_SLAVE;
+        let rewritten = match command {
+            command::QUERY | command::STMT_PREPARE => self.rewrite(body, command != command::QUERY).await?,
+            _ => None,
+        };
+        let primary = &mut self.primary.link;
+        primary.send_command(command, rewritten.as_deref().unwrap_or(body)).await?;
+        Relay { reader: self.reader, primary, capabilities: self.capabilities }.answer(command).await
+    }
+
     /// The query that the primary is to run in place of `sql`, if any.
-    async fn rewrite(&mut self, sql: &[u8]) -> Result<Option<String>, Error> {
-        match Query::of(sql) {
-            Query::Ordinary => Ok(None),
-            Query::Clock => {
-                self.signs.has_read_clock = true;
-                Ok(None)
-            }
-            Query::EndSnapshot => {
-                self.snapshot = None;
-                Ok(None)
-            }
-            Query::BeginSnapshot(begin) => {
-                self.snapshot = None;
-                self.primary.link.send_command(command::QUERY, begin.as_bytes()).await?;
-                self.primary.link.read_answer().await?;
-                self.snapshot = Some(self.ask_position("SELECT synod_snapshot() LIMIT 1").await?);
-                Ok(Some("DO 0".into()))
-            }
-            Query::Binlog(question) => {
-                // A primary that is losing its lease would fail a strong read, and a replica gives up after that error.
-                let weakly = |select: &str| format!("SET STATEMENT wsrep_sync_wait = 0 FOR {select}");
-                // The log's head would not do. A reader that notes it and then reads would miss what is chosen, and not
-                // yet committed on the primary.
-                let end = match self.snapshot {
-                    Some(position) => position,
-                    None => self.ask_position(&weakly("SELECT synod_position() LIMIT 1")).await?,
-                };
-                let outline = self.server.source.outline().await?;
-                Ok(Some(weakly(&question.rewrite(self.server.names, &outline, end)?)))
-            }
+    async fn rewrite(&mut self, sql: &[u8], is_prepared: bool) -> Result<Option<Vec<u8>>, Error> {
+        let query = Query::read(sql, is_prepared)?;
+        self.signs.has_read_clock |= query.is_clock();
+        // This waits for a slow commit, beside which the server's own snapshot would have no position.
+        if let Some(begin) = query.snapshot_start().filter(|_| !is_prepared) {
+            self.primary.link.send_command(command::QUERY, begin.as_bytes()).await?;
+            self.primary.link.read_answer().await?;
+            return Ok(Some(b"DO synod_snapshot()".into()));
         }
+        if !query.is_about_binlog() {
+            return Ok(None);
+        }
+        Ok(Some(query.rewrite(self.server.names, &self.server.source.outline().await?)))
     }
 
-    async fn ask_position(&mut self, select: &str) -> Result<Position, Error> {
-        let [position] = self.primary.link.select(select, self.capabilities).await?;
-        Ok(Position(position.and_then(|text| text.parse().ok()).ok_or(Malformed("no position"))?))
-    }
-
-    /// Answers a query with an error, unless that is the end of the session.
+    /// Answers a request with an error, unless that is the end of the session.
     async fn fail(&mut self, error: Error) -> Result<(), Error> {
-        let packet = error.to_packet().ok_or(error)?;
+        let mut packet = error.to_packet().ok_or(error)?;
+        // A replica stops for good at most errors of its opening queries, though these pass with a fault.
+        if self.signs.has_read_clock && PASSING.contains(&packet.code) {
+            packet = Error::Unavailable("primary").to_packet().expect("it has a number");
+        }
         self.reader.outbox.packet(|out| packet.encode(out));
         self.reader.flush().await
     }
