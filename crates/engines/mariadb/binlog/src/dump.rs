@@ -13,6 +13,7 @@ use crate::Server;
 use crate::error::{Error, Stranded};
 use crate::events::{Encoder, Options};
 use crate::link::Link;
+use crate::rights::Right;
 use crate::source::{Feed, Step};
 use crate::voids::{Heard, covering};
 use crate::way_back::{CLOSED, REOPENED, has_gtid};
@@ -106,11 +107,12 @@ pub async fn serve(
     server: &Server,
     reader: &mut Link,
     request: Request,
+    right: Right,
     peer: SocketAddr,
 ) -> Result<(), Error> {
     let place = server.streams.take(request.server_id)?;
     let ended = tokio::select! {
-        ended = stream(server, reader, request, peer) => ended,
+        ended = stream(server, reader, request, right, peer) => ended,
         () = place.lost() => Err(Error::Displaced),
     };
     if let Err(Error::Stranded(why)) = &ended {
@@ -120,7 +122,13 @@ pub async fn serve(
     ended
 }
 
-async fn stream(server: &Server, reader: &mut Link, request: Request, peer: SocketAddr) -> Result<(), Error> {
+async fn stream(
+    server: &Server,
+    reader: &mut Link,
+    request: Request,
+    right: Right,
+    peer: SocketAddr,
+) -> Result<(), Error> {
     let (names, (outline, voids)) = (server.names, server.source.outline_and_voids().await?);
     let start = match &request.gtids {
         Some(gtids) => names.start_by_gtid(gtids, &outline)?,
@@ -142,6 +150,7 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
         until: request.until.map_or(never, |until| names.find_gtid(&until).unwrap_or_default().1),
         head: if request.is_blocking { never } else { outline.head },
         heartbeat: request.heartbeat,
+        right,
     };
     let encoder = Encoder::new(names, request.options, start, &mut reader.outbox);
     let (send_step, steps) = mpsc::channel(1);
@@ -167,6 +176,7 @@ struct Goal {
     /// The end of the log, for a reader that does not wait for more.
     head: Position,
     heartbeat: Duration,
+    right: Right,
 }
 
 /// Returns when the goal is reached, or when `steps` is closed.
@@ -176,7 +186,7 @@ async fn send(
     mut encoder: Encoder,
     mut steps: mpsc::Receiver<Step>,
     mut current_until: watch::Receiver<Instant>,
-    goal: Goal,
+    mut goal: Goal,
 ) -> Result<(), Error> {
     while encoder.lead_in(&mut reader.outbox) {
         reader.flush().await?;
@@ -189,6 +199,7 @@ async fn send(
                 let (Some(step), before) = (step, encoder.sent()) else { return Ok(()) };
                 encoder.go_by(step.voids.clone());
                 for txn in step.batches.iter().flat_map(Batch::txns) {
+                    goal.right.check(&txn)?;
                     if step.voids.contains_key(&txn.position) {
                         encoder.add_void(txn, goal.until, &mut reader.outbox)?;
                     } else {

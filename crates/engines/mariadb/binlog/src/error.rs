@@ -23,6 +23,8 @@ pub enum Error {
         "Access denied; you need the REPLICATION SLAVE privilege, or `binlog = true` in your [[users]] entry"
     )]
     Denied,
+    #[error("A statement has changed the rights of this reader's account; connect again")]
+    Revoked,
     #[error("The binlog server does not support {0}")]
     Unsupported(&'static str),
     #[error(
@@ -92,7 +94,7 @@ impl Error {
         let (code, state) = match self {
             Self::Connection(_) => return None,
             Self::Primary(error) => return Some(error.clone()),
-            Self::Unavailable(_) | Self::Full => (1040, "08004"),
+            Self::Unavailable(_) | Self::Full | Self::Revoked => (1040, "08004"),
             Self::Displaced => (4052, "HY000"),
             Self::Denied => (1227, "42000"),
             Self::Unsupported(_) | Self::Spelling(_) => (1235, "42000"),

@@ -19,6 +19,7 @@ mod link;
 mod places;
 mod queries;
 mod relay;
+mod rights;
 mod session;
 mod source;
 mod statement;

@@ -1,8 +1,6 @@
 //! One connection that carries MySQL packets, to a reader or to the primary.
 
-use synod_mysql_protocol::{
-    Done, Inbox, Malformed, Outbox, Packet, Reader, ServerError, Stream, capability, command,
-};
+use synod_mysql_protocol::{Done, Inbox, Outbox, Packet, Reader, ServerError, Stream, capability, command};
 
 use crate::error::Error;
 
@@ -55,29 +53,32 @@ impl Link {
         self.send(&[&[command], body].concat()).await
     }
 
-    /// Runs a query that gives one row of `N` values, in a session that has these capabilities.
+    /// Runs a query that gives rows of `N` values, in a session that has these capabilities.
     pub async fn select<const N: usize>(
         &mut self,
         sql: &str,
         capabilities: u32,
-    ) -> Result<[Option<String>; N], Error> {
+    ) -> Result<Vec<[Option<String>; N]>, Error> {
         const NULL: u8 = 0xfb;
         self.send_command(command::QUERY, sql.as_bytes()).await?;
         let has_marker = capabilities & capability::DEPRECATE_EOF == 0;
         for _ in 0..1 + N + usize::from(has_marker) {
             self.read_answer().await?;
         }
-        let row = self.read_answer().await?.payload;
-        if Done::ends_rows(&row) || !Done::ends_rows(&self.read_answer().await?.payload) {
-            return Err(Malformed("the primary did not answer with one row").into());
-        }
-        let (mut row, mut values) = (Reader(&row), [const { None }; N]);
-        for value in &mut values {
-            match row.0.strip_prefix(&[NULL]) {
-                Some(rest) => row.0 = rest,
-                None => *value = Some(String::from_utf8_lossy(row.counted()?).into_owned()),
+        let mut rows = Vec::new();
+        loop {
+            let row = self.read_answer().await?.payload;
+            if Done::ends_rows(&row) {
+                return Ok(rows);
             }
+            let (mut row, mut values) = (Reader(&row), [const { None }; N]);
+            for value in &mut values {
+                match row.0.strip_prefix(&[NULL]) {
+                    Some(rest) => row.0 = rest,
+                    None => *value = Some(String::from_utf8_lossy(row.counted()?).into_owned()),
+                }
+            }
+            rows.push(values);
         }
-        Ok(values)
     }
 }

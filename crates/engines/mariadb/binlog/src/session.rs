@@ -23,6 +23,7 @@ use crate::error::Error;
 use crate::link::Link;
 use crate::queries::Query;
 use crate::relay::Relay;
+use crate::rights::Right;
 
 /// The largest packet of a login, and of a request. Readers send only short queries, but a row
 /// may be as large as the server allows.
@@ -85,7 +86,7 @@ pub async fn serve(
         };
         drop(permit);
         match request {
-            Some(request) => dump::serve(&server, &mut reader, request, peer).await,
+            Some((request, right)) => dump::serve(&server, &mut reader, request, right, peer).await,
             None => Ok(()),
         }
     };
@@ -182,7 +183,7 @@ async fn log_in(reader: &mut Link, primary: &mut Link, login: &[u8]) -> Result<V
 
 impl Session<'_> {
     /// Serves one request after another, until the reader leaves or asks for the stream.
-    async fn relay(mut self) -> Result<Option<Request>, Error> {
+    async fn relay(mut self) -> Result<Option<(Request, Right)>, Error> {
         loop {
             let packet = tokio::select! {
                 packet = self.reader.read() => packet?,
@@ -243,9 +244,13 @@ impl Session<'_> {
     }
 
     /// Most of what a reader wants, it has put into variables of its session.
-    async fn dump_request(mut self, body: &[u8]) -> Result<Request, Error> {
-        let variables = self.primary.link.select(Request::VARIABLES, self.capabilities).await?;
+    async fn dump_request(mut self, body: &[u8]) -> Result<(Request, Right), Error> {
+        let variables = self.primary.link.select(Request::VARIABLES, self.capabilities).await?.pop();
+        let variables = variables.ok_or(Malformed("the primary did not answer with a row"))?;
+        let head = self.server.source.outline().await?.head;
+        let grants = self.primary.link.select("SHOW GRANTS", self.capabilities).await?;
+        let right = Right::from_grants(&Vec::from_iter(grants.into_iter().filter_map(|[it]| it)), head)?;
         self.primary.link.send_command(command::QUIT, &[]).await?;
-        Request::decode(body, variables, &self.primary.greeting.version, self.signs)
+        Ok((Request::decode(body, variables, &self.primary.greeting.version, self.signs)?, right))
     }
 }
