@@ -166,7 +166,7 @@ async fn stream(
         sent = send(server, reader, encoder, steps, current_until, goal) => sent?,
         () = follow => {}
     }
-    stranded.map_or(Ok(()), |why| Err(why.into()))
+    stranded.map_or(Ok(()), Err)
 }
 
 /// When a stream ends by itself, and how often it shows that it has not.

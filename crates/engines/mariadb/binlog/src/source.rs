@@ -63,7 +63,7 @@ impl Source {
     }
 
     /// Sends all that follows `after`, as fast as `feed` takes it, for as long as the log continues it.
-    pub async fn follow(&self, mut after: Point, mut heard: Heard, feed: Feed) -> Stranded {
+    pub async fn follow(&self, mut after: Point, mut heard: Heard, feed: Feed) -> Error {
         loop {
             let mut routes = self.route.clone();
             let epoch = routes.borrow().epoch;
@@ -75,13 +75,29 @@ impl Source {
             let is_astray =
                 |route: &Route| route.highest.is_some_and(|it| it < epoch || it.is_forced_since(epoch));
             tokio::select! {
-                relayed = relay => if let Err(stranded) = relayed {
-                    return stranded;
+                relayed = relay => match relayed {
+                    Err(Stranded::Trimmed { wanted, .. }) if !self.have_all_trimmed(wanted).await => {
+                        return Error::Unavailable("log node with the next transaction");
+                    }
+                    Err(stranded) => return stranded.into(),
+                    Ok(()) => {}
                 },
                 true = async { routes.wait_for(is_astray).await.is_ok() } => {}
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// A log node calls a position trimmed once a majority lacks it. One that is down may still have it.
+    async fn have_all_trimmed(&self, position: Position) -> bool {
+        let logs = self.route.borrow().logs.clone();
+        let asked = logs.into_iter().map(|(member, address)| {
+            let log = Client::of_member(self.credentials.clone(), address, member);
+            timeout(WAIT, async move { log.outline().await })
+        });
+        let outlines = JoinSet::from_iter(asked).join_all().await;
+        let lacks = |outline: &Outline| outline.trimmed >= position || outline.epoch_at(position).is_none();
+        outlines.iter().all(|it| matches!(it, Ok(Ok(outline)) if lacks(outline)))
     }
 
     /// The first log node to show that it has a majority and is up to date.
