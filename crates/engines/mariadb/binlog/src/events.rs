@@ -19,7 +19,10 @@ use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES
 use crate::error::Stranded;
 use crate::joining::join;
 use crate::layout::{OPENING_EVENTS, is_crowded, is_shared, lay_out, squeeze};
-use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
+use crate::statement::{
+    creates_if_missing, creates_table_with_strictness, for_distrustful_replicas, with_columns_of,
+    with_definer,
+};
 use crate::voids::covering;
 use crate::way_back::{guarded, is_about_accounts};
 
@@ -301,7 +304,9 @@ impl Encoder {
         let reworded = match statements.pop() {
             Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),
             None if self.options.is_closed && is_about_accounts(&text) => Some(guarded(&text)),
-            None => with_definer(&text),
+            None => with_definer(&text).or_else(|| {
+                for_distrustful_replicas(&text).filter(|_| self.options.counts_bytes && error == 0)
+            }),
         };
         if let Some(reworded) = reworded {
             body.truncate(body.len() - text.len());
