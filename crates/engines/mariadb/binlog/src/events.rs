@@ -196,7 +196,8 @@ impl Encoder {
                         out,
                     )?
                 }
-                None => self.transaction(point, time, &[], out)?,
+                // A replica that filters by table passes over every `ALTER SEQUENCE`, but takes its row.
+                None => self.transaction(point, time, &record.sequence_row().unwrap_or_default(), out)?,
             },
             Record::SchemaChange { events, is_provisional, .. } => {
                 self.change = Some((point, time, events.to_vec(), is_provisional))

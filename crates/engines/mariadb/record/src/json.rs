@@ -18,10 +18,12 @@ const ROLLBACK_TO: &[u8] = b"ROLLBACK TO ";
 /// were given a value.
 pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
     let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
-    let events = match Record::decode(txn.payload)? {
+    let record = Record::decode(txn.payload)?;
+    let events = match record {
         Record::WriteSet { events, .. } | Record::SchemaChange { events, .. } => events,
         Record::SchemaResult { change, error, message, .. } => {
-            let message = String::from_utf8_lossy(message);
+            let message =
+                String::from_utf8_lossy(if record.sequence_row().is_some() { b"" } else { message });
             json["schema"] = json!({ "op": "result", "of": change, "error": error, "message": message });
             return Ok(json);
         }

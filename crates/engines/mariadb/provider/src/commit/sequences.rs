@@ -91,6 +91,12 @@ fn quoted(table: &[u8]) -> String {
     format!("`{}`", names.trim_end_matches('\0').replace('\0', "`.`"))
 }
 
+/// The events that give the sequence `table` this row.
+pub fn events(table: &[u8], image: &[u8]) -> Option<Vec<u8>> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
+    sequence_step(table, image, now)
+}
+
 /// Calls `write` once the log has chosen `image` as the row of the sequence `table`.
 pub fn log_step(
     caches: &Caches,
@@ -100,8 +106,7 @@ pub fn log_step(
     image: &[u8],
     write: impl FnOnce(),
 ) -> Result<(), ClientError> {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
-    let Some(events) = sequence_step(table, image, now) else {
+    let Some(events) = events(table, image) else {
         return Err(ClientError::new(
             client_error::NOT_SUPPORTED,
             "this sequence has other columns than Synod knows",

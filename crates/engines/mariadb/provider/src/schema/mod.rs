@@ -79,6 +79,8 @@ pub struct Schema {
     dropped: Mutex<Vec<[String; 2]>>,
     /// The last statement about accounts that a session has begun, and the [configured] users before it.
     users_before: Mutex<Option<(Position, Vec<u8>)>>,
+    /// The last change that has altered a sequence, and the events of the row that it has left.
+    sequence_row: Mutex<Option<(Position, Vec<u8>)>>,
     pub doubtful: Doubtful,
     /// A change from before this time may have been logged under other configured users.
     started: Timestamp,
@@ -140,6 +142,7 @@ impl Schema {
             uncached: Mutex::default(),
             dropped: Mutex::new(dropped),
             users_before: Mutex::default(),
+            sequence_row: Mutex::default(),
             doubtful: Doubtful::default(),
             started: Timestamp::now(),
             observer,
@@ -227,6 +230,14 @@ impl Schema {
 
     pub fn users_before(&self, change: Position) -> Option<Vec<u8>> {
         self.users_before.lock().take().filter(|(position, _)| *position == change).map(|(_, users)| users)
+    }
+
+    pub fn note_sequence_row(&self, events: Option<Vec<u8>>) {
+        *self.sequence_row.lock() = events.map(|it| (self.last_begun(), it));
+    }
+
+    pub fn sequence_row(&self, change: Position) -> Option<Vec<u8>> {
+        self.sequence_row.lock().take().filter(|(position, _)| *position == change).map(|(_, events)| events)
     }
 
     pub fn set_unacknowledged(&self, change: Option<(Position, Epoch)>) {

@@ -72,6 +72,10 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         let error = own(change);
         // SAFETY: the caller vouches for the table.
         unsafe { search::go_on(&thread, table) };
+        if thread.is_changing_schema() && [0, UNCHANGED].contains(&error) {
+            // SAFETY: as above.
+            unsafe { show_altered_sequence(table, change) };
+        }
         return error;
     };
     UNCHECKED.set(None);
@@ -188,6 +192,22 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         }
     }
     error
+}
+
+/// Shows the provider the row that a schema change has given `table`, if that is a sequence.
+unsafe fn show_altered_sequence(table: Opaque, change: Change) {
+    // SAFETY: the caller vouches for the table and the record.
+    unsafe {
+        if let (Change::Update { new, .. }, Some(fields)) = (change, Fields::get())
+            && is_sequence_handler(outer_handler(table))
+            && let Some(name) = fields.name(table)
+        {
+            allows(Step::AlteredSequence {
+                table: name,
+                image: fields.pack(table, new.cast(), &mut Vec::new()),
+            });
+        }
+    }
 }
 
 /// Whether the server may begin to search `table` by an index.

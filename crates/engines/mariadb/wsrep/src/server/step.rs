@@ -13,6 +13,13 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
+    /// Go on with a schema change that has given a sequence a new row. This cannot be refused.
+    AlteredSequence {
+        /// The database and the name, each with a NUL behind it.
+        table: &'a [u8],
+        /// The row, as a rows event would have it.
+        image: &'a [u8],
+    },
     /// Alter such a table as it is, since InnoDB cannot [make it anew](crate::rebuild_in_place) for this statement.
     SkippingRebuild,
     /// Fill the new index or table of a logged `ALTER TABLE` or `OPTIMIZE`. This comes again for each partition.

@@ -52,6 +52,8 @@ impl Sequencer {
         let mut draft = ending.digest.map_or_else(Draft::default, Draft::with_digest);
         if ending.error != 0 && !ending.is_void {
             draft.append_dropped(&self.parts.schema.dropped_by(change));
+        } else if let Some(events) = self.parts.schema.sequence_row(change).filter(|_| ending.error == 0) {
+            draft.append_sequence_row(&events);
         }
         let payload = Bytes::copy_from_slice(match self.parts.schema.users_before(change) {
             Some(users) if !ending.is_void => draft.result_with_users(change, ending.error, &users),
